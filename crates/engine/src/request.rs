@@ -1,0 +1,46 @@
+use bytes::Bytes;
+
+use crate::VolumeError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    /// `v2/pipeline` and `v3/pipeline`. The response is one JSON object.
+    Pipeline,
+    /// `v3/cursor`. The response is newline-delimited JSON.
+    Cursor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
+pub struct SqlRequest {
+    pub endpoint: Endpoint,
+    pub access: Access,
+    /// The database's size limit.
+    pub max_size_bytes: u64,
+    /// The HTTP request body.
+    pub body: Bytes,
+}
+
+/// A response with status 200, and the conditions on which it may be sent.
+pub struct SqlOutcome {
+    pub body: Bytes,
+    /// The highest transaction id that the request read or wrote, which must be durable first.
+    pub transaction_id: u64,
+    /// Whether the node must confirm that it still owns the database. False if the request called
+    /// its `Committer`, only continued a transaction's snapshot, or shows no database state.
+    pub needs_confirmation: bool,
+}
+
+/// A failure of a whole request. Nothing was published, and the error shows no database state.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SqlError {
+    /// The request is malformed or passes a limit.
+    #[error("{message}")]
+    Refused { status: u16, code: &'static str, message: String },
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+}

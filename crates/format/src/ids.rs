@@ -1,0 +1,104 @@
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// One life of a node, from its start until it is sealed. Random, and never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IncarnationId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Identifies a database, unlike its name, for all time. Random, and never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DatabaseId(#[serde(with = "postcard::fixint::le")] pub u128);
+
+macro_rules! implement_hexadecimal_text {
+    ($name:ident, $integer:ty) => {
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, "{:0width$x}", self.0, width = 2 * size_of::<$integer>())
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = std::num::ParseIntError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                <$integer>::from_str_radix(text, 16).map(Self)
+            }
+        }
+    };
+}
+
+implement_hexadecimal_text!(IncarnationId, u64);
+implement_hexadecimal_text!(DatabaseId, u128);
+
+/// The unit of ownership: the databases whose names hash to the same number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardId(pub u32);
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// The position of a record in an incarnation's log, counted from 1.
+pub type Lsn = u64;
+/// The position of a batch in an incarnation's log, counted from 0.
+pub type Slot = u64;
+/// The position of a record in a shard's history, counted from 1, across all owners.
+pub type Sequence = u64;
+/// The number of times that a shard has been claimed.
+pub type Epoch = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct DatabaseName(String);
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("database name {0:?} is invalid: expected 1 to 63 characters of a-z, 0-9, - and _")]
+pub struct InvalidNameError(String);
+
+impl DatabaseName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn get_shard(&self, shard_count: u32) -> ShardId {
+        ShardId((xxh3_64(self.0.as_bytes()) % u64::from(shard_count)) as u32)
+    }
+}
+
+impl TryFrom<String> for DatabaseName {
+    type Error = InvalidNameError;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        if (1..=63).contains(&name.len()) && name.bytes().all(is_allowed) {
+            Ok(Self(name))
+        } else {
+            Err(InvalidNameError(name.chars().take(80).collect()))
+        }
+    }
+}
+
+impl FromStr for DatabaseName {
+    type Err = InvalidNameError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        name.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for DatabaseName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}

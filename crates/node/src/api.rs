@@ -1,0 +1,143 @@
+//! The requests that a node accepts, and their results.
+
+use bytes::Bytes;
+use flotilla_format::{DatabaseId, DatabaseName, IncarnationId};
+use serde::{Deserialize, Serialize};
+
+/// What the receiving node has verified about the caller. The owner checks the rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Credential {
+    Admin,
+    /// A token whose signature, expiry and database name are valid.
+    Token {
+        is_read_only: bool,
+        scope: TokenScope,
+    },
+}
+
+/// Ties a token to one database, so that it opens no later database of the same name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TokenScope {
+    /// Issued by the cluster. Valid while both values equal those of the database.
+    Exact { database_id: DatabaseId, token_generation: u32 },
+    /// Issued elsewhere. Valid if the database was created, and its tokens were last revoked, before
+    /// this time.
+    IssuedAt { unix_time_ms: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operation {
+    /// The body and the reply are those of Hrana's pipeline endpoint.
+    Pipeline,
+    /// The body and the reply are those of Hrana's cursor endpoint.
+    Cursor,
+    /// Replies with `Info`.
+    Create {
+        max_size_bytes: Option<u64>,
+    },
+    Delete,
+    /// Replies with `Info`.
+    Describe,
+    /// Changes the given settings and replies with `Info`.
+    Configure {
+        max_size_bytes: Option<u64>,
+        revokes_tokens: bool,
+    },
+    /// Pins the current durable state and replies with `Export`. Any valid token may export.
+    BeginExport,
+    /// Replies with bytes `region * REGION_BYTES ..` of the pinned SQLite file, up to `REGION_BYTES`.
+    ReadExport {
+        transfer: TransferId,
+        region: u32,
+    },
+    /// Replies with `Import`. The database does not exist until `FinishImport`.
+    BeginImport {
+        page_size: u32,
+    },
+    /// The body is bytes `region * REGION_BYTES ..` of a SQLite file whose header names a rollback
+    /// journal. Only the last region is shorter than `REGION_BYTES`. Regions may come in any order.
+    WriteImport {
+        transfer: TransferId,
+        region: u32,
+    },
+    /// Creates the database atomically and replies with `Info`.
+    FinishImport {
+        transfer: TransferId,
+        page_count: u32,
+        max_size_bytes: Option<u64>,
+    },
+    /// Frees an export or an unfinished import. An idle one expires by itself.
+    EndTransfer {
+        transfer: TransferId,
+    },
+}
+
+/// An import or export in progress on an owner. It is lost, with code `TRANSFER_LOST`, if the
+/// database moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub database: DatabaseName,
+    pub credential: Credential,
+    /// Makes a repeated `Pipeline` or `Cursor` request return the result of the first that committed.
+    pub idempotency_key: Option<String>,
+    pub operation: Operation,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Body(Bytes),
+    Info(DatabaseInfo),
+    Export { transfer: TransferId, page_size: u32, page_count: u32 },
+    Import { transfer: TransferId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseInfo {
+    pub name: DatabaseName,
+    pub id: DatabaseId,
+    pub token_generation: u32,
+    pub created_at_ms: u64,
+    pub last_commit_at_ms: u64,
+    pub size_bytes: u64,
+    pub max_size_bytes: u64,
+    /// The number of requests that have committed changes since creation.
+    pub commit_count: u64,
+    /// The log bytes of those commits.
+    pub written_bytes: u64,
+}
+
+/// A failed request. Unless `code` is `OUTCOME_UNKNOWN`, it has had no effect.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct NodeError {
+    /// The HTTP status.
+    pub status: u16,
+    pub code: String,
+    pub message: String,
+}
+
+impl NodeError {
+    pub fn new(status: u16, code: &str, message: impl Into<String>) -> Self {
+        Self { status, code: code.to_owned(), message: message.into() }
+    }
+}
+
+/// One node's view of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub incarnation: IncarnationId,
+    pub shard_count: u32,
+    pub members: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub incarnation: IncarnationId,
+    pub peer_address: String,
+    pub shard_count: u32,
+}

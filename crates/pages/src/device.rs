@@ -1,0 +1,20 @@
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+/// The local storage behind the disk cache. It may fail or return wrong bytes at any time.
+pub trait CacheDevice: Send + Sync + 'static {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+}
+
+impl CacheDevice for File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+}

@@ -1,0 +1,5 @@
+//! Requests between nodes.
+
+mod transport;
+
+pub use transport::{Lane, Message, MessageHandler, Transport, TransportError};

@@ -1,0 +1,7 @@
+//! Tasks, time and randomness. Node code uses only this interface, so that the simulator can run it.
+
+mod platform;
+mod runtime;
+
+pub use platform::{Platform, Pool};
+pub use runtime::Runtime;

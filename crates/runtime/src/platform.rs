@@ -1,0 +1,45 @@
+use std::pin::Pin;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+
+/// A set of threads. Each pool also has its own connections to the object store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Client and peer requests. A task must not compute for more than about 100 µs at a time.
+    Foreground,
+    /// Log uploads, read confirmation and heartbeats, which no other work may delay.
+    Log,
+    /// Checkpoints, large transfers and replay, at a lower scheduling priority. A task may compute
+    /// for milliseconds and may write to the cache file.
+    Background,
+}
+
+/// The services of the operating system that a node depends on.
+pub trait Platform: Send + Sync + 'static {
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+
+    /// Runs `job` on a thread that may block. A blocked job does not delay any other job.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Blocks the calling job of `spawn_blocking` until `future` completes.
+    fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>);
+
+    /// A preemption point, which a job of `spawn_blocking` calls about every 100 µs of computation.
+    /// A job that has run for long may be suspended here, so that short jobs always find a free core.
+    fn yield_blocking(&self);
+
+    /// Returns the time since an arbitrary origin, including time in which the machine was suspended.
+    fn get_monotonic_time(&self) -> Duration;
+
+    fn get_unix_time(&self) -> Duration;
+
+    /// Sleeps for `duration`, with a resolution of a millisecond.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Sleeps for `duration`, with a resolution of microseconds, at the cost of system calls.
+    fn sleep_precisely(&self, duration: Duration) -> BoxFuture<'static, ()>;
+
+    /// Returns a cryptographically secure random number, except in the simulator.
+    fn generate_random_u64(&self) -> u64;
+}

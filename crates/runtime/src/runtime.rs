@@ -1,0 +1,117 @@
+use std::ops::Deref;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, pending, select};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::{Platform, Pool};
+
+/// A platform, and a group of tasks that are cancelled together when an incarnation ends.
+#[derive(Clone)]
+pub struct Runtime {
+    platform: Arc<dyn Platform>,
+    cancellation: CancellationToken,
+}
+
+impl Deref for Runtime {
+    type Target = dyn Platform;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.platform
+    }
+}
+
+impl Runtime {
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self { platform, cancellation: CancellationToken::new() }
+    }
+
+    /// Returns a task group that is cancelled with this one, and can also be cancelled alone.
+    pub fn create_child(&self) -> Self {
+        Self { platform: self.platform.clone(), cancellation: self.cancellation.child_token() }
+    }
+
+    pub fn cancel(&self) {
+        self.cancellation.cancel();
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_cancelled()
+    }
+
+    pub async fn wait_until_cancelled(&self) {
+        self.cancellation.cancelled().await;
+    }
+
+    /// Returns the output of `future`, or `None` if the task group is cancelled first.
+    pub async fn run_until_cancelled<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        self.cancellation.run_until_cancelled(future).await
+    }
+
+    /// Runs `task` until it completes or the task group is cancelled.
+    pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.cancellation.clone().run_until_cancelled_owned(task);
+        self.platform.spawn(pool, Box::pin(async move { task.await.unwrap_or_default() }));
+    }
+
+    /// Starts `task` at once and returns its output. The task continues if the returned future is
+    /// dropped. That future never completes after cancellation, which ends its own task as well.
+    pub fn run_on<T, F>(&self, pool: Pool, task: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(pool, async move { drop(sender.send(task.await)) });
+        receive_output(receiver)
+    }
+
+    /// Runs `job` on a thread that may block, and returns its output.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.platform.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        receive_output(receiver).await
+    }
+
+    /// Blocks a job of `run_blocking` on `future`. Returns `None` if the task group is cancelled.
+    pub fn block_on<T: Send>(&self, future: impl Future<Output = T> + Send) -> Option<T> {
+        let mut output = None;
+        self.platform.block_on(pin!(async { output = self.run_until_cancelled(future).await }));
+        output
+    }
+
+    /// Returns the output of `future`, or `None` if `timeout` passes first.
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(pin!(future), self.sleep(timeout)).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    }
+
+    pub fn get_elapsed_time(&self, start_time: Duration) -> Duration {
+        self.get_monotonic_time().saturating_sub(start_time)
+    }
+
+    /// Sleeps for 0.5 to 1.5 times `mean`, so that nodes do not act in lockstep.
+    pub async fn sleep_with_jitter(&self, mean: Duration) {
+        let thousandths = 500 + (self.generate_random_u64() % 1000) as u32;
+        self.sleep(mean * thousandths / 1000).await;
+    }
+}
+
+async fn receive_output<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(output) => output,
+        Err(_) => pending().await,
+    }
+}

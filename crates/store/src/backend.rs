@@ -1,0 +1,71 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Identifies one content of a key. Opaque; equal bytes may have equal versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ObjectVersion {
+    pub e_tag: Option<String>,
+    pub generation: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutCondition {
+    None,
+    Absent,
+    Matches(ObjectVersion),
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredObject {
+    pub bytes: Bytes,
+    pub version: ObjectVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectEntry {
+    pub key: String,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the object does not exist")]
+    NotFound,
+    /// Status 409 or 412, or 404 for `PutCondition::Matches`. The cause may be the caller's own
+    /// earlier attempt, and the key may not exist, so only a read tells what happened.
+    #[error("the store rejected a conditional write")]
+    Rejected,
+    /// The outcome is unknown: a write may have taken effect, or may take effect later.
+    #[error("the store request failed: {0}")]
+    Failed(String),
+}
+
+/// Sends single requests, without retries. Keys are relative to the cluster's prefix.
+#[async_trait]
+pub trait StoreBackend: Send + Sync + 'static {
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ObjectVersion, StoreError>;
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError>;
+
+    /// Returns every object under `prefix`, which ends in `/`, in any order.
+    async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError>;
+
+    /// Deletes `keys` in bulk. A missing key is no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+}
+
+/// One backend, with its own connections, for each `Pool`. A backend is called from its pool only.
+#[derive(Clone)]
+pub struct StoreBackends {
+    pub foreground: Arc<dyn StoreBackend>,
+    pub log: Arc<dyn StoreBackend>,
+    pub background: Arc<dyn StoreBackend>,
+}
