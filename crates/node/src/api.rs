@@ -99,6 +99,8 @@ pub enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatabaseInfo {
     pub name: DatabaseName,
+    /// The peer address of the node that serves the database.
+    pub owner: String,
     pub id: DatabaseId,
     pub token_generation: u32,
     pub created_at_ms: u64,
