@@ -1,0 +1,236 @@
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tokio::net::TcpStream;
+
+use crate::{
+    CacheState, ChildProcess, Client, ClusterConfig, Node, PeerNetwork, S3Endpoint, Subnet,
+    wait_until,
+};
+
+const STORE_SUBCOMMAND: &str = "test-store";
+const STORE_LOG_NAME: &str = "store.log";
+const PRINTED_LOG_LINE_COUNT: usize = 60;
+/// The permitted deviation of a node's shard count from the mean.
+const BALANCE_TOLERANCE: f64 = 0.15;
+
+/// A store and its nodes. Dropping it kills them, and prints their logs if the thread is panicking.
+pub struct Cluster {
+    config: ClusterConfig,
+    nodes: Mutex<Vec<Arc<Node>>>,
+    network: Option<PeerNetwork>,
+    store_process: Option<ChildProcess>,
+    directory: PathBuf,
+    // Declared last, so that both outlive the processes.
+    subnet: Subnet,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl Cluster {
+    /// Starts the store and all nodes, and waits until the shards are balanced.
+    pub async fn start(config: ClusterConfig) -> Result<Self> {
+        let cluster = Self::start_store(config).await?;
+        let start_nodes = async {
+            for _ in 0..cluster.config.node_count {
+                cluster.add_node().await?;
+            }
+            cluster.wait_until_balanced().await
+        };
+        start_nodes.await.inspect_err(|_| cluster.print_logs())?;
+        Ok(cluster)
+    }
+
+    /// Starts only the store. `add_node` starts nodes.
+    pub async fn start_store(config: ClusterConfig) -> Result<Self> {
+        let (directory, temporary_directory) = match &config.output_directory {
+            Some(directory) => (directory.clone(), None),
+            None => {
+                let directory = TempDir::with_prefix("flotilla-cluster-")?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        std::fs::create_dir_all(&directory)?;
+        let mut cluster = Self {
+            network: config.has_peer_proxies.then(PeerNetwork::default),
+            config,
+            nodes: Mutex::default(),
+            store_process: None,
+            directory,
+            subnet: Subnet::reserve()?,
+            _temporary_directory: temporary_directory,
+        };
+        if cluster.config.external_store.is_none() {
+            let process = cluster.spawn_test_store().await.inspect_err(|_| cluster.print_logs())?;
+            cluster.store_process = Some(process);
+        }
+        Ok(cluster)
+    }
+
+    async fn spawn_test_store(&self) -> Result<ChildProcess> {
+        let address = self.subnet.get_store_address();
+        let mut command = Command::new(&self.config.binary);
+        command.args([STORE_SUBCOMMAND, "--listen", &address.to_string()]);
+        command.args(&self.config.store_flags);
+        let log_path = self.directory.join(STORE_LOG_NAME);
+        let cpu_list = self.config.store_cpu_list.as_deref();
+        let process = Mutex::new(ChildProcess::spawn(&command, &log_path, cpu_list)?);
+        let get_exit_status = || async {
+            let exit_status = process.lock().get_exit_status();
+            if exit_status.is_none() {
+                TcpStream::connect(address).await?;
+            }
+            Ok(exit_status)
+        };
+        let exit_status = wait_until("the store listens", get_exit_status).await?;
+        ensure!(exit_status.is_none(), "the store exited with {exit_status:?}");
+        Ok(process.into_inner())
+    }
+
+    /// Starts a further node, without waiting for its health check.
+    pub async fn add_node(&self) -> Result<Arc<Node>> {
+        let node = {
+            let mut nodes = self.nodes.lock();
+            let index = nodes.len();
+            let store = self.get_store_endpoint(&format!("node-{index}"));
+            let (ip, network) = (self.subnet.get_node_ip(index)?, self.network.clone());
+            nodes.push(Arc::new(Node::new(
+                index,
+                ip,
+                &self.config,
+                store,
+                &self.directory,
+                network,
+            )));
+            nodes[index].clone()
+        };
+        node.start(CacheState::Deleted).await?;
+        Ok(node)
+    }
+
+    /// Returns the store's settings. The test store knows the caller by `caller_name`.
+    pub fn get_store_endpoint(&self, caller_name: &str) -> S3Endpoint {
+        self.config.external_store.clone().unwrap_or_else(|| S3Endpoint {
+            url: format!("http://{}", self.subnet.get_store_address()),
+            bucket: "flotilla".to_owned(),
+            access_key_id: caller_name.to_owned(),
+            secret_access_key: "test-store-secret".to_owned(),
+        })
+    }
+
+    pub fn get_store_pid(&self) -> Option<u32> {
+        self.store_process.as_ref().map(ChildProcess::get_pid)
+    }
+
+    pub fn get_network(&self) -> &PeerNetwork {
+        self.network.as_ref().expect("ClusterConfig::has_peer_proxies must be true")
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_node(&self, index: usize) -> Arc<Node> {
+        self.nodes.lock()[index].clone()
+    }
+
+    pub fn get_nodes(&self) -> Vec<Arc<Node>> {
+        self.nodes.lock().clone()
+    }
+
+    pub fn get_started_nodes(&self) -> Vec<Arc<Node>> {
+        self.get_nodes().into_iter().filter(|node| node.is_started()).collect()
+    }
+
+    pub fn get_client(&self, node_index: usize) -> Client {
+        self.get_node(node_index).client.clone()
+    }
+
+    /// Returns the owner of `database`, as reported by the node `queried_index`.
+    pub async fn find_owner(&self, database: &str, queried_index: usize) -> Result<Arc<Node>> {
+        let info = self.get_client(queried_index).describe_database(database).await?;
+        let owner = self.get_nodes().into_iter().find(|node| info["owner"] == *node.peer_address);
+        owner.with_context(|| format!("the owner in {info} is not a node of this cluster"))
+    }
+
+    /// Sends SIGKILL to all nodes before it waits for any.
+    pub fn kill_all_nodes(&self) {
+        let nodes = self.get_nodes();
+        nodes.iter().for_each(|node| node.send_signal(Signal::KILL));
+        nodes.iter().for_each(|node| node.kill());
+    }
+
+    /// Starts every stopped node, without waiting for its health check.
+    pub async fn start_stopped_nodes(&self, cache_state: CacheState) -> Result<()> {
+        for node in self.get_nodes().iter().filter(|node| !node.is_started()) {
+            node.start(cache_state).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every started node is healthy.
+    pub async fn wait_until_healthy(&self) -> Result<()> {
+        let nodes = self.get_started_nodes();
+        try_join_all(nodes.iter().map(|node| node.wait_until_healthy())).await.map(drop)
+    }
+
+    /// Waits until every started node is healthy and owns its share of the shards within 15%, or
+    /// within one shard if that is more.
+    pub async fn wait_until_balanced(&self) -> Result<()> {
+        self.wait_until_healthy().await?;
+        wait_until("the shards are balanced", || self.check_balance()).await
+    }
+
+    async fn check_balance(&self) -> Result<()> {
+        let nodes = self.get_started_nodes();
+        let mut owned_counts = Vec::new();
+        let mut shard_count = 0.0;
+        for node in &nodes {
+            let status = node.client.get_status().await?;
+            let member_count = status["members"].as_array().map(Vec::len);
+            ensure!(member_count == Some(nodes.len()), "node {} reports {status}", node.index);
+            shard_count = status["shard_count"].as_f64().context("status has no shard_count")?;
+            owned_counts.push(node.client.get_metrics().await?.get_value("flotilla_owned_shards"));
+        }
+        let mean = shard_count / nodes.len() as f64;
+        let tolerance = (mean * BALANCE_TOLERANCE).max(1.0);
+        ensure!(
+            owned_counts.iter().sum::<f64>() == shard_count
+                && owned_counts.iter().all(|count| (count - mean).abs() <= tolerance),
+            "the nodes own {owned_counts:?} of {shard_count} shards"
+        );
+        Ok(())
+    }
+
+    /// Returns the sum of a metric over the started nodes.
+    pub async fn sum_metric(&self, series: &str) -> Result<f64> {
+        let nodes = self.get_started_nodes();
+        let metrics = try_join_all(nodes.iter().map(|node| node.client.get_metrics())).await?;
+        Ok(metrics.iter().map(|metrics| metrics.get_value(series)).sum())
+    }
+
+    /// Prints the end of each log to standard error.
+    pub fn print_logs(&self) {
+        let node_logs = self.get_nodes().into_iter().map(|node| node.log_path.clone());
+        for path in node_logs.chain([self.directory.join(STORE_LOG_NAME)]) {
+            let Ok(text) = std::fs::read_to_string(&path) else { continue };
+            let lines: Vec<_> = text.lines().collect();
+            let last_lines = &lines[lines.len().saturating_sub(PRINTED_LOG_LINE_COUNT)..];
+            eprintln!("---- {} ----\n{}", path.display(), last_lines.join("\n"));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill_all_nodes();
+        if std::thread::panicking() {
+            self.print_logs();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+use std::path::PathBuf;
+
+/// The admin token of every local cluster.
+pub const ADMIN_TOKEN: &str = "local-test-cluster-admin-token";
+
+/// An S3 server that the caller runs. Its bucket must exist.
+#[derive(Clone, Debug)]
+pub struct S3Endpoint {
+    pub url: String,
+    pub bucket: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The `flotilla` binary.
+    pub binary: PathBuf,
+    pub node_count: usize,
+    /// Further arguments of `flotilla node`.
+    pub node_flags: Vec<String>,
+    pub node_environment: Vec<(String, String)>,
+    /// Further arguments of the test store.
+    pub store_flags: Vec<String>,
+    /// Replaces the test store.
+    pub external_store: Option<S3Endpoint>,
+    /// Routes peer connections through proxies in this process, which `PeerNetwork` can cut.
+    pub has_peer_proxies: bool,
+    /// The CPUs of each node by index, in `taskset` syntax. Further nodes are not pinned.
+    pub node_cpu_lists: Vec<String>,
+    pub store_cpu_list: Option<String>,
+    /// Keeps logs and caches here instead of in a temporary directory.
+    pub output_directory: Option<PathBuf>,
+}
+
+impl ClusterConfig {
+    /// Uses the default settings of the product.
+    pub fn new(binary: impl Into<PathBuf>, node_count: usize) -> Self {
+        Self {
+            binary: binary.into(),
+            node_count,
+            node_flags: Vec::new(),
+            node_environment: Vec::new(),
+            store_flags: Vec::new(),
+            external_store: None,
+            has_peer_proxies: false,
+            node_cpu_lists: Vec::new(),
+            store_cpu_list: None,
+            output_directory: None,
+        }
+    }
+
+    /// Uses few shards and short checkpoint periods, so that a short test passes through every stage.
+    pub fn new_small(binary: impl Into<PathBuf>, node_count: usize) -> Self {
+        Self::new(binary, node_count)
+            .with_node_flag("--shard-count", "32")
+            .with_node_flag("--segment-period", "500ms")
+            .with_node_flag("--snapshot-period", "2s")
+    }
+
+    /// Sets the flag `name` of `flotilla node`, replacing an earlier value.
+    pub fn with_node_flag(mut self, name: &str, value: &str) -> Self {
+        match self.node_flags.iter().position(|flag| flag == name) {
+            Some(index) => self.node_flags[index + 1] = value.to_owned(),
+            None => self.node_flags.extend([name.to_owned(), value.to_owned()]),
+        }
+        self
+    }
+
+    pub fn with_peer_proxies(mut self) -> Self {
+        self.has_peer_proxies = true;
+        self
+    }
+}

@@ -1,0 +1,20 @@
+//! A local cluster of real processes for tests and benchmarks. It needs Linux, with `setpriv` and
+//! `taskset` from util-linux.
+
+mod client;
+mod cluster;
+mod config;
+mod network;
+mod node;
+mod process;
+mod subnet;
+mod wait;
+
+pub use client::{Client, Metrics, Response, build_execute_request, build_pipeline};
+pub use cluster::Cluster;
+pub use config::{ADMIN_TOKEN, ClusterConfig, S3Endpoint};
+pub use network::{LinkState, PeerNetwork};
+pub use node::{CacheState, Node, STORE_PREFIX};
+pub use process::ChildProcess;
+pub use subnet::Subnet;
+pub use wait::{WAIT_TIMEOUT, wait_until};

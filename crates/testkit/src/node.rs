@@ -1,0 +1,182 @@
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::subnet::{CLIENT_PORT, PEER_PORT, PROXY_PORT};
+use crate::{
+    ADMIN_TOKEN, ChildProcess, Client, ClusterConfig, PeerNetwork, S3Endpoint, wait_until,
+};
+
+/// The key prefix of the cluster in its bucket.
+pub const STORE_PREFIX: &str = "data";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheState {
+    Kept,
+    Deleted,
+}
+
+/// One node. Its addresses and its log file stay the same across restarts.
+pub struct Node {
+    pub index: usize,
+    /// A client with the admin token.
+    pub client: Client,
+    pub client_address: SocketAddr,
+    /// The advertised address, by which the admin API names the node.
+    pub peer_address: String,
+    /// Names the node at the test store.
+    pub access_key_id: String,
+    pub cache_directory: PathBuf,
+    pub log_path: PathBuf,
+    ip: Ipv4Addr,
+    command: Command,
+    cpu_list: Option<String>,
+    network: Option<PeerNetwork>,
+    process: Mutex<Option<ChildProcess>>,
+    proxy: Mutex<Option<AbortOnDropHandle<()>>>,
+}
+
+impl Node {
+    pub(crate) fn new(
+        index: usize,
+        ip: Ipv4Addr,
+        config: &ClusterConfig,
+        store: S3Endpoint,
+        directory: &Path,
+        network: Option<PeerNetwork>,
+    ) -> Self {
+        let client_address = SocketAddr::from((ip, CLIENT_PORT));
+        let advertised_port = if network.is_some() { PROXY_PORT } else { PEER_PORT };
+        let peer_address = format!("{ip}:{advertised_port}");
+        let cache_directory = directory.join(format!("node-{index}-cache"));
+        let mut command = Command::new(&config.binary);
+        command
+            .args(["node", "--store", &format!("s3://{}/{STORE_PREFIX}", store.bucket)])
+            .args(["--listen", &client_address.to_string()])
+            .args(["--peer-listen", &format!("{ip}:{PEER_PORT}"), "--advertise", &peer_address])
+            .arg("--cache-dir")
+            .arg(&cache_directory)
+            .args(&config.node_flags);
+        // The caller's AWS settings must never redirect a test to a real bucket.
+        for (name, _) in std::env::vars_os() {
+            if name.as_encoded_bytes().starts_with(b"AWS_") {
+                command.env_remove(name);
+            }
+        }
+        command
+            .env("AWS_ENDPOINT_URL", &store.url)
+            .env("AWS_REGION", "us-east-1")
+            .env("AWS_ACCESS_KEY_ID", &store.access_key_id)
+            .env("AWS_SECRET_ACCESS_KEY", &store.secret_access_key)
+            .env("FLOTILLA_ADMIN_TOKEN", ADMIN_TOKEN)
+            .envs(config.node_environment.iter().cloned());
+        Self {
+            index,
+            client: Client::new(format!("http://{client_address}"), Some(ADMIN_TOKEN)),
+            client_address,
+            peer_address,
+            access_key_id: store.access_key_id,
+            cache_directory,
+            log_path: directory.join(format!("node-{index}.log")),
+            ip,
+            command,
+            cpu_list: config.node_cpu_lists.get(index).cloned(),
+            network,
+            process: Mutex::default(),
+            proxy: Mutex::default(),
+        }
+    }
+
+    /// Starts the process of a stopped node, without waiting for its health check.
+    pub async fn start(&self, cache_state: CacheState) -> Result<()> {
+        ensure!(!self.is_started(), "node {} is already started", self.index);
+        if cache_state == CacheState::Deleted && self.cache_directory.exists() {
+            std::fs::remove_dir_all(&self.cache_directory)?;
+        }
+        if let Some(network) = &self.network {
+            // The runtime closes the previous listener asynchronously.
+            let start_proxy = || async { Ok(network.start_proxy(self.ip).await?) };
+            *self.proxy.lock() = Some(wait_until("the proxy port is free", start_proxy).await?);
+        }
+        let process = ChildProcess::spawn(&self.command, &self.log_path, self.cpu_list.as_deref())?;
+        *self.process.lock() = Some(process);
+        Ok(())
+    }
+
+    /// Returns whether the node was started and has not been stopped through this value.
+    pub fn is_started(&self) -> bool {
+        self.process.lock().is_some()
+    }
+
+    pub fn get_pid(&self) -> Option<u32> {
+        self.process.lock().as_ref().map(ChildProcess::get_pid)
+    }
+
+    /// Fails if the process of a started node has exited.
+    pub fn check_process(&self) -> Result<()> {
+        match self.get_exit_status() {
+            Some(status) => Err(anyhow!("node {} exited with {status}", self.index)),
+            None => Ok(()),
+        }
+    }
+
+    /// Sends SIGKILL and waits for the exit.
+    pub fn kill(&self) {
+        self.proxy.lock().take();
+        self.process.lock().take();
+    }
+
+    /// Sends SIGTERM and waits for the exit.
+    pub async fn terminate(&self) -> Result<ExitStatus> {
+        self.send_signal(Signal::TERM);
+        self.wait_for_exit().await
+    }
+
+    pub async fn wait_for_exit(&self) -> Result<ExitStatus> {
+        let condition = format!("node {} exits", self.index);
+        let get_status = || async { self.get_exit_status().context("the process is running") };
+        let status = wait_until(&condition, get_status).await?;
+        self.kill();
+        Ok(status)
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause(&self) {
+        self.send_signal(Signal::STOP);
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self) {
+        self.send_signal(Signal::CONT);
+    }
+
+    /// Waits until `/health` returns 200. Fails at once if the process exits.
+    pub async fn wait_until_healthy(&self) -> Result<()> {
+        let check = || async {
+            match self.check_process() {
+                Ok(()) => self.client.check_health().await.map(Ok),
+                exited => Ok(exited),
+            }
+        };
+        wait_until(&format!("node {} is healthy", self.index), check).await?
+    }
+
+    pub fn read_log(&self) -> String {
+        String::from_utf8_lossy(&std::fs::read(&self.log_path).unwrap_or_default()).into_owned()
+    }
+
+    pub(crate) fn send_signal(&self, signal: Signal) {
+        if let Some(process) = self.process.lock().as_mut() {
+            process.send_signal(signal);
+        }
+    }
+
+    fn get_exit_status(&self) -> Option<ExitStatus> {
+        self.process.lock().as_mut()?.get_exit_status()
+    }
+}
