@@ -1,0 +1,18 @@
+//! The production `Platform`, on Linux. `journal/threading.md` explains the choice of threads.
+
+mod blocking;
+mod clock;
+mod platform;
+mod priority;
+
+pub use platform::SystemPlatform;
+
+/// Makes a panic on any thread end the process. A node whose task has died may hold inconsistent
+/// state and still answer pings, whereas the shards of a dead node are taken over.
+pub fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic_info| {
+        print_panic(panic_info);
+        std::process::abort();
+    }));
+}
