@@ -1,8 +1,152 @@
-//! The `node` command.
+//! The `node` command: checks the settings, opens the cluster, and starts the supervisor.
 
-#[derive(clap::Args)]
-pub struct NodeArguments {}
+mod arguments;
+mod cache_file;
+mod logging;
+mod supervisor;
 
-pub fn run_node(_arguments: NodeArguments) -> anyhow::Result<()> {
-    todo!()
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use flotilla_node::{NodeServices, open_cluster};
+use flotilla_peer::{PeerKey, TcpTransport};
+use flotilla_runtime::Runtime;
+use flotilla_server::{
+    AdminToken, Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener,
+    load_tls_acceptor,
+};
+use flotilla_system::{SystemPlatform, abort_on_panic};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+pub use arguments::NodeArguments;
+use supervisor::Supervisor;
+
+use crate::signals::StopSignals;
+use crate::store_arguments::{connect_store, describe_store, read_variable};
+
+pub const ADMIN_TOKEN_VARIABLE: &str = "FLOTILLA_ADMIN_TOKEN";
+
+/// An idle connection takes about 20 KB.
+const MAX_CONNECTION_COUNT: u64 = 32_768;
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    abort_on_panic();
+    crate::dev::exit_with_parent()?;
+    logging::start_logging(&arguments.log)?;
+    let platform = SystemPlatform::new().context("cannot start threads")?;
+    let runtime = Runtime::new(platform.clone());
+    platform.run_main(async {
+        let drain_request = CancellationToken::new();
+        let mut signals = StopSignals::register()?;
+        let forced_stop = async {
+            signals.wait_for_signal().await;
+            drain_request.cancel();
+            signals.wait_for_signal().await;
+        };
+        tokio::select! {
+            result = serve_node(&arguments, &runtime, &drain_request) => result,
+            () = forced_stop => anyhow::bail!("a second signal interrupted the drain"),
+        }
+    })
+}
+
+/// Everything local is checked before the first store request, which may initialize a cluster.
+async fn serve_node(
+    arguments: &NodeArguments,
+    runtime: &Runtime,
+    drain_request: &CancellationToken,
+) -> Result<()> {
+    let admin_token = read_admin_token()?;
+    let client_port = &arguments.client_port;
+    let external_key = client_port.jwt_key_file.as_ref().map(|path| {
+        let read_key = || anyhow::Ok(ExternalKey::parse(&std::fs::read_to_string(path)?)?);
+        read_key().with_context(|| format!("cannot use --jwt-key-file {}", path.display()))
+    });
+    let external_key = external_key.transpose()?;
+    let tls_paths = client_port.tls_cert.as_ref().zip(client_port.tls_key.as_ref());
+    let tls_acceptor = tls_paths.map(|(chain, key)| load_tls_acceptor(chain, key)).transpose()?;
+    ensure!(
+        arguments.advertise.is_some() || !arguments.peer_listen.ip().is_unspecified(),
+        "other nodes cannot connect to --peer-listen {}: pass --advertise HOST:PORT",
+        arguments.peer_listen
+    );
+
+    let descriptor_limit = raise_descriptor_limit();
+    let exporter = MetricsExporter::install(runtime)?;
+    let store = connect_store(&arguments.store, arguments.instance_credentials)?;
+    let (cache_file, _directory_lock) = cache_file::open_cache_file(&arguments.cache_dir)
+        .with_context(|| format!("cannot use --cache-dir {}", arguments.cache_dir.display()))?;
+    let client_listener = bind_port("--listen", arguments.listen)?;
+    let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;
+    let bound_peer_address = peer_listener.local_addr()?.to_string();
+    let peer_address = arguments.advertise.clone().unwrap_or(bound_peer_address);
+    let node_config = arguments.tuning.build_config(peer_address)?;
+
+    let opening = open_cluster(runtime, &store, arguments.shard_count);
+    let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
+    let cluster = cluster
+        .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
+
+    let scheme = if tls_acceptor.is_some() { "https" } else { "http" };
+    let url = format!("{scheme}://{}", client_listener.local_addr()?);
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        url,
+        peer_address = node_config.peer_address,
+        store = arguments.store,
+        shard_count = cluster.shard_count,
+        "opened the cluster"
+    );
+    crate::dev::announce_url(&url);
+
+    let peer_key = PeerKey::derive(&cluster.secret);
+    let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
+    let server_config = ServerConfig {
+        authenticator: Authenticator::new(admin_token, &cluster, external_key),
+        exporter,
+        has_private_metrics: client_port.private_metrics,
+        domain: client_port.domain.clone(),
+        tls_acceptor,
+        // Clients must not take the descriptors that the store and the peers need.
+        max_connection_count: (descriptor_limit / 4 * 3).min(MAX_CONNECTION_COUNT) as usize,
+        drain_request: drain_request.clone(),
+    };
+    let supervisor = Supervisor {
+        services: NodeServices {
+            runtime: runtime.clone(),
+            store,
+            transport: Arc::new(transport),
+            cache_device: Arc::new(cache_file),
+            cluster,
+        },
+        node_config,
+        server_config: Arc::new(server_config),
+        peer_listener,
+        peer_key,
+        drain_timeout: arguments.drain_timeout.into(),
+    };
+    supervisor.run_incarnations(client_listener).await
+}
+
+fn read_admin_token() -> Result<AdminToken> {
+    let token = read_variable(ADMIN_TOKEN_VARIABLE).with_context(|| {
+        format!("{ADMIN_TOKEN_VARIABLE} is not set: generate a token with `openssl rand -hex 32`")
+    })?;
+    token.trim().parse().with_context(|| format!("{ADMIN_TOKEN_VARIABLE} is invalid"))
+}
+
+fn bind_port(flag: &str, address: SocketAddr) -> Result<TcpListener> {
+    bind_listener(address).with_context(|| format!("cannot listen on {flag} {address}"))
+}
+
+/// Raises the limit on open descriptors as far as allowed, and returns it.
+fn raise_descriptor_limit() -> u64 {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open descriptors");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

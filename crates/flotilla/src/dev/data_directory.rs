@@ -1,0 +1,51 @@
+//! The directory in which `flotilla dev` keeps the store, the caches, the logs and the token.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+
+pub struct DataDirectory {
+    path: PathBuf,
+    /// Its lock keeps a second `flotilla dev` out.
+    token_file: File,
+}
+
+impl DataDirectory {
+    pub fn open(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path.join("logs"))?;
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let token_file = options.open(path.join("admin-token"))?;
+        match token_file.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another `flotilla dev` is using it"),
+            result => result?,
+        }
+        Ok(Self { path: path.to_owned(), token_file })
+    }
+
+    /// Returns the token of earlier runs, or generates and stores one.
+    pub fn load_token(&mut self) -> Result<String> {
+        let mut token = String::new();
+        self.token_file.read_to_string(&mut token)?;
+        if token.is_empty() {
+            token = format!("{:032x}", rand::random::<u128>());
+            writeln!(self.token_file, "{token}")?;
+        }
+        Ok(token.trim().to_owned())
+    }
+
+    pub fn get_store_path(&self) -> PathBuf {
+        self.path.join("store")
+    }
+
+    pub fn get_cache_path(&self, node_name: &str) -> PathBuf {
+        self.path.join("cache").join(node_name)
+    }
+
+    pub fn get_log_path(&self) -> PathBuf {
+        self.path.join("logs")
+    }
+}

@@ -1,0 +1,179 @@
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use flotilla_format::DEFAULT_SHARD_COUNT;
+use flotilla_node::NodeConfig;
+use humantime::Duration as DurationText;
+
+use super::logging::LogArguments;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Environment:
+  FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database (required)
+  AWS_ENDPOINT_URL       Endpoint of the store [default: AWS]
+  AWS_REGION             [default: us-east-1]
+  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
+
+SIGTERM or SIGINT drains the node. A second signal ends it at once.")]
+pub struct NodeArguments {
+    /// Location of the cluster; the first node initializes an empty prefix
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    pub store: String,
+
+    /// IP:PORT for clients
+    #[arg(long, value_name = "ADDRESS", value_parser = resolve_address)]
+    pub listen: SocketAddr,
+
+    /// IP:PORT for other nodes
+    #[arg(long, value_name = "ADDRESS", value_parser = resolve_address)]
+    pub peer_listen: SocketAddr,
+
+    /// Address at which other nodes reach this one [default: --peer-listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_host_and_port)]
+    pub advertise: Option<String>,
+
+    /// Directory for the disk cache, which holds nothing durable
+    #[arg(long, value_name = "DIR")]
+    pub cache_dir: PathBuf,
+
+    /// Use the machine's or pod's AWS role instead of AWS_ACCESS_KEY_ID
+    #[arg(long)]
+    pub instance_credentials: bool,
+
+    /// Number of shards, if this node initializes the cluster
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_SHARD_COUNT)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=65_536))]
+    pub shard_count: u32,
+
+    /// Time after which a drain is abandoned, and other nodes take over the remaining shards
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_period)]
+    pub drain_timeout: DurationText,
+
+    #[command(flatten)]
+    pub client_port: ClientPortArguments,
+
+    #[command(flatten)]
+    pub tuning: TuningArguments,
+
+    #[command(flatten)]
+    pub log: LogArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Client port")]
+pub struct ClientPortArguments {
+    /// Select the database NAME by the host NAME.DOMAIN
+    #[arg(long)]
+    pub domain: Option<String>,
+
+    /// Also accept JWTs that this Ed25519 public key verifies (PEM or URL-safe base64)
+    #[arg(long, value_name = "FILE")]
+    pub jwt_key_file: Option<PathBuf>,
+
+    /// Serve TLS with this certificate chain (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_cert: Option<PathBuf>,
+
+    /// Private key of --tls-cert (PEM)
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    pub tls_key: Option<PathBuf>,
+
+    /// Require the admin token for /metrics
+    #[arg(long)]
+    pub private_metrics: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tuning")]
+pub struct TuningArguments {
+    /// Minimum time between log uploads; longer means fewer store requests and slower commits
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value_t = get_defaults().batch_interval.into())]
+    batch_interval: DurationText,
+
+    /// Serve reads without a store request for this long after one; relies on clock rates, and
+    /// delays each takeover by as much
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(default_value_t = get_defaults().read_lease.into())]
+    read_lease: DurationText,
+
+    /// Period of segments, which bounds the log that a takeover scans
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().segment_period.into())]
+    segment_period: DurationText,
+
+    /// Longest time until a commit is in a snapshot, which bounds what a takeover replays
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().snapshot_period.into())]
+    snapshot_period: DurationText,
+
+    /// How long a request waits for its owner and for the store
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().request_timeout.into())]
+    request_timeout: DurationText,
+
+    /// Limit on commits that are not yet in snapshots; writers wait at the limit
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().max_backlog_bytes))]
+    max_backlog: ByteSize,
+
+    /// Size of the page cache in memory
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().memory_cache_bytes))]
+    memory_cache: ByteSize,
+
+    /// Size of the page cache in --cache-dir
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().disk_cache_bytes))]
+    disk_cache: ByteSize,
+}
+
+impl TuningArguments {
+    pub fn build_config(&self, peer_address: String) -> Result<NodeConfig> {
+        ensure!(self.max_backlog.as_u64() > 0, "--max-backlog must be greater than 0");
+        Ok(NodeConfig {
+            batch_interval: self.batch_interval.into(),
+            read_lease: self.read_lease.into(),
+            segment_period: self.segment_period.into(),
+            snapshot_period: self.snapshot_period.into(),
+            request_timeout: self.request_timeout.into(),
+            max_backlog_bytes: self.max_backlog.as_u64(),
+            memory_cache_bytes: self.memory_cache.as_u64(),
+            disk_cache_bytes: self.disk_cache.as_u64(),
+            ..NodeConfig::new(peer_address)
+        })
+    }
+}
+
+fn get_defaults() -> NodeConfig {
+    NodeConfig::new(String::new())
+}
+
+fn parse_duration(text: &str) -> Result<DurationText> {
+    let duration: DurationText = text.parse()?;
+    ensure!(*duration <= Duration::from_secs(86_400), "expected a duration of at most 24h");
+    Ok(duration)
+}
+
+fn parse_period(text: &str) -> Result<DurationText> {
+    let duration = parse_duration(text)?;
+    ensure!(*duration >= Duration::from_millis(1), "expected a duration of at least 1ms");
+    Ok(duration)
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)?;
+    addresses.next().ok_or_else(|| anyhow::anyhow!("the host has no IP address"))
+}
+
+fn parse_host_and_port(text: &str) -> Result<String> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        let is_host_character = |c: char| c.is_ascii_alphanumeric() || "-_.:[]".contains(c);
+        !matches!(host, "" | "0.0.0.0" | "[::]")
+            && host.chars().all(is_host_character)
+            && port.parse::<u16>().is_ok_and(|port| port > 0)
+    });
+    ensure!(is_valid, "expected the HOST:PORT at which other nodes reach this one");
+    Ok(text.to_owned())
+}

@@ -1,0 +1,92 @@
+//! Runs one incarnation after another, until the node is drained.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use flotilla_node::{Node, NodeConfig, NodeServices};
+use flotilla_peer::{PeerKey, serve_peers};
+use flotilla_server::{Server, ServerConfig};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+/// The time in which a keep-alive client can send one more request and be told to reconnect. A
+/// request that crosses the close of its connection fails with an unknown outcome.
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The time in which a fenced incarnation's errors are sent to their clients.
+const FENCED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub struct Supervisor {
+    pub services: NodeServices,
+    pub node_config: NodeConfig,
+    pub server_config: Arc<ServerConfig>,
+    pub peer_listener: std::net::TcpListener,
+    pub peer_key: PeerKey,
+    pub drain_timeout: Duration,
+}
+
+impl Supervisor {
+    /// The listeners stay open between incarnations, so new connections wait and are not refused.
+    pub async fn run_incarnations(&self, client_listener: TcpListener) -> Result<()> {
+        let client_listener = Arc::new(client_listener);
+        let runtime = &self.services.runtime;
+        let drain_request = &self.server_config.drain_request;
+        loop {
+            let start = Node::start(self.services.clone(), self.node_config.clone());
+            let Some(node) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
+            let incarnation = node.get_status().incarnation;
+            tracing::info!(%incarnation, "started an incarnation");
+            let peer_runtime = runtime.create_child();
+            serve_peers(
+                &peer_runtime,
+                self.peer_listener.try_clone()?,
+                &self.peer_key,
+                node.clone(),
+            )
+            .context("cannot serve the peer port")?;
+            let config = self.server_config.clone();
+            let server = Server::start(runtime, config, node.clone(), client_listener.clone());
+
+            if drain_request.run_until_cancelled(node.wait_until_stopped()).await.is_none() {
+                drop(client_listener);
+                return self.drain_node(&node, server).await;
+            }
+            tracing::warn!(%incarnation, "the incarnation was fenced; closing its connections");
+            server.stop(Duration::ZERO, FENCED_RESPONSE_TIMEOUT).await;
+            peer_runtime.cancel();
+            discard_backlog(&client_listener);
+        }
+    }
+
+    async fn drain_node(&self, node: &Arc<Node>, server: Server) -> Result<()> {
+        tracing::info!("draining");
+        let drain = async {
+            run_until_stopped(node, node.drain()).await;
+            server.stop(DRAIN_IDLE_TIMEOUT, self.drain_timeout / 2).await;
+            run_until_stopped(node, node.leave()).await;
+        };
+        if timeout(self.drain_timeout, drain).await.is_err() {
+            bail!(
+                "the drain did not finish within --drain-timeout {:?}; other nodes will take over",
+                self.drain_timeout
+            );
+        }
+        tracing::info!("left the cluster");
+        Ok(())
+    }
+}
+
+/// A node that is fenced while it drains has nothing left to hand over.
+async fn run_until_stopped(node: &Node, step: impl Future<Output = ()>) {
+    tokio::select! {
+        biased;
+        () = step => {}
+        () = node.wait_until_stopped() => {}
+    }
+}
+
+/// Closes the connections that the fenced incarnation had not accepted. Their requests may have
+/// waited through a pause of the process, and must not run after their clients' later ones.
+fn discard_backlog(listener: &TcpListener) {
+    while rustix::net::accept(listener).is_ok() {}
+}

@@ -1,0 +1,136 @@
+//! Decides what a bearer token may do.
+
+mod claims;
+mod keys;
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use aws_lc_rs::{constant_time, digest};
+use axum::http::{HeaderMap, header};
+use flotilla_format::{ClusterRecord, DatabaseName};
+use flotilla_node::{Credential, DatabaseInfo};
+use quick_cache::sync::Cache;
+
+pub use claims::Access;
+use claims::{Claims, Grant};
+pub use keys::ExternalKey;
+use keys::TokenKeys;
+
+use crate::error::{ApiError, SetupError};
+
+/// Any node gets any request, so the cache holds a token for each database of a large cluster.
+const CACHED_TOKEN_COUNT: usize = 500_000;
+const MAX_TOKEN_BYTES: usize = 8 << 10;
+
+/// The token that is valid for the admin API and for every database.
+#[derive(Clone)]
+pub struct AdminToken(String);
+
+impl FromStr for AdminToken {
+    type Err = SetupError;
+
+    fn from_str(token: &str) -> Result<Self, Self::Err> {
+        if token.is_empty() || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let message = "the admin token must be 1 or more ASCII characters without whitespace";
+            return Err(SetupError(message.to_owned()));
+        }
+        Ok(Self(token.to_owned()))
+    }
+}
+
+pub struct Authenticator {
+    admin_token: AdminToken,
+    keys: TokenKeys,
+    /// The grants of verified tokens, by a digest of the database name and the token.
+    grants: Cache<[u8; 16], Grant>,
+}
+
+impl Authenticator {
+    pub fn new(
+        admin_token: AdminToken,
+        cluster: &ClusterRecord,
+        external_key: Option<ExternalKey>,
+    ) -> Self {
+        let keys = TokenKeys::derive(&cluster.secret, external_key);
+        Self { admin_token, keys, grants: Cache::new(CACHED_TOKEN_COUNT) }
+    }
+
+    /// Checks all but revocation, which only the database's owner knows.
+    pub(crate) fn authenticate(
+        &self,
+        token: &str,
+        database: &DatabaseName,
+        unix_time: Duration,
+    ) -> Result<Credential, ApiError> {
+        if self.is_admin_token(token) {
+            return Ok(Credential::Admin);
+        }
+        let cache_key = compute_cache_key(database, token);
+        if let Some(grant) = self.grants.get(&cache_key) {
+            return grant.get_credential(unix_time);
+        }
+        let grant = self.verify_token(token)?.find_grant(database, unix_time)?;
+        self.grants.insert(cache_key, grant);
+        grant.get_credential(unix_time)
+    }
+
+    pub(crate) fn authenticate_admin(&self, token: &str) -> Result<(), ApiError> {
+        if self.is_admin_token(token) {
+            return Ok(());
+        }
+        self.verify_token(token)?;
+        Err(ApiError::new(403, "FORBIDDEN", "this route requires the admin token"))
+    }
+
+    pub(crate) fn issue_token(
+        &self,
+        database: &DatabaseInfo,
+        access: Access,
+        unix_time: Duration,
+        lifetime: Option<Duration>,
+    ) -> String {
+        self.keys.sign_claims(&Claims::new(database, access, unix_time, lifetime))
+    }
+
+    fn is_admin_token(&self, token: &str) -> bool {
+        constant_time::verify_slices_are_equal(token.as_bytes(), self.admin_token.0.as_bytes())
+            .is_ok()
+    }
+
+    fn verify_token(&self, token: &str) -> Result<claims::VerifiedClaims, ApiError> {
+        if token.is_empty() {
+            let message = "the request has no token: send the header Authorization: Bearer TOKEN";
+            return Err(ApiError::new(401, "AUTH_MISSING", message));
+        }
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(build_token_error(format!("it is longer than {MAX_TOKEN_BYTES} bytes")));
+        }
+        self.keys.verify_token(token)
+    }
+}
+
+fn build_token_error(reason: impl std::fmt::Display) -> ApiError {
+    ApiError::new(401, "AUTH_INVALID", format!("the token is invalid: {reason}"))
+}
+
+fn compute_cache_key(database: &DatabaseName, token: &str) -> [u8; 16] {
+    let mut context = digest::Context::new(&digest::SHA256);
+    // A database name contains no space, so the concatenation is unambiguous.
+    for part in [database.as_str(), " ", token] {
+        context.update(part.as_bytes());
+    }
+    *context.finish().as_ref().first_chunk().expect("a SHA-256 digest has 32 bytes")
+}
+
+/// Returns the token of the `Authorization` header, or an empty string. The scheme `Basic` is what
+/// tools for sqld's admin API send, with the token unencoded.
+pub fn get_bearer_token(headers: &HeaderMap) -> &str {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let is_known =
+        |scheme: &str| ["bearer", "basic"].iter().any(|s| scheme.eq_ignore_ascii_case(s));
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if is_known(scheme) => token.trim(),
+        _ => "",
+    }
+}

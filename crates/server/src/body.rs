@@ -1,0 +1,137 @@
+//! Reads request bodies within the limits on size, time and memory.
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use http_body_util::BodyExt;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use tokio::time::{Instant, timeout_at};
+
+use crate::budget::{MemoryBudget, Reservation};
+use crate::error::ApiError;
+use crate::limits::{
+    CHUNK_BYTES, MAX_ADMIN_REQUEST_BYTES, MAX_REQUEST_BYTES, get_transfer_timeout,
+};
+
+/// Collects a request of at most `MAX_REQUEST_BYTES` in one buffer that the budget covers.
+pub struct RequestBuffer<'a> {
+    budget: &'a Arc<MemoryBudget>,
+    database: &'a DatabaseName,
+    reservation: Option<Reservation>,
+    bytes: Vec<u8>,
+}
+
+impl<'a> RequestBuffer<'a> {
+    pub fn new(budget: &'a Arc<MemoryBudget>, database: &'a DatabaseName) -> Self {
+        Self { budget, database, reservation: None, bytes: Vec::new() }
+    }
+
+    /// Makes room for `byte_count` more bytes. A request of unknown length grows in three steps,
+    /// which bounds the copying.
+    pub async fn reserve_bytes(&mut self, byte_count: u64) -> Result<(), ApiError> {
+        let length = check_length(byte_count.saturating_add(self.bytes.len() as u64))?;
+        if self.reservation.is_some() && length <= self.bytes.capacity() {
+            return Ok(());
+        }
+        let steps = [CHUNK_BYTES, 16 * CHUNK_BYTES, MAX_REQUEST_BYTES];
+        let step = steps.into_iter().find(|step| self.reservation.is_some() && *step >= length);
+        let capacity = step.unwrap_or(length);
+        let reservation = self.budget.reserve_request(self.database, capacity).await?;
+        let previous_bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(capacity));
+        self.append_bytes(&previous_bytes).await;
+        self.reservation = Some(reservation);
+        Ok(())
+    }
+
+    /// Appends `bytes`, for which room has been made. Yields after each `CHUNK_BYTES`, so that a
+    /// large request does not delay the other tasks of its thread.
+    pub async fn append_bytes(&mut self, bytes: &[u8]) {
+        for chunk in bytes.chunks(CHUNK_BYTES) {
+            let chunk_count = self.bytes.len() / CHUNK_BYTES;
+            self.bytes.extend_from_slice(chunk);
+            if self.bytes.len() / CHUNK_BYTES > chunk_count {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        match self.reservation {
+            Some(reservation) => reservation.attach_to(self.bytes),
+            None => Bytes::new(),
+        }
+    }
+}
+
+fn check_length(length: u64) -> Result<usize, ApiError> {
+    let length = usize::try_from(length).ok().filter(|length| *length <= MAX_REQUEST_BYTES);
+    length.ok_or_else(|| build_size_error(MAX_REQUEST_BYTES))
+}
+
+fn build_size_error(max_bytes: usize) -> ApiError {
+    let message = format!("the request is larger than the limit of {max_bytes} bytes");
+    ApiError::new(413, "REQUEST_TOO_LARGE", message)
+}
+
+/// Reads the chunks of a body, and fails if the client sends them too slowly.
+pub struct BodyReader {
+    body: Body,
+    start_time: Instant,
+    byte_count: usize,
+}
+
+impl BodyReader {
+    pub fn new(body: Body) -> Self {
+        Self { body, start_time: Instant::now(), byte_count: 0 }
+    }
+
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ApiError> {
+        if self.body.is_end_stream() {
+            return Ok(None);
+        }
+        let deadline = self.start_time + get_transfer_timeout(self.byte_count);
+        let frame = timeout_at(deadline, self.body.frame()).await.map_err(|_| {
+            let message = format!("the request body timed out after {} bytes", self.byte_count);
+            ApiError::new(408, "REQUEST_TIMEOUT", message)
+        })?;
+        let frame = frame.transpose().map_err(|error| {
+            ApiError::from_invalid_request(format!("the request body is incomplete: {error}"))
+        })?;
+        // The only other kind of frame holds the trailers, which end the body.
+        let chunk = frame.and_then(|frame| frame.into_data().ok());
+        self.byte_count += chunk.as_ref().map_or(0, Bytes::len);
+        Ok(chunk)
+    }
+}
+
+/// Reads a Hrana request, which counts against the database's budget until it is dropped.
+pub async fn read_sql_body(
+    budget: &Arc<MemoryBudget>,
+    database: &DatabaseName,
+    body: Body,
+) -> Result<Bytes, ApiError> {
+    let mut buffer = RequestBuffer::new(budget, database);
+    buffer.reserve_bytes(body.size_hint().lower()).await?;
+    let mut reader = BodyReader::new(body);
+    while let Some(chunk) = reader.read_chunk().await? {
+        buffer.reserve_bytes(chunk.len() as u64).await?;
+        buffer.append_bytes(&chunk).await;
+    }
+    Ok(buffer.into_bytes())
+}
+
+/// Reads the JSON body of an admin request, whatever its content type. No body means `{}`.
+pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiError> {
+    let mut reader = BodyReader::new(body);
+    let mut bytes = Vec::new();
+    while let Some(chunk) = reader.read_chunk().await? {
+        if bytes.len() + chunk.len() > MAX_ADMIN_REQUEST_BYTES {
+            return Err(build_size_error(MAX_ADMIN_REQUEST_BYTES));
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    serde_json::from_slice(if bytes.is_empty() { b"{}" } else { &bytes }).map_err(|error| {
+        ApiError::from_invalid_request(format!("the request body is invalid: {error}"))
+    })
+}

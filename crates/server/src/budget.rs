@@ -1,0 +1,169 @@
+//! Bounds the memory of buffered requests and responses, per database and for the node.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::error::ApiError;
+use crate::limits::CHUNK_BYTES;
+
+/// The cost of a request apart from its body, so that the budget also bounds the request count.
+const OVERHEAD_BYTES: usize = 4 << 10;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The usage up to which a class of buffers is admitted. Each class leaves headroom for the next,
+/// so large requests never exclude responses, and large buffers never exclude small ones.
+#[derive(Clone, Copy)]
+struct Ceiling {
+    database_bytes: usize,
+    node_bytes: usize,
+}
+
+const LARGE_REQUEST: Ceiling = Ceiling { database_bytes: 96 << 20, node_bytes: 384 << 20 };
+const LARGE_RESPONSE: Ceiling = Ceiling { database_bytes: 160 << 20, node_bytes: 512 << 20 };
+const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 224 << 20, node_bytes: 768 << 20 };
+
+/// A database that holds more than this may use only half of a class's `node_bytes`, so that a few
+/// databases cannot exclude all others.
+const HEAVY_USAGE_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+struct Usage {
+    node_bytes: usize,
+    database_bytes: HashMap<DatabaseName, usize>,
+}
+
+#[derive(Default)]
+pub struct MemoryBudget {
+    usage: Mutex<Usage>,
+    large_release: Notify,
+}
+
+/// A part of the budget, which is returned on drop.
+pub struct Reservation {
+    budget: Arc<MemoryBudget>,
+    database: DatabaseName,
+    byte_count: usize,
+}
+
+impl MemoryBudget {
+    pub fn get_used_bytes(&self) -> usize {
+        self.usage.lock().node_bytes
+    }
+
+    /// Reserves memory for a request body. A large one waits up to `WAIT_TIMEOUT` for it.
+    pub async fn reserve_request(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        body_bytes: usize,
+    ) -> Result<Reservation, ApiError> {
+        let reservation = if body_bytes <= CHUNK_BYTES {
+            self.try_reserve(database, body_bytes + OVERHEAD_BYTES, SMALL_REQUEST)
+        } else {
+            tokio::time::timeout(WAIT_TIMEOUT, self.reserve_large(database, body_bytes)).await.ok()
+        };
+        reservation.ok_or_else(|| {
+            let message = format!(
+                "no buffer is free for a request of {body_bytes} bytes to database {database}: \
+                 too many requests or unread responses are in progress"
+            );
+            ApiError::new(429, "TOO_MANY_REQUESTS", message)
+        })
+    }
+
+    /// Counts `body` against the budget until it is dropped. A large body that does not fit is
+    /// discarded, since waiting would keep it in memory. A small one is bounded by its connection.
+    pub fn hold_response(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        body: Bytes,
+    ) -> Result<Bytes, ApiError> {
+        if body.len() <= CHUNK_BYTES {
+            return Ok(body);
+        }
+        let Some(reservation) = self.try_reserve(database, body.len(), LARGE_RESPONSE) else {
+            let message = format!(
+                "the request was executed, but no buffer is free for its response of {} bytes: \
+                 too many unread responses are in progress",
+                body.len()
+            );
+            return Err(ApiError::new(503, "OUTCOME_UNKNOWN", message));
+        };
+        Ok(reservation.attach_to(body))
+    }
+
+    async fn reserve_large(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        byte_count: usize,
+    ) -> Reservation {
+        loop {
+            let release = self.large_release.notified();
+            match self.try_reserve(database, byte_count, LARGE_REQUEST) {
+                Some(reservation) => return reservation,
+                // Small releases are too frequent to signal, so they are polled.
+                None => drop(tokio::time::timeout(Duration::from_secs(1), release).await),
+            }
+        }
+    }
+
+    fn try_reserve(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        byte_count: usize,
+        ceiling: Ceiling,
+    ) -> Option<Reservation> {
+        let mut usage = self.usage.lock();
+        let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
+        let is_heavy = database_bytes > HEAVY_USAGE_BYTES;
+        let max_node_bytes = if is_heavy { ceiling.node_bytes / 2 } else { ceiling.node_bytes };
+        if database_bytes + byte_count > ceiling.database_bytes
+            || usage.node_bytes + byte_count > max_node_bytes
+        {
+            return None;
+        }
+        usage.node_bytes += byte_count;
+        usage.database_bytes.insert(database.clone(), database_bytes + byte_count);
+        Some(Reservation { budget: self.clone(), database: database.clone(), byte_count })
+    }
+}
+
+impl Reservation {
+    /// Returns `bytes`, which now keeps this reservation until its last clone is dropped.
+    pub fn attach_to(self, bytes: impl Into<Bytes>) -> Bytes {
+        Bytes::from_owner(ReservedBytes { bytes: bytes.into(), _reservation: self })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut usage = self.budget.usage.lock();
+        usage.node_bytes -= self.byte_count;
+        let database_bytes =
+            usage.database_bytes.get_mut(&self.database).expect("a reservation has a usage entry");
+        *database_bytes -= self.byte_count;
+        if *database_bytes == 0 {
+            usage.database_bytes.remove(&self.database);
+        }
+        drop(usage);
+        if self.byte_count > CHUNK_BYTES {
+            self.budget.large_release.notify_waiters();
+        }
+    }
+}
+
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,112 @@
+//! Accepts client connections for one incarnation, and closes them when it ends.
+
+mod http;
+mod socket;
+mod tls;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_node::Node;
+use flotilla_runtime::{Pool, Runtime};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+pub use tls::load_tls_acceptor;
+
+use crate::exporter::RequestMetrics;
+use crate::routes::build_router;
+use crate::state::{ServerConfig, ServerState};
+
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Call it on the foreground pool, whose threads then poll the listener.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// The client port of one incarnation. Call its methods on the foreground pool.
+pub struct Server {
+    state: Arc<ServerState>,
+    accept_task: JoinHandle<()>,
+}
+
+impl Server {
+    /// The port closes when the server and the caller have both dropped `listener`.
+    pub fn start(
+        runtime: &Runtime,
+        config: Arc<ServerConfig>,
+        node: Arc<Node>,
+        listener: Arc<TcpListener>,
+    ) -> Self {
+        let state = Arc::new(ServerState {
+            config,
+            node,
+            runtime: runtime.create_child(),
+            budget: Arc::default(),
+            metrics: RequestMetrics::register(),
+            stop_accepting: Default::default(),
+            close_idle: Default::default(),
+            connection_tasks: Default::default(),
+        });
+        let accept_task = tokio::spawn(accept_connections(state.clone(), listener));
+        Self { state, accept_task }
+    }
+
+    /// Stops accepting, and returns once every connection is closed. A connection closes after its
+    /// next response, which announces that. It is closed after `idle_timeout` if it is idle, and
+    /// after `request_timeout` in any case.
+    pub async fn stop(self, idle_timeout: Duration, request_timeout: Duration) {
+        let state = self.state;
+        state.stop_accepting.cancel();
+        self.accept_task.await.expect("the accept loop does not panic");
+        state.connection_tasks.close();
+        drop(tokio::time::timeout(idle_timeout, state.connection_tasks.wait()).await);
+        state.close_idle.cancel();
+        drop(tokio::time::timeout(request_timeout, state.connection_tasks.wait()).await);
+        state.runtime.cancel();
+        state.connection_tasks.wait().await;
+    }
+}
+
+async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
+    let router = build_router(state.clone());
+    while !state.stop_accepting.is_cancelled() {
+        if state.connection_tasks.len() >= state.config.max_connection_count {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        }
+        match state.stop_accepting.run_until_cancelled(listener.accept()).await {
+            None => break,
+            Some(Ok((stream, _))) => {
+                let (task_state, router) = (state.clone(), router.clone());
+                state.spawn_connection(async move {
+                    if let Err(error) = http::serve_connection(&task_state, &router, stream).await {
+                        tracing::debug!(%error, "a client connection failed");
+                    }
+                });
+            }
+            Some(Err(error)) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+impl ServerState {
+    /// Runs `task` as a connection, which `Server::stop` waits for or cancels.
+    pub fn spawn_connection(&self, task: impl Future<Output = ()> + Send + 'static) {
+        // A child has its own lock, so connections do not contend when they poll for cancellation.
+        let runtime = self.runtime.create_child();
+        runtime.spawn(Pool::Foreground, self.connection_tasks.track_future(task));
+    }
+}

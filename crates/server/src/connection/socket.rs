@@ -1,0 +1,171 @@
+//! A socket that times out slow clients and splits large writes.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::limits::{CHUNK_BYTES, SOCKET_TIMEOUT, get_transfer_timeout};
+
+/// How long input is discarded after a refusal. Closing a socket that has unread input resets the
+/// connection, and a client that is still sending its body would never see the error.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where the connection is in its current request. The HTTP service and the socket both update it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Idle,
+    /// Like `Idle`, after an error response whose request body may be unread.
+    Refused,
+    ReadingHeaders(Instant),
+    /// A handler or a WebSocket session reads, with its own timeouts.
+    Serving,
+    Lingering(Instant),
+}
+
+pub struct ClientSocket<S> {
+    stream: S,
+    phase: Arc<Mutex<Phase>>,
+    read_timer: Timer,
+    write_timer: Timer,
+    /// When a write first had to wait since the last completed flush.
+    blocked_time: Option<Instant>,
+    unflushed_bytes: usize,
+    must_yield: bool,
+}
+
+/// Allocated only when a socket has to wait, which is rare.
+#[derive(Default)]
+struct Timer(Option<Pin<Box<Sleep>>>);
+
+impl Timer {
+    fn poll_timeout<T>(&mut self, context: &mut Context, deadline: Instant) -> Poll<io::Result<T>> {
+        let sleep = self.0.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+        if sleep.deadline() != deadline {
+            sleep.as_mut().reset(deadline);
+        }
+        sleep.as_mut().poll(context).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl<S> ClientSocket<S> {
+    pub fn new(stream: S, phase: Arc<Mutex<Phase>>) -> Self {
+        Self {
+            stream,
+            phase,
+            read_timer: Timer::default(),
+            write_timer: Timer::default(),
+            blocked_time: None,
+            unflushed_bytes: 0,
+            must_yield: false,
+        }
+    }
+
+    fn poll_write_timeout<T>(&mut self, context: &mut Context) -> Poll<io::Result<T>> {
+        let blocked_time = *self.blocked_time.get_or_insert_with(|| {
+            self.unflushed_bytes = 0;
+            Instant::now()
+        });
+        let deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
+        self.write_timer.poll_timeout(context, deadline)
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let this = &mut *self;
+        let result = Pin::new(&mut this.stream).poll_read(context, buffer);
+        let mut phase = this.phase.lock();
+        match (&result, *phase) {
+            (Poll::Ready(_), Phase::Idle) => *phase = Phase::ReadingHeaders(Instant::now()),
+            (Poll::Pending, Phase::ReadingHeaders(start_time)) => {
+                return this.read_timer.poll_timeout(context, start_time + SOCKET_TIMEOUT);
+            }
+            _ => {}
+        }
+        result
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    /// Writes at most `CHUNK_BYTES` between two yields, although the kernel would take megabytes.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        if std::mem::take(&mut self.must_yield) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut bounded_slices = [IoSlice::new(&[]); 8];
+        let mut free_bytes = CHUNK_BYTES;
+        for (bounded_slice, slice) in bounded_slices.iter_mut().zip(slices) {
+            *bounded_slice = IoSlice::new(&slice[..slice.len().min(free_bytes)]);
+            free_bytes -= bounded_slice.len();
+        }
+        let bounded_slices = &bounded_slices[..slices.len().min(8)];
+        match Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices)? {
+            Poll::Ready(byte_count) => {
+                self.unflushed_bytes += byte_count;
+                self.must_yield = byte_count == CHUNK_BYTES;
+                Poll::Ready(Ok(byte_count))
+            }
+            Poll::Pending => self.poll_write_timeout(context),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        if Pin::new(&mut self.stream).poll_flush(context)?.is_pending() {
+            return self.poll_write_timeout(context);
+        }
+        self.blocked_time = None;
+        self.unflushed_bytes = 0;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        let phase = *self.phase.lock();
+        let start_time = match phase {
+            Phase::Lingering(start_time) => start_time,
+            _ if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() => {
+                return self.poll_write_timeout(context);
+            }
+            Phase::Refused => Instant::now(),
+            _ => return Poll::Ready(Ok(())),
+        };
+        *self.phase.lock() = Phase::Lingering(start_time);
+        if self.read_timer.poll_timeout::<()>(context, start_time + LINGER_TIMEOUT).is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        let mut bytes = [0; CHUNK_BYTES];
+        let mut buffer = ReadBuf::new(&mut bytes);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        if buffer.filled().is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+}

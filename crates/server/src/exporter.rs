@@ -1,0 +1,86 @@
+//! The Prometheus exporter, and the metrics of the client port.
+
+use std::time::Duration;
+
+use flotilla_runtime::{Pool, Runtime};
+use metrics::{Histogram, counter, histogram};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tokio::sync::Mutex;
+
+use crate::error::{ApiError, SetupError};
+
+/// Dense between 8 and 20 ms, where the percentiles of commits lie.
+const DURATION_BUCKETS: [f64; 23] = [
+    0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.01, 0.012, 0.014, 0.016, 0.02,
+    0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0,
+];
+
+/// Histograms keep their samples until the next upkeep.
+const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct MetricsExporter {
+    handle: PrometheusHandle,
+    /// Limits scrapes, which need no token by default, to one thread.
+    render_lock: Mutex<()>,
+}
+
+impl MetricsExporter {
+    /// Installs the recorder of the process. Metrics that were registered earlier are not exported.
+    pub fn install(runtime: &Runtime) -> Result<Self, SetupError> {
+        let handle = PrometheusBuilder::new()
+            .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)
+            .and_then(PrometheusBuilder::install_recorder)
+            .map_err(|error| SetupError(format!("cannot install the metrics recorder: {error}")))?;
+        metrics_process::Collector::default().describe();
+        let upkeep_handle = handle.clone();
+        runtime.spawn(Pool::Background, async move {
+            loop {
+                tokio::time::sleep(UPKEEP_PERIOD).await;
+                upkeep_handle.run_upkeep();
+            }
+        });
+        Ok(Self { handle, render_lock: Mutex::new(()) })
+    }
+
+    pub(crate) async fn render_metrics(&self, runtime: &Runtime) -> String {
+        let _guard = self.render_lock.lock().await;
+        let handle = self.handle.clone();
+        let render = move || {
+            metrics_process::Collector::default().collect();
+            handle.render()
+        };
+        runtime.run_blocking(render).await
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Interface {
+    Pipeline,
+    Cursor,
+}
+
+/// Handles that are looked up once, so that recording a request costs one atomic append.
+pub struct RequestMetrics {
+    durations: [Histogram; 3],
+}
+
+impl RequestMetrics {
+    pub fn register() -> Self {
+        let register = |name| histogram!("flotilla_request_duration_seconds", "interface" => name);
+        Self { durations: ["pipeline", "cursor", "websocket"].map(register) }
+    }
+
+    /// Records a Hrana request. `error` is a failure of the whole request, not of a statement.
+    pub fn record_request(
+        &self,
+        interface: Interface,
+        duration: Duration,
+        error: Option<&ApiError>,
+    ) {
+        self.durations[interface as usize].record(duration);
+        if let Some(ApiError(error)) = error {
+            let labels = [("status", error.status.to_string()), ("code", error.code.clone())];
+            counter!("flotilla_request_errors_total", &labels).increment(1);
+        }
+    }
+}

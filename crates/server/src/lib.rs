@@ -1,0 +1,21 @@
+//! The client port: Hrana over HTTP and WebSocket, the admin API, health and metrics.
+//!
+//! This crate selects the database, checks the token and bounds what clients can buffer. The node
+//! does the rest.
+
+mod auth;
+mod body;
+mod budget;
+mod connection;
+mod error;
+mod exporter;
+mod limits;
+mod routes;
+mod selection;
+mod state;
+
+pub use auth::{AdminToken, Authenticator, ExternalKey};
+pub use connection::{Server, bind_listener, load_tls_acceptor};
+pub use error::SetupError;
+pub use exporter::MetricsExporter;
+pub use state::ServerConfig;

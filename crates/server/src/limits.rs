@@ -1,0 +1,25 @@
+//! The limits of the client port, which `docs/api.md` lists.
+
+use std::time::Duration;
+
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+pub const MAX_ADMIN_REQUEST_BYTES: usize = 16 << 10;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
+
+/// The most that a foreground task copies or parses before it yields. Also the limit on a request's
+/// headers, and the size above which a buffer counts as large.
+pub const CHUNK_BYTES: usize = 64 << 10;
+
+/// Longer than the idle timeout of common clients and load balancers, so that they close first.
+/// Otherwise a request could cross the close, and no stock client retries.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// The time that a client has for a TLS handshake, for a request's headers, or for a small body.
+pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
+
+const MIN_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
+
+/// Returns the time after its start at which a transfer that has moved `byte_count` bytes times out.
+pub fn get_transfer_timeout(byte_count: usize) -> Duration {
+    SOCKET_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
+}

@@ -1,0 +1,54 @@
+//! The routes of the client port, which `docs/openapi.yaml` describes.
+
+mod admin;
+pub mod extract;
+mod hrana;
+mod monitoring;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, Uri};
+
+use crate::error::ApiError;
+use crate::state::ServerState;
+
+pub fn build_router(state: Arc<ServerState>) -> Router {
+    Router::new()
+        .merge(hrana::build_routes())
+        .merge(admin::build_routes())
+        .merge(monitoring::build_routes())
+        .fallback(refuse_path)
+        .method_not_allowed_fallback(refuse_method)
+        .with_state(state)
+}
+
+/// Removes empty path segments, which clients produce when they append `/v3/pipeline` to a URL that
+/// ends in a slash.
+pub fn normalize_path(uri: &mut Uri) {
+    if uri.path().contains("//") {
+        let segments: Vec<&str> = uri.path().split('/').filter(|text| !text.is_empty()).collect();
+        let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
+        if let Ok(normalized_uri) = format!("/{}{query}", segments.join("/")).parse() {
+            *uri = normalized_uri;
+        }
+    }
+}
+
+async fn refuse_path(uri: Uri) -> ApiError {
+    let path = uri.path();
+    // A client that resolves `v2/pipeline` against `/db/NAME` replaces the name.
+    if matches!(path, "/db/v2/pipeline" | "/db/v3/pipeline" | "/db/v3/cursor") {
+        let message = format!(
+            "the path {path} has no database name: the client's URL must end in a slash, as in \
+             /db/NAME/"
+        );
+        return ApiError::new(400, "DATABASE_NOT_SELECTED", message);
+    }
+    ApiError::new(404, "ROUTE_NOT_FOUND", format!("no route has the path {path:.200}"))
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> ApiError {
+    let message = format!("the path {:.200} does not accept the method {method}", uri.path());
+    ApiError::new(405, "METHOD_NOT_ALLOWED", message)
+}

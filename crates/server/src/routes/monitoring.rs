@@ -1,0 +1,48 @@
+//! Health, metrics and version.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use metrics::gauge;
+
+use super::extract::Admin;
+use crate::error::ApiError;
+use crate::state::ServerState;
+
+pub fn build_routes() -> Router<Arc<ServerState>> {
+    Router::new()
+        .route("/health", get(check_health))
+        .route("/metrics", get(render_metrics))
+        .route("/version", get(get_version))
+}
+
+fn is_ready(state: &ServerState) -> bool {
+    !state.config.drain_request.is_cancelled() && state.node.is_ready()
+}
+
+async fn check_health(State(state): State<Arc<ServerState>>) -> Result<&'static str, ApiError> {
+    let message = "the node is joining or draining, or does not reach the store or its peers";
+    is_ready(&state).then_some("ok\n").ok_or_else(|| ApiError::new(503, "NOT_READY", message))
+}
+
+async fn render_metrics(
+    admin: Result<Admin, ApiError>,
+    State(state): State<Arc<ServerState>>,
+) -> Result<impl IntoResponse, ApiError> {
+    if state.config.has_private_metrics {
+        admin?;
+    }
+    gauge!("flotilla_ready").set(u8::from(is_ready(&state)));
+    gauge!("flotilla_client_connections").set(state.connection_tasks.len() as f64);
+    gauge!("flotilla_client_buffer_bytes").set(state.budget.get_used_bytes() as f64);
+    let text = state.config.exporter.render_metrics(&state.runtime).await;
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text))
+}
+
+async fn get_version() -> &'static str {
+    concat!("flotilla ", env!("CARGO_PKG_VERSION"), "\n")
+}

@@ -1,0 +1,76 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, Node, Operation, Reply, Request};
+use flotilla_runtime::Runtime;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::budget::MemoryBudget;
+use crate::error::ApiError;
+use crate::exporter::RequestMetrics;
+use crate::{Authenticator, MetricsExporter};
+
+/// The settings and services of the client port, which outlive an incarnation.
+pub struct ServerConfig {
+    pub authenticator: Authenticator,
+    pub exporter: MetricsExporter,
+    /// Whether `/metrics` requires the admin token.
+    pub has_private_metrics: bool,
+    /// With `example.com`, the host `NAME.example.com` selects the database `NAME`.
+    pub domain: Option<String>,
+    pub tls_acceptor: Option<TlsAcceptor>,
+    /// At this count, further connections wait in the listen backlog.
+    pub max_connection_count: usize,
+    /// Cancelled by `POST /v1/drain`.
+    pub drain_request: CancellationToken,
+}
+
+/// What the requests of one incarnation share.
+pub struct ServerState {
+    pub config: Arc<ServerConfig>,
+    pub node: Arc<Node>,
+    /// Cancelling it closes all connections at once.
+    pub runtime: Runtime,
+    pub budget: Arc<MemoryBudget>,
+    pub metrics: RequestMetrics,
+    /// Once cancelled, no connection is accepted, and each one closes after its next response.
+    pub stop_accepting: CancellationToken,
+    /// Once cancelled, idle connections close too.
+    pub close_idle: CancellationToken,
+    pub connection_tasks: TaskTracker,
+}
+
+impl ServerState {
+    pub fn authenticate(
+        &self,
+        token: &str,
+        database: &DatabaseName,
+    ) -> Result<Credential, ApiError> {
+        self.config.authenticator.authenticate(token, database, self.runtime.get_unix_time())
+    }
+
+    /// Executes an operation that has no body, with the admin's rights.
+    pub async fn execute_as_admin(
+        &self,
+        database: DatabaseName,
+        operation: Operation,
+    ) -> Result<Reply, ApiError> {
+        let credential = Credential::Admin;
+        let request =
+            Request { database, credential, idempotency_key: None, operation, body: Bytes::new() };
+        Ok(self.node.execute(request).await?)
+    }
+
+    /// Executes a `Pipeline` or `Cursor` request. The returned body counts against the database's
+    /// memory budget until it is dropped.
+    pub async fn execute_sql(&self, request: Request) -> Result<Bytes, ApiError> {
+        let database = request.database.clone();
+        let Reply::Body(body) = self.node.execute(request).await? else {
+            return Err(ApiError::from_unexpected_reply());
+        };
+        self.budget.hold_response(&database, body)
+    }
+}
