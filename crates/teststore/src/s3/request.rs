@@ -277,3 +277,46 @@ fn check_length(name: &str, length: usize, max_length: usize) -> Result<(), S3Er
         "the {name} has length {length}, expected 1 to {max_length}"
     )))
 }
+
+#[cfg(test)]
+mod tests {
+    use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn parse_request(method: Method, target: &str, body: String) -> Result<Action, S3Error> {
+        let (head, ()) =
+            hyper::Request::builder().method(method).uri(target).body(()).unwrap().into_parts();
+        parse_action(&head, body.into())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Default::default()
+        })]
+
+        #[test]
+        fn keys_survive_each_encoding(key in "[ a/+%&<é]{1,6}|\\PC{1,40}") {
+            let expected = [format!("bucket/{key}")];
+            let encode = |text: &str| utf8_percent_encode(text, NON_ALPHANUMERIC).to_string();
+            let put = parse_request(Method::PUT, &format!("/bucket/{}", encode(&key)), String::new())?;
+            prop_assert_eq!(put.get_paths(), &expected);
+
+            let escaped_key = quick_xml::escape::escape(&key);
+            let body = format!("<Delete><Object><Key>{escaped_key}</Key></Object></Delete>");
+            let delete = parse_request(Method::POST, "/bucket?delete", body)?;
+            prop_assert_eq!(delete.get_paths(), &expected);
+
+            let continuation = Continuation::AfterName(key);
+            let target = format!("/bucket?list-type=2&continuation-token={}", encode(&continuation.to_token()));
+            let Action::List(request) = parse_request(Method::GET, &target, String::new())? else {
+                panic!("{target} is not a listing");
+            };
+            prop_assert_eq!(request.continuation, Some(continuation));
+        }
+    }
+}
