@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{Client as HttpClient, Error as HttpError};
 use hyper_util::rt::TokioExecutor;
 use serde_json::{Value, json};
 
@@ -47,6 +47,11 @@ impl Metrics {
     pub fn get_value(&self, series: &str) -> f64 {
         self.0.get(series).copied().unwrap_or(0.0)
     }
+}
+
+/// Returns whether an error of `Client` means that the request was never sent.
+pub fn is_connect_error(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<HttpError>().is_some_and(HttpError::is_connect)
 }
 
 pub fn build_execute_request(sql: &str) -> Value {

@@ -3,6 +3,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use flotilla_teststore::ControlClient;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -25,6 +26,7 @@ pub struct Cluster {
     config: ClusterConfig,
     nodes: Mutex<Vec<Arc<Node>>>,
     network: Option<PeerNetwork>,
+    store: Option<ControlClient>,
     store_process: Option<ChildProcess>,
     directory: PathBuf,
     // Declared last, so that both outlive the processes.
@@ -60,6 +62,7 @@ impl Cluster {
             network: config.has_peer_proxies.then(PeerNetwork::default),
             config,
             nodes: Mutex::default(),
+            store: None,
             store_process: None,
             directory,
             subnet: Subnet::reserve()?,
@@ -68,6 +71,7 @@ impl Cluster {
         if cluster.config.external_store.is_none() {
             let process = cluster.spawn_test_store().await.inspect_err(|_| cluster.print_logs())?;
             cluster.store_process = Some(process);
+            cluster.store = Some(ControlClient::new(&cluster.get_store_endpoint("").url));
         }
         Ok(cluster)
     }
@@ -121,6 +125,14 @@ impl Cluster {
             access_key_id: caller_name.to_owned(),
             secret_access_key: "test-store-secret".to_owned(),
         })
+    }
+
+    pub fn get_store(&self) -> &ControlClient {
+        self.store.as_ref().expect("ClusterConfig::external_store must be None")
+    }
+
+    pub fn has_test_store(&self) -> bool {
+        self.store.is_some()
     }
 
     pub fn get_store_pid(&self) -> Option<u32> {

@@ -10,7 +10,9 @@ mod process;
 mod subnet;
 mod wait;
 
-pub use client::{Client, Metrics, Response, build_execute_request, build_pipeline};
+pub use client::{
+    Client, Metrics, Response, build_execute_request, build_pipeline, is_connect_error,
+};
 pub use cluster::Cluster;
 pub use config::{ADMIN_TOKEN, ClusterConfig, S3Endpoint};
 pub use network::{LinkState, PeerNetwork};
