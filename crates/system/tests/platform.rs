@@ -1,0 +1,210 @@
+use std::os::unix::process::ExitStatusExt;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Barrier};
+use std::time::{Duration, Instant};
+
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_system::{SystemPlatform, abort_on_panic};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rustix::process::{Signal, getpid, getpriority_process};
+use rustix::thread::gettid;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Runs `test` on a platform for 2 cores: 2 slots for short jobs and 1 permit for long jobs.
+fn run_test(test: impl AsyncFnOnce(Runtime)) {
+    let platform = SystemPlatform::with_core_count(2).unwrap();
+    let runtime = Runtime::new(platform.clone());
+    platform.run_main(runtime.run_with_timeout(TIMEOUT, test(runtime.clone()))).expect("timeout");
+}
+
+fn get_nice_value() -> i32 {
+    getpriority_process(Some(gettid())).unwrap()
+}
+
+fn compute_until_demoted(runtime: &Runtime) {
+    let main_thread_nice_value = getpriority_process(Some(getpid())).unwrap();
+    while get_nice_value() == main_thread_nice_value {
+        runtime.yield_blocking();
+    }
+}
+
+#[test]
+fn only_background_tasks_have_a_lower_priority() {
+    run_test(async |runtime| {
+        let normal = get_nice_value();
+        assert_eq!(runtime.run_on(Pool::Foreground, async { get_nice_value() }).await, normal);
+        assert_eq!(runtime.run_on(Pool::Log, async { get_nice_value() }).await, normal);
+        assert!(runtime.run_on(Pool::Background, async { get_nice_value() }).await > normal);
+    });
+}
+
+#[test]
+fn sleeps_last_at_least_their_duration_in_tasks_and_jobs() {
+    async fn check_sleeps(runtime: &Runtime) {
+        for duration in [0, 300, 3000].map(Duration::from_micros) {
+            let start_time = runtime.get_monotonic_time();
+            runtime.sleep(duration).await;
+            runtime.sleep_precisely(duration).await;
+            assert!(runtime.get_elapsed_time(start_time) >= 2 * duration);
+        }
+    }
+    run_test(async |runtime| {
+        let inner = runtime.clone();
+        runtime.run_on(Pool::Log, async move { check_sleeps(&inner).await }).await;
+        let inner = runtime.clone();
+        runtime.run_blocking(move || inner.block_on(check_sleeps(&inner))).await.unwrap();
+        std::thread::spawn(move || runtime.block_on(check_sleeps(&runtime))).join().unwrap();
+    });
+}
+
+#[test]
+fn every_job_runs_once_under_contention() {
+    run_test(async |runtime| {
+        let run_count = Arc::new(AtomicUsize::new(0));
+        let submitters = (0..32).map(|_| {
+            let (inner, run_count) = (runtime.clone(), run_count.clone());
+            runtime.run_on(Pool::Foreground, async move {
+                for index in 0..500 {
+                    let (job_runtime, run_count) = (inner.clone(), run_count.clone());
+                    let job = move || {
+                        if index % 50 == 0 {
+                            job_runtime.block_on(job_runtime.sleep(Duration::from_millis(1)));
+                        }
+                        run_count.fetch_add(1, SeqCst);
+                    };
+                    inner.run_blocking(job).await;
+                }
+            })
+        });
+        join_all(submitters).await;
+        assert_eq!(run_count.load(SeqCst), 32 * 500);
+    });
+}
+
+#[test]
+fn blocked_jobs_do_not_prevent_the_job_that_unblocks_them() {
+    run_test(async |runtime| {
+        let permits = Arc::new(Semaphore::new(0));
+        let jobs = (0..=200).map(|index| {
+            let (inner, permits) = (runtime.clone(), permits.clone());
+            runtime.run_blocking(move || match index {
+                200 => permits.add_permits(200),
+                _ => inner.block_on(permits.acquire()).unwrap().unwrap().forget(),
+            })
+        });
+        join_all(jobs).await;
+        assert_eq!(permits.available_permits(), 0);
+    });
+}
+
+#[test]
+fn jobs_that_never_yield_lose_their_slots() {
+    run_test(async |runtime| {
+        let barrier = Arc::new(Barrier::new(20));
+        let jobs = (0..20).map(|_| {
+            let barrier = barrier.clone();
+            runtime.run_blocking(move || barrier.wait().is_leader())
+        });
+        assert_eq!(join_all(jobs).await.into_iter().filter(|is_leader| *is_leader).count(), 1);
+    });
+}
+
+#[test]
+fn short_jobs_never_inherit_a_low_priority() {
+    run_test(async |runtime| {
+        let normal = get_nice_value();
+        let inner = runtime.clone();
+        let submitter = runtime.run_on(Pool::Background, async move {
+            let mut nice_values = Vec::new();
+            for _ in 0..9 {
+                let job_runtime = inner.clone();
+                let job = move || {
+                    let nice_value = get_nice_value();
+                    compute_until_demoted(&job_runtime);
+                    nice_value
+                };
+                nice_values.push(inner.run_blocking(job).await);
+            }
+            nice_values
+        });
+        // On a busy machine, a thread can be demoted while it waits 50 ms for a core.
+        let normal_count = submitter.await.iter().filter(|value| **value == normal).count();
+        assert!(normal_count >= 7, "{normal_count} of 9 jobs started at normal priority");
+    });
+}
+
+#[test]
+fn endless_jobs_all_advance_and_let_other_jobs_finish() {
+    run_test(async |runtime| {
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let (progress_sender, mut progress) = mpsc::channel(20);
+        for _ in 0..20 {
+            let (inner, is_stopped) = (runtime.clone(), is_stopped.clone());
+            let progress_sender = progress_sender.clone();
+            runtime.spawn_blocking(Box::new(move || {
+                compute_until_demoted(&inner);
+                progress_sender.try_send(()).unwrap();
+                while !is_stopped.load(SeqCst) {
+                    inner.yield_blocking();
+                }
+            }));
+        }
+        drop(progress_sender);
+        for _ in 0..20 {
+            progress.recv().await.unwrap();
+        }
+        assert_eq!(runtime.run_blocking(|| 7).await, 7);
+        let inner = runtime.clone();
+        runtime.run_blocking(move || compute_until_demoted(&inner)).await;
+        is_stopped.store(true, SeqCst);
+        assert_eq!(progress.recv().await, None);
+    });
+}
+
+#[test]
+fn long_job_that_waits_for_a_suspended_job_does_not_deadlock() {
+    run_test(async |runtime| {
+        let mutex = Arc::new(Mutex::new(()));
+        let (waiter_sender, mut waiter_receiver) = oneshot::channel();
+        let (holder_sender, holder_receiver) = oneshot::channel();
+        let (inner, held_mutex) = (runtime.clone(), mutex.clone());
+        runtime.spawn_blocking(Box::new(move || {
+            let _guard = held_mutex.lock();
+            holder_sender.send(()).unwrap();
+            while waiter_receiver.try_recv().is_err() {
+                inner.yield_blocking();
+            }
+            let end_time = Instant::now() + Duration::from_millis(20);
+            while Instant::now() < end_time {
+                inner.yield_blocking();
+            }
+        }));
+        holder_receiver.await.unwrap();
+        let inner = runtime.clone();
+        let waiter = move || {
+            compute_until_demoted(&inner);
+            inner.yield_blocking();
+            waiter_sender.send(()).unwrap();
+            drop(mutex.lock());
+        };
+        runtime.run_blocking(waiter).await;
+    });
+}
+
+#[test]
+fn panic_in_a_task_aborts_the_process() {
+    const CHILD_VARIABLE: &str = "FLOTILLA_TEST_PANIC_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        abort_on_panic();
+        return run_test(async |runtime| runtime.run_on(Pool::Log, async { panic!("task") }).await);
+    }
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .arg("panic_in_a_task_aborts_the_process")
+        .env(CHILD_VARIABLE, "1")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()));
+}
