@@ -198,10 +198,7 @@ impl StoreBackend for S3Backend {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let result = match self.client.get_opts(&self.get_path(key)?, options).await {
             Ok(result) => result,
-            // A 404 without this code comes from a missing bucket, or from a server that is not S3.
-            Err(error) if get_error_code(&error) == Some("NoSuchKey") => {
-                return Err(StoreError::NotFound);
-            }
+            Err(error) if is_missing_key(&error) => return Err(StoreError::NotFound),
             Err(error) => return Err(describe_failure(error)),
         };
         let version = ObjectVersion {
@@ -228,9 +225,15 @@ impl StoreBackend for S3Backend {
 }
 
 fn is_rejection(error: &object_store::Error) -> bool {
-    use object_store::Error::{AlreadyExists, Precondition};
-    matches!(error, AlreadyExists { .. } | Precondition { .. })
-        && get_error_code(error) != Some("NoSuchBucket")
+    match find_request_error(error).and_then(RetryError::status).map(|status| status.as_u16()) {
+        Some(304 | 409 | 412) => true,
+        _ => is_missing_key(error),
+    }
+}
+
+/// A 404 without this code comes from a missing bucket, or from a server that is not S3.
+fn is_missing_key(error: &object_store::Error) -> bool {
+    get_error_code(error) == Some("NoSuchKey")
 }
 
 /// Names the cause. Of a response body it uses only the code and the message, because S3 repeats

@@ -1,0 +1,167 @@
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use flotilla_store::{
+    ObjectVersion, PutCondition, S3Credentials, S3Settings, StoreBackend, StoreError,
+    create_s3_backends,
+};
+use flotilla_teststore::{Fault, FaultEffect, LatencyProfile, TestStore, TestStoreArgs};
+use futures::{StreamExt, stream};
+use tokio::net::TcpListener;
+
+const SESSION_TOKEN: &str = "secret-session-token";
+const CONTENT: Bytes = Bytes::from_static(b"0123456789");
+
+fn create_settings(endpoint: &str) -> S3Settings {
+    S3Settings {
+        endpoint: Some(endpoint.into()),
+        region: None,
+        credentials: S3Credentials::Static {
+            access_key_id: "test".into(),
+            secret_access_key: "secret-key".into(),
+            session_token: Some(SESSION_TOKEN.into()),
+        },
+    }
+}
+
+fn create_backend(store_url: &str, endpoint: &str) -> Arc<dyn StoreBackend> {
+    create_s3_backends(store_url, &create_settings(endpoint)).unwrap().foreground
+}
+
+async fn start_store() -> (TestStore, Arc<dyn StoreBackend>) {
+    let args = TestStoreArgs { latency: LatencyProfile::None, ..TestStoreArgs::default() };
+    let store = TestStore::start(args).await.unwrap();
+    let backend = create_backend("s3://bucket/a/b", &store.get_endpoint());
+    (store, backend)
+}
+
+/// Returns the endpoint of a server that gives the same response to every request.
+async fn start_mock(status: StatusCode, body: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let router = axum::Router::new().fallback(async move |_: Bytes| (status, body));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    endpoint
+}
+
+async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str) {
+    let backend = create_backend("s3://bucket", endpoint);
+    let version = ObjectVersion { e_tag: Some("\"1\"".into()), generation: None };
+    let errors = [
+        backend.get("key", None).await.unwrap_err(),
+        backend.list("log/").await.unwrap_err(),
+        backend.delete(&["key".into()]).await.unwrap_err(),
+        backend.put("key", CONTENT, PutCondition::None).await.unwrap_err(),
+        backend.put("key", CONTENT, PutCondition::Absent).await.unwrap_err(),
+        backend.put("key", CONTENT, PutCondition::Matches(version)).await.unwrap_err(),
+    ];
+    for error in errors {
+        let StoreError::Failed(cause) = error else { panic!("expected Failed, got {error:?}") };
+        assert!(cause.contains(expected_cause) && !cause.contains("secret"), "{cause}");
+    }
+}
+
+#[tokio::test]
+async fn conditional_writes_are_enforced() {
+    let (_store, backend) = start_store().await;
+    let first = backend.put("key", CONTENT, PutCondition::Absent).await.unwrap();
+    assert_eq!(backend.get("key", None).await.unwrap().version, first);
+    backend.put("key", "second".into(), PutCondition::Matches(first.clone())).await.unwrap();
+    for (key, condition) in [
+        ("key", PutCondition::Absent),
+        ("key", PutCondition::Matches(first.clone())),
+        ("missing", PutCondition::Matches(first)),
+    ] {
+        assert!(matches!(backend.put(key, CONTENT, condition).await, Err(StoreError::Rejected)));
+    }
+    assert_eq!(backend.get("key", None).await.unwrap().bytes, "second");
+    assert!(matches!(backend.get("missing", None).await, Err(StoreError::NotFound)));
+}
+
+#[tokio::test]
+async fn ranges_and_empty_objects_are_read() {
+    let (_store, backend) = start_store().await;
+    backend.put("key", CONTENT, PutCondition::None).await.unwrap();
+    assert_eq!(backend.get("key", Some(2..5)).await.unwrap().bytes, "234");
+    assert_eq!(backend.get("key", Some(8..50)).await.unwrap().bytes, "89");
+    assert!(matches!(backend.get("key", Some(10..12)).await, Err(StoreError::Failed(_))));
+    backend.put("key", Bytes::new(), PutCondition::None).await.unwrap();
+    assert_eq!(backend.get("key", None).await.unwrap().bytes, "");
+}
+
+#[tokio::test]
+async fn listing_and_deletion_span_pages_and_stay_under_the_prefix() {
+    let (store, backend) = start_store().await;
+    let keys: Vec<_> = (0..1100).map(|index| format!("log/x/{index:04} %&<é")).collect();
+    stream::iter(keys.iter().map(String::as_str).chain(["logs/other"]))
+        .for_each_concurrent(16, async |key| {
+            backend.put(key, CONTENT, PutCondition::None).await.unwrap();
+        })
+        .await;
+    let mut entries = backend.list("log/").await.unwrap();
+    entries.sort_by(|left, right| left.key.cmp(&right.key));
+    assert!(entries.iter().map(|entry| &entry.key).eq(&keys));
+    assert!(entries.iter().all(|entry| entry.size == 10));
+
+    for keys in [&keys[..], &keys[..1], &[]] {
+        backend.delete(keys).await.unwrap();
+    }
+    let remaining_keys = store.create_control_client().list_keys("bucket", "").await.unwrap();
+    assert_eq!(remaining_keys, ["a/b/logs/other"]);
+}
+
+#[tokio::test]
+async fn write_with_an_unknown_outcome_is_not_retried() {
+    let (store, backend) = start_store().await;
+    let control = store.create_control_client();
+    for (key, effect) in [("a", FaultEffect::LoseResponse), ("b", FaultEffect::FailAfterApplying)] {
+        control.add_fault(Fault::new(effect).with_max_count(1)).await.unwrap();
+        let result = backend.put(key, CONTENT, PutCondition::Absent).await;
+        assert!(matches!(result, Err(StoreError::Failed(_))), "{result:?}");
+        assert_eq!(backend.get(key, None).await.unwrap().bytes, CONTENT);
+    }
+    control.add_fault(Fault::new(FaultEffect::Conflict).with_max_count(1)).await.unwrap();
+    let result = backend.put("c", CONTENT, PutCondition::Absent).await;
+    assert!(matches!(result, Err(StoreError::Rejected)), "{result:?}");
+}
+
+#[tokio::test]
+async fn failures_name_their_cause_without_secrets() {
+    for (status, code, expected_cause) in [
+        (StatusCode::NOT_FOUND, "NoSuchBucket", "the bucket does not exist"),
+        (StatusCode::FORBIDDEN, "SignatureDoesNotMatch", "check the credentials"),
+        (StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "SlowDown: text"),
+    ] {
+        let body = format!(
+            "<Error><Code>{code}</Code><Message>text</Message>\
+             <CanonicalRequest>x-amz-security-token:{SESSION_TOKEN}</CanonicalRequest></Error>"
+        );
+        assert_all_requests_fail(&start_mock(status, body).await, expected_cause).await;
+    }
+    let web_server = start_mock(StatusCode::NOT_FOUND, "<html>Not found</html>".into()).await;
+    assert_all_requests_fail(&web_server, "check that the endpoint is an S3 service").await;
+
+    // A bound socket that does not listen refuses connections, and reserves its port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    assert_all_requests_fail(&endpoint, "Connection refused").await;
+}
+
+#[test]
+fn invalid_settings_are_rejected() {
+    let valid_endpoint = "http://127.0.0.1:1";
+    for (store_url, endpoint, expected_cause) in [
+        ("bucket/prefix", valid_endpoint, "scheme"),
+        ("s3:///prefix", valid_endpoint, "BUCKET must"),
+        ("s3://a?b/prefix", valid_endpoint, "BUCKET must"),
+        ("s3://bucket/a/../b", valid_endpoint, "\"..\""),
+        ("s3://bucket", "localhost:1", "endpoint"),
+        ("s3://bucket", "http://user:secret@127.0.0.1:1", "endpoint"),
+    ] {
+        let result = create_s3_backends(store_url, &create_settings(endpoint));
+        let cause = result.err().expect(store_url).to_string();
+        assert!(cause.contains(expected_cause) && !cause.contains("secret"), "{cause}");
+    }
+}
