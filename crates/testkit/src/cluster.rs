@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use flotilla_teststore::ControlClient;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 
@@ -50,6 +50,9 @@ impl Cluster {
 
     /// Starts only the store. `add_node` starts nodes.
     pub async fn start_store(config: ClusterConfig) -> Result<Self> {
+        // The usual soft limit of 1,024 descriptors is too low for the clients of parallel tests.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let (directory, temporary_directory) = match &config.output_directory {
             Some(directory) => (directory.clone(), None),
             None => {
@@ -141,6 +144,11 @@ impl Cluster {
 
     pub fn get_network(&self) -> &PeerNetwork {
         self.network.as_ref().expect("ClusterConfig::has_peer_proxies must be true")
+    }
+
+    /// Ends every cut between peers, if the cluster has peer proxies.
+    pub fn restore_links(&self) {
+        self.network.iter().for_each(PeerNetwork::restore_links);
     }
 
     pub fn get_directory(&self) -> &Path {
