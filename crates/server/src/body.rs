@@ -1,43 +1,56 @@
 //! Reads request bodies within the limits on size, time and memory.
 
+use std::sync::Arc;
+
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 
-use crate::budget::{MemoryBudget, Reservation};
+use crate::budget::{MemoryBudget, Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::limits::{
-    CHUNK_BYTES, MAX_ADMIN_REQUEST_BYTES, MAX_REQUEST_BYTES, get_transfer_timeout,
+    CHUNK_BYTES, MAX_CONTROL_REQUEST_BYTES, MAX_REQUEST_BYTES, get_transfer_timeout,
 };
 
-/// Collects a request of at most `MAX_REQUEST_BYTES` in one buffer that the budget covers.
+/// Collects a request in one buffer, which a database's budget covers.
 pub struct RequestBuffer<'a> {
-    budget: &'a Arc<MemoryBudget>,
-    database: &'a DatabaseName,
+    /// `None` for a control request: an admin request or a WebSocket's first message.
+    account: Option<(&'a Arc<MemoryBudget>, &'a DatabaseName)>,
     reservation: Option<Reservation>,
     bytes: Vec<u8>,
 }
 
 impl<'a> RequestBuffer<'a> {
     pub fn new(budget: &'a Arc<MemoryBudget>, database: &'a DatabaseName) -> Self {
-        Self { budget, database, reservation: None, bytes: Vec::new() }
+        Self { account: Some((budget, database)), reservation: None, bytes: Vec::new() }
+    }
+
+    pub fn new_control() -> Self {
+        Self { account: None, reservation: None, bytes: Vec::new() }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
     }
 
     /// Makes room for `byte_count` more bytes. A request of unknown length grows in three steps,
     /// which bounds the copying.
     pub async fn reserve_bytes(&mut self, byte_count: u64) -> Result<(), ApiError> {
-        let length = check_length(byte_count.saturating_add(self.bytes.len() as u64))?;
+        let length = byte_count.saturating_add(self.bytes.len() as u64);
+        let Some((budget, database)) = self.account else {
+            return check_length(length, MAX_CONTROL_REQUEST_BYTES).map(drop);
+        };
+        let length = check_length(length, MAX_REQUEST_BYTES)?;
         if self.reservation.is_some() && length <= self.bytes.capacity() {
             return Ok(());
         }
         let steps = [CHUNK_BYTES, 16 * CHUNK_BYTES, MAX_REQUEST_BYTES];
         let step = steps.into_iter().find(|step| self.reservation.is_some() && *step >= length);
         let capacity = step.unwrap_or(length);
-        let reservation = self.budget.reserve_request(self.database, capacity).await?;
+        let reservation = budget.reserve_request(database, capacity).await?;
         let previous_bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(capacity));
         self.append_bytes(&previous_bytes).await;
         self.reservation = Some(reservation);
@@ -56,22 +69,16 @@ impl<'a> RequestBuffer<'a> {
         }
     }
 
-    pub fn into_bytes(self) -> Bytes {
-        match self.reservation {
-            Some(reservation) => reservation.attach_to(self.bytes),
-            None => Bytes::new(),
-        }
+    pub fn into_parts(self) -> (Vec<u8>, Option<Reservation>) {
+        (self.bytes, self.reservation)
     }
 }
 
-fn check_length(length: u64) -> Result<usize, ApiError> {
-    let length = usize::try_from(length).ok().filter(|length| *length <= MAX_REQUEST_BYTES);
-    length.ok_or_else(|| build_size_error(MAX_REQUEST_BYTES))
-}
-
-fn build_size_error(max_bytes: usize) -> ApiError {
-    let message = format!("the request is larger than the limit of {max_bytes} bytes");
-    ApiError::new(413, "REQUEST_TOO_LARGE", message)
+fn check_length(length: u64, max_bytes: usize) -> Result<usize, ApiError> {
+    usize::try_from(length).ok().filter(|length| *length <= max_bytes).ok_or_else(|| {
+        let message = format!("the request is larger than the limit of {max_bytes} bytes");
+        ApiError::new(413, "REQUEST_TOO_LARGE", message)
+    })
 }
 
 /// Reads the chunks of a body, and fails if the client sends them too slowly.
@@ -105,6 +112,16 @@ impl BodyReader {
     }
 }
 
+async fn fill_buffer(buffer: &mut RequestBuffer<'_>, body: Body) -> Result<(), ApiError> {
+    buffer.reserve_bytes(body.size_hint().lower()).await?;
+    let mut reader = BodyReader::new(body);
+    while let Some(chunk) = reader.read_chunk().await? {
+        buffer.reserve_bytes(chunk.len() as u64).await?;
+        buffer.append_bytes(&chunk).await;
+    }
+    Ok(())
+}
+
 /// Reads a Hrana request, which counts against the database's budget until it is dropped.
 pub async fn read_sql_body(
     budget: &Arc<MemoryBudget>,
@@ -112,26 +129,16 @@ pub async fn read_sql_body(
     body: Body,
 ) -> Result<Bytes, ApiError> {
     let mut buffer = RequestBuffer::new(budget, database);
-    buffer.reserve_bytes(body.size_hint().lower()).await?;
-    let mut reader = BodyReader::new(body);
-    while let Some(chunk) = reader.read_chunk().await? {
-        buffer.reserve_bytes(chunk.len() as u64).await?;
-        buffer.append_bytes(&chunk).await;
-    }
-    Ok(buffer.into_bytes())
+    fill_buffer(&mut buffer, body).await?;
+    Ok(attach_reservation(buffer.bytes, buffer.reservation))
 }
 
 /// Reads the JSON body of an admin request, whatever its content type. No body means `{}`.
 pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiError> {
-    let mut reader = BodyReader::new(body);
-    let mut bytes = Vec::new();
-    while let Some(chunk) = reader.read_chunk().await? {
-        if bytes.len() + chunk.len() > MAX_ADMIN_REQUEST_BYTES {
-            return Err(build_size_error(MAX_ADMIN_REQUEST_BYTES));
-        }
-        bytes.extend_from_slice(&chunk);
-    }
-    serde_json::from_slice(if bytes.is_empty() { b"{}" } else { &bytes }).map_err(|error| {
+    let mut buffer = RequestBuffer::new_control();
+    fill_buffer(&mut buffer, body).await?;
+    let bytes = if buffer.bytes.is_empty() { b"{}" } else { &buffer.bytes[..] };
+    serde_json::from_slice(bytes).map_err(|error| {
         ApiError::from_invalid_request(format!("the request body is invalid: {error}"))
     })
 }

@@ -17,7 +17,7 @@ const OVERHEAD_BYTES: usize = 4 << 10;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The usage up to which a class of buffers is admitted. Each class leaves headroom for the next,
-/// so large requests never exclude responses, and large buffers never exclude small ones.
+/// so requests do not exclude responses, and large buffers do not exclude small ones.
 #[derive(Clone, Copy)]
 struct Ceiling {
     database_bytes: usize,
@@ -26,7 +26,8 @@ struct Ceiling {
 
 const LARGE_REQUEST: Ceiling = Ceiling { database_bytes: 96 << 20, node_bytes: 384 << 20 };
 const LARGE_RESPONSE: Ceiling = Ceiling { database_bytes: 160 << 20, node_bytes: 512 << 20 };
-const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 224 << 20, node_bytes: 768 << 20 };
+const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 224 << 20, node_bytes: 640 << 20 };
+const SMALL_RESPONSE: Ceiling = Ceiling { database_bytes: 288 << 20, node_bytes: 768 << 20 };
 
 /// A database that holds more than this may use only half of a class's `node_bytes`, so that a few
 /// databases cannot exclude all others.
@@ -76,17 +77,18 @@ impl MemoryBudget {
         })
     }
 
-    /// Counts `body` against the budget until it is dropped. A large body that does not fit is
-    /// discarded, since waiting would keep it in memory. A small one is bounded by its connection.
+    /// Counts `body` against the budget until it is dropped. A body that does not fit is
+    /// discarded, since waiting would keep it in memory.
     pub fn hold_response(
         self: &Arc<Self>,
         database: &DatabaseName,
         body: Bytes,
     ) -> Result<Bytes, ApiError> {
-        if body.len() <= CHUNK_BYTES {
+        if body.len() <= OVERHEAD_BYTES {
             return Ok(body);
         }
-        let Some(reservation) = self.try_reserve(database, body.len(), LARGE_RESPONSE) else {
+        let ceiling = if body.len() <= CHUNK_BYTES { SMALL_RESPONSE } else { LARGE_RESPONSE };
+        let Some(reservation) = self.try_reserve(database, body.len(), ceiling) else {
             let message = format!(
                 "the request was executed, but no buffer is free for its response of {} bytes: \
                  too many unread responses are in progress",
@@ -94,7 +96,7 @@ impl MemoryBudget {
             );
             return Err(ApiError::new(503, "OUTCOME_UNKNOWN", message));
         };
-        Ok(reservation.attach_to(body))
+        Ok(attach_reservation(body, reservation))
     }
 
     async fn reserve_large(
@@ -133,13 +135,6 @@ impl MemoryBudget {
     }
 }
 
-impl Reservation {
-    /// Returns `bytes`, which now keeps this reservation until its last clone is dropped.
-    pub fn attach_to(self, bytes: impl Into<Bytes>) -> Bytes {
-        Bytes::from_owner(ReservedBytes { bytes: bytes.into(), _reservation: self })
-    }
-}
-
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut usage = self.budget.usage.lock();
@@ -157,13 +152,15 @@ impl Drop for Reservation {
     }
 }
 
-struct ReservedBytes {
-    bytes: Bytes,
-    _reservation: Reservation,
-}
+/// Returns `bytes`, which keeps `reservation` until its last clone is dropped.
+pub fn attach_reservation(bytes: impl Into<Bytes>, reservation: impl Send + 'static) -> Bytes {
+    struct Owner<R>(Bytes, R);
 
-impl AsRef<[u8]> for ReservedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+    impl<R> AsRef<[u8]> for Owner<R> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
     }
+
+    Bytes::from_owner(Owner(bytes.into(), reservation))
 }

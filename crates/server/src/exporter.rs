@@ -57,6 +57,7 @@ impl MetricsExporter {
 pub enum Interface {
     Pipeline,
     Cursor,
+    WebSocket,
 }
 
 /// Handles that are looked up once, so that recording a request costs one atomic append.

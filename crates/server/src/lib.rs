@@ -13,6 +13,7 @@ mod limits;
 mod routes;
 mod selection;
 mod state;
+mod websocket;
 
 pub use auth::{AdminToken, Authenticator, ExternalKey};
 pub use connection::{Server, bind_listener, load_tls_acceptor};

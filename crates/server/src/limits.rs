@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
-pub const MAX_ADMIN_REQUEST_BYTES: usize = 16 << 10;
+/// The limit on an admin request, and on the WebSocket message that authenticates the client.
+pub const MAX_CONTROL_REQUEST_BYTES: usize = 16 << 10;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 
 /// The most that a foreground task copies or parses before it yields. Also the limit on a request's
@@ -16,6 +17,10 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The time that a client has for a TLS handshake, for a request's headers, or for a small body.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How long input is discarded after a refusal. Closing a socket that has unread input resets the
+/// connection, and a client that is still sending would never see the error.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MIN_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 

@@ -4,17 +4,12 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::limits::{CHUNK_BYTES, SOCKET_TIMEOUT, get_transfer_timeout};
-
-/// How long input is discarded after a refusal. Closing a socket that has unread input resets the
-/// connection, and a client that is still sending its body would never see the error.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::limits::{CHUNK_BYTES, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout};
 
 /// Where the connection is in its current request. The HTTP service and the socket both update it.
 #[derive(Clone, Copy, PartialEq, Eq)]

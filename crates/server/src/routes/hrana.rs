@@ -18,10 +18,13 @@ use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::selection::select_database;
 use crate::state::ServerState;
+use crate::websocket::upgrade_connection;
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
-    ["", "/db/{name}"].into_iter().fold(Router::new(), |router, prefix| {
+    let router = Router::new().route("/db/{name}", get(upgrade_connection));
+    ["", "/db/{name}"].into_iter().fold(router, |router, prefix| {
         router
+            .route(&format!("{prefix}/"), get(upgrade_connection))
             .route(&format!("{prefix}/v2"), get(confirm_version))
             .route(&format!("{prefix}/v3"), get(confirm_version))
             .route(&format!("{prefix}/v2/pipeline"), post(handle_pipeline))

@@ -1,0 +1,140 @@
+//! Hrana over WebSocket, in JSON, translated into the pipelines that the node executes.
+//!
+//! One task per socket runs three parts concurrently: `session` reads and dispatches messages, each
+//! `stream` executes its requests in order, and `outbox` writes the responses.
+
+mod cursor;
+mod frames;
+mod messages;
+mod outbox;
+mod pipeline;
+mod session;
+mod stream;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
+use axum::http::{HeaderMap, HeaderValue};
+use axum::response::Response;
+use flotilla_format::DatabaseName;
+use flotilla_runtime::Pool;
+use futures::StreamExt;
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
+use tungstenite::handshake::server::create_response_with_body;
+use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
+
+use crate::error::ApiError;
+use crate::limits::{CHUNK_BYTES, LINGER_TIMEOUT};
+use crate::selection::select_database;
+use crate::state::ServerState;
+use frames::{Closure, FrameReader, write_frame};
+use session::Session;
+
+/// In order of preference. Each version is a superset of the one below it, so all are served alike.
+const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+struct SocketContext {
+    state: Arc<ServerState>,
+    database: DatabaseName,
+    /// Set when the client no longer awaits responses. Queued requests are then discarded, so that
+    /// they do not run after those of its next socket.
+    is_abandoned: AtomicBool,
+}
+
+impl SocketContext {
+    /// Runs `job`, which copies or parses `byte_count` bytes, on the background pool if they are many.
+    async fn process_bytes<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if byte_count <= CHUNK_BYTES {
+            return job();
+        }
+        self.state.runtime.run_on(Pool::Background, async move { job() }).await
+    }
+}
+
+pub async fn upgrade_connection(
+    State(state): State<Arc<ServerState>>,
+    mut request: Request,
+) -> Result<Response, ApiError> {
+    let mut response = create_response_with_body(&request, Body::empty).map_err(|error| {
+        ApiError::from_invalid_request(format!(
+            "this path serves Hrana over WebSocket; for HTTP, POST to v2/pipeline below it ({error})"
+        ))
+    })?;
+    if let Some(subprotocol) = select_subprotocol(request.headers())? {
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, subprotocol);
+    }
+    let database =
+        select_database(request.uri(), request.headers(), state.config.domain.as_deref())?;
+    let upgrade = hyper::upgrade::on(&mut request);
+    state.clone().spawn_connection(async move {
+        let context = SocketContext { state, database, is_abandoned: false.into() };
+        if let Err(error) = serve_socket(Arc::new(context), upgrade).await {
+            tracing::debug!(%error, "a WebSocket connection failed");
+        }
+    });
+    Ok(response)
+}
+
+/// A client that offers no subprotocol speaks version 1.
+fn select_subprotocol(headers: &HeaderMap) -> Result<Option<HeaderValue>, ApiError> {
+    let values = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter();
+    let offers: Vec<&str> =
+        values.flat_map(|value| value.to_str().unwrap_or("").split(',')).map(str::trim).collect();
+    match SUBPROTOCOLS.into_iter().find(|name| offers.contains(name)) {
+        None if !offers.is_empty() => Err(ApiError::from_invalid_request(format!(
+            "no offered subprotocol is supported: expected one of {SUBPROTOCOLS:?}"
+        ))),
+        name => Ok(name.map(HeaderValue::from_static)),
+    }
+}
+
+async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Result<()> {
+    let (input, output) = tokio::io::split(TokioIo::new(upgrade.await.map_err(io::Error::other)?));
+    let mut reader = FrameReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, input));
+    let mut output = BufWriter::new(output);
+    let (outbox, outbox_receiver) = outbox::create_outbox();
+    let (stream_sender, stream_receiver) = futures::channel::mpsc::unbounded();
+    let stop_reading = context.state.close_idle.child_token();
+
+    let read_messages = async {
+        let messages =
+            Session::new(context.clone(), outbox, stream_sender).read_messages(&mut reader);
+        match stop_reading.run_until_cancelled(messages).await {
+            Some(Err(closure)) => {
+                context.is_abandoned.store(true, Ordering::Relaxed);
+                closure
+            }
+            None => Closure::new(CloseCode::Away, "the node is stopping"),
+        }
+    };
+    let run_streams = stream_receiver
+        .for_each_concurrent(None, |(stream, commands)| stream.run_commands(commands));
+    let write_responses = async {
+        outbox_receiver.write_frames(&mut output).await.inspect_err(|_| {
+            context.is_abandoned.store(true, Ordering::Relaxed);
+            stop_reading.cancel();
+        })
+    };
+    // In this order, a stream sees all requests that have arrived before it starts on the first.
+    let (closure, (), write_result) =
+        tokio::join!(biased; read_messages, run_streams, write_responses);
+    write_result?;
+
+    write_frame(&mut output, OpCode::Control(Control::Close), &[&closure.encode_payload()]).await?;
+    output.shutdown().await?;
+    let mut sink = tokio::io::sink();
+    tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy_buf(&mut reader.input, &mut sink))
+        .await??;
+    Ok(())
+}

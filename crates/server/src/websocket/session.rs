@@ -1,0 +1,246 @@
+//! Reads a socket's messages in order, and keeps its token, streams and stored SQL.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tokio::io::AsyncBufRead;
+use tokio::sync::mpsc;
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::SocketContext;
+use super::frames::{Closure, FrameReader, Received};
+use super::messages::{
+    ClientMessage, SocketRequest, SqlSource, encode_hello_response, parse_message,
+};
+use super::outbox::{Outbox, Responder};
+use super::pipeline::SqlWork;
+use super::stream::{Action, Command, Stream};
+use crate::body::RequestBuffer;
+use crate::budget::{Reservation, attach_reservation};
+use crate::error::ApiError;
+use crate::limits::SOCKET_TIMEOUT;
+
+const MAX_STREAM_COUNT: usize = 256;
+const MAX_STORED_SQL_COUNT: usize = 150;
+const MAX_STORED_SQL_BYTES: usize = 1 << 20;
+
+pub type NewStream = (Stream, mpsc::UnboundedReceiver<Command>);
+
+struct StreamHandle {
+    commands: mpsc::UnboundedSender<Command>,
+    cursor_id: Option<i32>,
+}
+
+struct Message {
+    bytes: Vec<u8>,
+    reservation: Option<Reservation>,
+}
+
+/// What remains to be done for a request.
+enum Dispatch {
+    Confirm(&'static str),
+    Queue(mpsc::UnboundedSender<Command>, Action),
+    Refuse(ApiError),
+}
+
+pub struct Session {
+    context: Arc<SocketContext>,
+    outbox: Outbox,
+    new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
+    /// `None` until the first `hello`.
+    token: Option<Arc<str>>,
+    streams: HashMap<i32, StreamHandle>,
+    stored_sql: HashMap<i32, Bytes>,
+}
+
+impl Session {
+    pub fn new(
+        context: Arc<SocketContext>,
+        outbox: Outbox,
+        new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
+    ) -> Self {
+        let (streams, stored_sql) = Default::default();
+        Self { context, outbox, new_streams, token: None, streams, stored_sql }
+    }
+
+    pub async fn read_messages(
+        mut self,
+        reader: &mut FrameReader<impl AsyncBufRead + Unpin>,
+    ) -> Result<Infallible, Closure> {
+        let hello = tokio::time::timeout(SOCKET_TIMEOUT, self.read_message(reader)).await;
+        hello.map_err(|_| Closure::new(CloseCode::Policy, "timed out waiting for hello"))??;
+        loop {
+            self.read_message(reader).await?;
+        }
+    }
+
+    async fn read_message(
+        &mut self,
+        reader: &mut FrameReader<impl AsyncBufRead + Unpin>,
+    ) -> Result<(), Closure> {
+        let SocketContext { state, database, .. } = &*self.context;
+        let mut buffer = match self.token {
+            Some(_) => RequestBuffer::new(&state.budget, database),
+            None => RequestBuffer::new_control(),
+        };
+        while let Received::Ping(payload) = reader.receive(&mut buffer).await? {
+            self.outbox.reserve_slot().await.send_pong(payload);
+        }
+        let slot = self.outbox.reserve_slot().await;
+        let (bytes, reservation) = buffer.into_parts();
+        let byte_count = bytes.len();
+        let (content, bytes) =
+            self.context.process_bytes(byte_count, move || (parse_message(&bytes), bytes)).await;
+        let content = content.map_err(|error| {
+            Closure::new(CloseCode::Invalid, format!("the message is invalid: {error}"))
+        })?;
+        match content {
+            ClientMessage::Hello { token } => {
+                let result = state.authenticate(&token, database).map(drop);
+                slot.send_message(encode_hello_response(result.clone().map_err(Into::into)));
+                result.map_err(|error| Closure::new(CloseCode::Policy, error.0.message))?;
+                self.token = Some(token.into());
+            }
+            ClientMessage::Request { request_id, request } => {
+                let responder = Responder { request_id, slot };
+                match self.handle_request(request, Message { bytes, reservation }).await? {
+                    Dispatch::Confirm(name) => responder.confirm_request(name),
+                    Dispatch::Refuse(error) => responder.send_result(Err(error.into())),
+                    // A stream stops receiving only when the socket is abandoned.
+                    Dispatch::Queue(stream, action) => {
+                        drop(stream.send(Command { action, responder }));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn handle_request(
+        &mut self,
+        request: SocketRequest,
+        message: Message,
+    ) -> Result<Dispatch, Closure> {
+        let token = self.token.clone();
+        let token =
+            token.ok_or_else(|| Closure::from_violation("the first message is not hello"))?;
+        Ok(match request {
+            SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id).await?,
+            SocketRequest::CloseStream { stream_id } => match self.streams.remove(&stream_id) {
+                Some(stream) => Dispatch::Queue(stream.commands, Action::Close),
+                None => Dispatch::Confirm("close_stream"),
+            },
+            SocketRequest::Sql { stream_id, source } => {
+                self.queue_work(stream_id, None, source, message, token)
+            }
+            SocketRequest::OpenCursor { stream_id, cursor_id, source } => {
+                if self.find_cursor(cursor_id).is_some() {
+                    return Err(Closure::from_violation(format!("cursor {cursor_id} is open")));
+                }
+                self.queue_work(stream_id, Some(cursor_id), source, message, token)
+            }
+            SocketRequest::FetchCursor { cursor_id, max_count } => {
+                match self.find_cursor(cursor_id) {
+                    Some(stream) => {
+                        Dispatch::Queue(stream.commands.clone(), Action::FetchCursor { max_count })
+                    }
+                    None => {
+                        build_refusal("CURSOR_NOT_OPEN", format!("cursor {cursor_id} is not open"))
+                    }
+                }
+            }
+            SocketRequest::CloseCursor { cursor_id } => match self.find_cursor(cursor_id) {
+                Some(stream) => {
+                    stream.cursor_id = None;
+                    Dispatch::Queue(stream.commands.clone(), Action::CloseCursor)
+                }
+                None => Dispatch::Confirm("close_cursor"),
+            },
+            SocketRequest::StoreSql { sql_id, sql_json } => {
+                let sql = attach_reservation(message.bytes, message.reservation).slice(sql_json);
+                self.store_sql(sql_id, sql)?
+            }
+            SocketRequest::CloseSql { sql_id } => {
+                self.stored_sql.remove(&sql_id);
+                Dispatch::Confirm("close_sql")
+            }
+        })
+    }
+
+    /// The owner learns of the stream with its first statement.
+    async fn open_stream(&mut self, stream_id: i32) -> Result<Dispatch, Closure> {
+        if self.streams.contains_key(&stream_id) {
+            return Err(Closure::from_violation(format!("stream {stream_id} is open")));
+        }
+        if self.streams.len() >= MAX_STREAM_COUNT {
+            let message = format!("a socket may have at most {MAX_STREAM_COUNT} open streams");
+            return Ok(build_refusal("TOO_MANY_STREAMS", message));
+        }
+        let SocketContext { state, database, .. } = &*self.context;
+        let reservation = match state.budget.reserve_request(database, 0).await {
+            Ok(reservation) => reservation,
+            Err(error) => return Ok(Dispatch::Refuse(error)),
+        };
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let stream = Stream::new(self.context.clone(), reservation);
+        self.new_streams.unbounded_send((stream, receiver)).expect("streams outlive the session");
+        self.streams.insert(stream_id, StreamHandle { commands, cursor_id: None });
+        Ok(Dispatch::Confirm("open_stream"))
+    }
+
+    /// Stored SQL is resolved now, since its id may be reused before the stream reaches the request.
+    fn queue_work(
+        &mut self,
+        stream_id: i32,
+        cursor_id: Option<i32>,
+        source: SqlSource,
+        message: Message,
+        token: Arc<str>,
+    ) -> Dispatch {
+        let Some(stream) = self.streams.get_mut(&stream_id) else {
+            return build_refusal("STREAM_NOT_OPEN", format!("stream {stream_id} is not open"));
+        };
+        if stream.cursor_id.is_some() {
+            return build_refusal("STREAM_BUSY", format!("stream {stream_id} has an open cursor"));
+        }
+        stream.cursor_id = cursor_id;
+        // The owner reports an unknown id as an error of its statement.
+        let stored_sql = self.stored_sql.iter().filter(|(id, _)| source.sql_ids.contains(id));
+        let work = Box::new(SqlWork {
+            stored_sql: stored_sql.map(|(id, sql)| (*id, sql.clone())).collect(),
+            message: message.bytes,
+            json: source.json,
+            is_cursor: cursor_id.is_some(),
+            reservation: message.reservation,
+        });
+        let action = Action::Execute { work, token, start_time: Instant::now() };
+        Dispatch::Queue(stream.commands.clone(), action)
+    }
+
+    fn find_cursor(&mut self, cursor_id: i32) -> Option<&mut StreamHandle> {
+        self.streams.values_mut().find(|stream| stream.cursor_id == Some(cursor_id))
+    }
+
+    fn store_sql(&mut self, sql_id: i32, sql: Bytes) -> Result<Dispatch, Closure> {
+        if self.stored_sql.contains_key(&sql_id) {
+            return Err(Closure::from_violation(format!("sql_id {sql_id} is in use")));
+        }
+        let stored_bytes = self.stored_sql.values().map(Bytes::len).sum::<usize>() + sql.len();
+        if self.stored_sql.len() >= MAX_STORED_SQL_COUNT || stored_bytes > MAX_STORED_SQL_BYTES {
+            let message = format!(
+                "a socket may store at most {MAX_STORED_SQL_COUNT} SQL texts, of \
+                 {MAX_STORED_SQL_BYTES} bytes in all"
+            );
+            return Ok(build_refusal("SQL_STORE_TOO_MANY", message));
+        }
+        self.stored_sql.insert(sql_id, sql);
+        Ok(Dispatch::Confirm("store_sql"))
+    }
+}
+
+fn build_refusal(code: &str, message: String) -> Dispatch {
+    Dispatch::Refuse(ApiError::new(400, code, message))
+}

@@ -1,0 +1,189 @@
+//! Executes the requests of one WebSocket stream in order, as pipelines that share a baton.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use bytes::Bytes;
+use flotilla_node::{Credential, Operation, Request};
+use serde_json::value::RawValue;
+use tokio::sync::mpsc;
+
+use super::SocketContext;
+use super::cursor::Cursor;
+use super::messages::{ErrorJson, JsonText, RequestResult};
+use super::outbox::Responder;
+use super::pipeline::{PipelineOutcome, SqlWork, decode_pipeline, encode_close_pipeline};
+use crate::budget::{Reservation, attach_reservation};
+use crate::error::ApiError;
+use crate::exporter::Interface;
+
+pub enum Action {
+    /// `token` is that of the last `hello` before the request.
+    Execute {
+        work: Box<SqlWork>,
+        token: Arc<str>,
+        start_time: Instant,
+    },
+    FetchCursor {
+        max_count: u32,
+    },
+    CloseCursor,
+    Close,
+}
+
+pub struct Command {
+    pub action: Action,
+    pub responder: Responder,
+}
+
+pub struct Stream {
+    context: Arc<SocketContext>,
+    /// The owner's baton, and the credential with which the stream can be closed.
+    baton: Option<(Box<RawValue>, Credential)>,
+    /// Why the stream is unusable. Its transaction is lost or in an unknown state, so a further
+    /// statement could be committed without the ones before it.
+    failure: Option<ErrorJson>,
+    cursor: Option<Cursor>,
+    _reservation: Reservation,
+}
+
+impl Stream {
+    pub fn new(context: Arc<SocketContext>, reservation: Reservation) -> Self {
+        Self { context, baton: None, failure: None, cursor: None, _reservation: reservation }
+    }
+
+    /// Runs until `Action::Close` or the end of the socket, and then closes the owner's stream.
+    pub async fn run_commands(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut next_command = commands.recv().await;
+        while let Some(Command { action, responder }) = next_command {
+            if self.context.is_abandoned.load(Ordering::Relaxed) {
+                break;
+            }
+            next_command = commands.try_recv().ok();
+            match action {
+                Action::Execute { work, token, start_time } => {
+                    // Clients send `close_stream` without waiting, so one pipeline can do both.
+                    let is_last =
+                        matches!(next_command, Some(Command { action: Action::Close, .. }));
+                    // Boxed, so that an idle stream does not keep the memory of this future.
+                    let execution = Box::pin(self.execute_work(work, &token, is_last, start_time));
+                    responder.send_result(execution.await);
+                }
+                Action::FetchCursor { max_count } => {
+                    responder.send_result(self.fetch_entries(max_count));
+                }
+                Action::CloseCursor => {
+                    self.cursor = None;
+                    responder.confirm_request("close_cursor");
+                }
+                Action::Close => {
+                    Box::pin(self.close_on_owner()).await;
+                    return responder.confirm_request("close_stream");
+                }
+            }
+            if next_command.is_none() {
+                next_command = commands.recv().await;
+            }
+        }
+        Box::pin(self.close_on_owner()).await;
+    }
+
+    async fn execute_work(
+        &mut self,
+        work: Box<SqlWork>,
+        token: &str,
+        closes_stream: bool,
+        start_time: Instant,
+    ) -> RequestResult {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        let is_cursor = work.is_cursor;
+        let outcome = self.send_pipeline(work, token, closes_stream).await;
+        let metrics = &self.context.state.metrics;
+        metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
+        let result = match outcome {
+            Ok(result) => result,
+            Err(error) => {
+                self.record_failure(&error.0.message);
+                return Err(error.into());
+            }
+        };
+        if self.baton.is_none() && !closes_stream {
+            self.record_failure("the database's owner closed it and rolled back its transaction");
+        }
+        if !is_cursor {
+            return Ok(result?.into());
+        }
+        self.cursor = Some(self.open_cursor(result?).await?);
+        Ok(JsonText::from_type("open_cursor"))
+    }
+
+    fn record_failure(&mut self, cause: &str) {
+        let message = format!("the stream is closed, so this request was not executed: {cause}");
+        self.failure = Some(ApiError::new(400, "STREAM_EXPIRED", message).into());
+    }
+
+    async fn send_pipeline(
+        &mut self,
+        work: Box<SqlWork>,
+        token: &str,
+        closes_stream: bool,
+    ) -> Result<Result<Bytes, ErrorJson>, ApiError> {
+        let SocketContext { state, database, .. } = &*self.context;
+        let credential = state.authenticate(token, database)?;
+        let (result_index, stored_bytes) = (work.stored_sql.len(), work.get_stored_bytes());
+        let sql_reservation = match stored_bytes {
+            0 => None,
+            _ => Some(state.budget.reserve_request(database, stored_bytes).await?),
+        };
+        let baton = self.baton.as_ref().map(|(baton, _)| baton.clone());
+        let byte_count = work.json.len() + stored_bytes;
+        let encode = move || {
+            let body = work.encode_pipeline(baton.as_deref(), closes_stream);
+            attach_reservation(body, (work.reservation, sql_reservation))
+        };
+        let body = self.context.process_bytes(byte_count, encode).await;
+        let body = self.execute_pipeline(credential.clone(), body).await?;
+        let byte_count = body.len();
+        let outcome =
+            self.context.process_bytes(byte_count, move || decode_pipeline(&body, result_index));
+        let PipelineOutcome { baton, result } =
+            outcome.await.ok_or_else(ApiError::from_unexpected_reply)?;
+        self.baton = baton.map(|baton| (baton, credential));
+        Ok(result)
+    }
+
+    async fn execute_pipeline(
+        &self,
+        credential: Credential,
+        body: Bytes,
+    ) -> Result<Bytes, ApiError> {
+        let (database, operation) = (self.context.database.clone(), Operation::Pipeline);
+        let request = Request { database, credential, idempotency_key: None, operation, body };
+        self.context.state.execute_sql(request).await
+    }
+
+    async fn open_cursor(&self, batch_response: Bytes) -> Result<Cursor, ApiError> {
+        let SocketContext { state, database, .. } = &*self.context;
+        let byte_count = batch_response.len();
+        let cursor =
+            self.context.process_bytes(byte_count, move || Cursor::from_batch(&batch_response));
+        let mut cursor = cursor.await.ok_or_else(ApiError::from_unexpected_reply)?;
+        cursor.entries = state.budget.hold_response(database, cursor.entries)?;
+        Ok(cursor)
+    }
+
+    fn fetch_entries(&mut self, max_count: u32) -> RequestResult {
+        let build_error = || ApiError::new(400, "CURSOR_NOT_OPEN", "the cursor failed to open");
+        Ok(self.cursor.as_mut().ok_or_else(build_error)?.fetch_entries(max_count))
+    }
+
+    async fn close_on_owner(&mut self) {
+        if let Some((baton, credential)) = self.baton.take() {
+            // If this fails, the owner's transaction timeout ends the stream.
+            drop(self.execute_pipeline(credential, encode_close_pipeline(&baton)).await);
+        }
+    }
+}
