@@ -1,0 +1,12 @@
+//! SQL dumps in the format of the `sqlite3` shell's `.dump` command.
+
+mod authorizer;
+mod decode;
+mod literal;
+mod restore;
+mod splitter;
+mod write;
+
+pub use restore::restore_dump;
+pub use splitter::{Splitter, Statement};
+pub use write::write_dump;

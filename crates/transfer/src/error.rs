@@ -1,0 +1,89 @@
+use std::io;
+use std::time::Duration;
+
+use flotilla_node::NodeError;
+use rusqlite::ErrorCode;
+
+/// A failed import, export or fork.
+#[derive(Debug, thiserror::Error)]
+pub enum TransferError {
+    /// The input is damaged, incomplete or not allowed.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("the transfer exceeded its timeout of {} s", .0.as_secs())]
+    Timeout(Duration),
+    #[error("the client transferred no bytes for {} s", .0.as_secs())]
+    Idle(Duration),
+    #[error("the transfer was cancelled")]
+    Cancelled,
+    #[error("the node's limit of {0} concurrent transfers is reached; retry later")]
+    Busy(usize),
+    #[error("the volume for temporary files has too little free space")]
+    DiskFull,
+    #[error("reading or writing a file failed: {0}")]
+    Io(io::Error),
+}
+
+impl TransferError {
+    /// Prefixes the message of an error in the input with `context`.
+    pub(crate) fn add_context(self, context: &str) -> Self {
+        match self {
+            Self::Invalid(message) => Self::Invalid(format!("{context}: {message}")),
+            Self::TooLarge(message) => Self::TooLarge(format!("{context}: {message}")),
+            other => other,
+        }
+    }
+}
+
+impl From<io::Error> for TransferError {
+    /// Unwraps a `TransferError` that has passed through `Read` or `Write`.
+    fn from(error: io::Error) -> Self {
+        match error.downcast::<Self>() {
+            Ok(error) => error,
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Self::DiskFull,
+            Err(error) => Self::Io(error),
+        }
+    }
+}
+
+impl From<TransferError> for io::Error {
+    fn from(error: TransferError) -> Self {
+        Self::other(error)
+    }
+}
+
+impl From<rusqlite::Error> for TransferError {
+    fn from(error: rusqlite::Error) -> Self {
+        // The text of `SqlInputError` includes the whole statement, which may have many megabytes.
+        let full_message = match &error {
+            rusqlite::Error::SqlInputError { msg, .. } => msg,
+            other => &other.to_string(),
+        };
+        let message: String = full_message.chars().take(300).collect();
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => Self::DiskFull,
+            Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Self::TooLarge(message),
+            Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
+                Self::Io(io::Error::other(message))
+            }
+            _ => Self::Invalid(message),
+        }
+    }
+}
+
+impl From<TransferError> for NodeError {
+    fn from(error: TransferError) -> Self {
+        let (status, code) = match error {
+            TransferError::Invalid(_) => (400, "TRANSFER_INVALID"),
+            TransferError::TooLarge(_) => (413, "TRANSFER_TOO_LARGE"),
+            TransferError::Timeout(_) | TransferError::Idle(_) => (408, "TRANSFER_TIMEOUT"),
+            TransferError::Busy(_) => (429, "TOO_MANY_TRANSFERS"),
+            TransferError::Cancelled => (503, "TRANSFER_CANCELLED"),
+            TransferError::DiskFull => (507, "DISK_FULL"),
+            TransferError::Io(_) => (500, "TRANSFER_FAILED"),
+        };
+        Self::new(status, code, error.to_string())
+    }
+}

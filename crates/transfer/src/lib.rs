@@ -1,0 +1,21 @@
+//! Moves databases in and out as SQLite files and SQL dumps.
+//!
+//! `Transfers` runs imports, exports and forks on a node. The rest works on local files, and the
+//! command line uses it too.
+
+mod dump;
+mod error;
+mod header;
+mod local;
+mod sandbox;
+mod service;
+
+pub use dump::{Splitter, Statement, restore_dump, write_dump};
+pub use error::TransferError;
+pub use header::create_empty_file;
+pub use local::LocalInput;
+pub use sandbox::{Supervisor, create_unlimited_supervisor};
+pub use service::{
+    Export, ExportFormat, ImportOptions, RequestExecutor, TransferConfig, Transfers,
+    prepare_directory,
+};

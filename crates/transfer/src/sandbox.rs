@@ -1,0 +1,72 @@
+//! SQLite connections to files and SQL that are not trusted.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use rusqlite::config::DbConfig;
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, OpenFlags};
+
+use crate::TransferError;
+
+/// Is called about every 100 µs of computation. It may suspend the job, and an error ends the job.
+pub type Supervisor = Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>;
+
+const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
+const CACHE_KIB: i32 = 16 << 10;
+
+/// Returns a supervisor for the command line, where the user's own input needs no limits.
+pub fn create_unlimited_supervisor() -> Supervisor {
+    Arc::new(|| Ok(()))
+}
+
+/// Runs `job` on a connection to the private temporary file `path`, under `supervisor`.
+pub(crate) fn run_in_sandbox<T>(
+    path: &Path,
+    access: OpenFlags,
+    supervisor: &Supervisor,
+    job: impl FnOnce(&mut Connection) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    let mut connection =
+        Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    // ATTACH and VACUUM INTO are the statements that name files, and both need an attached database.
+    connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+
+    let interruption = Arc::new(OnceLock::new());
+    let handler = {
+        let (supervisor, interruption) = (supervisor.clone(), interruption.clone());
+        move || supervisor().map_err(|error| interruption.set(error)).is_err()
+    };
+    connection.progress_handler(INSTRUCTIONS_PER_SUPERVISOR_CALL, Some(handler))?;
+
+    let result = configure_connection(&connection).and_then(|()| job(&mut connection));
+    drop(connection);
+    match Arc::into_inner(interruption).and_then(OnceLock::into_inner) {
+        Some(error) => Err(error),
+        None => result,
+    }
+}
+
+fn configure_connection(connection: &Connection) -> Result<(), TransferError> {
+    connection.pragma_update(None, "cell_size_check", true)?;
+    connection.pragma_update(None, "locking_mode", "exclusive")?;
+    connection.pragma_update(None, "temp_store", "file")?;
+    connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
+    Ok(())
+}
+
+/// Returns an error unless `PRAGMA integrity_check` passes on the SQLite file `path`.
+pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<(), TransferError> {
+    // A read-only connection does not evaluate CHECK constraints, which may call unknown functions.
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+        let report: String =
+            connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+        match report.lines().last() {
+            Some("ok") => Ok(()),
+            problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
+        }
+    })
+    .map_err(|error| error.add_context("the database fails PRAGMA integrity_check"))
+}

@@ -1,0 +1,153 @@
+//! Exports of one pinned state of a database.
+
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, NodeError};
+use flotilla_runtime::Pool;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use tempfile::NamedTempFile;
+use tokio::sync::mpsc;
+
+use super::directory::create_temporary_file;
+use super::job::{Job, JobGuard};
+use super::regions::{CONCURRENT_REGION_COUNT, ExportSource, RegionSource, get_region_offset};
+use super::{RequestExecutor, Transfers};
+use crate::{TransferError, write_dump};
+
+const DUMP_CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ExportFormat {
+    #[default]
+    Sqlite,
+    Sql,
+}
+
+pub struct Export {
+    /// Known for a SQLite file only.
+    pub size_bytes: Option<u64>,
+    /// Ends without an error only if the export is complete.
+    pub chunks: BoxStream<'static, Result<Bytes, NodeError>>,
+}
+
+impl Transfers {
+    pub async fn export_database(
+        &self,
+        executor: Arc<dyn RequestExecutor>,
+        credential: Credential,
+        database: DatabaseName,
+        format: ExportFormat,
+    ) -> Result<Export, NodeError> {
+        let guard = self.start_job(executor, credential).await?;
+        match format {
+            ExportFormat::Sqlite => export_file(guard, database).await,
+            ExportFormat::Sql => export_dump(guard, database).await,
+        }
+    }
+}
+
+/// Streams regions as they arrive. Once the first has been sent, a lost transfer cannot restart,
+/// because the next owner pins another state.
+async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
+    let job = guard.job.clone();
+    let source = job.retry_lost_transfer(|| ExportSource::begin_export(&job, &database)).await?;
+    let dimensions = source.get_dimensions();
+    let chunks = spawn_producer(guard, move |sender| async move {
+        let mut regions = stream::iter(0..dimensions.get_region_count())
+            .map(|region| source.read_region(region))
+            .buffered(CONCURRENT_REGION_COUNT);
+        while let Some(bytes) = regions.try_next().await? {
+            job.wait_for_client(sender.send(bytes)).await?.or(Err(TransferError::Cancelled))?;
+        }
+        Ok(())
+    });
+    Ok(Export { size_bytes: Some(dimensions.get_size_bytes()), chunks })
+}
+
+async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
+    let download = |job: Arc<Job>| async move {
+        job.retry_lost_transfer(|| download_file(&job, &database)).await
+    };
+    let file = guard.run_in_background(download).await?;
+    let job = guard.job.clone();
+    let chunks = spawn_producer(guard, |sender| async move {
+        let supervisor = job.create_supervisor(file.path().to_owned(), u64::MAX);
+        let writer = ChunkWriter { job: job.clone(), sender };
+        let write = move || {
+            let mut output = BufWriter::with_capacity(DUMP_CHUNK_BYTES, writer);
+            let result = write_dump(file.path(), &mut output, &supervisor);
+            // Dropping `output` whole would wait for a stalled client a second time.
+            drop(output.into_parts());
+            result
+        };
+        Ok(job.runtime.run_blocking(write).await?)
+    });
+    Ok(Export { size_bytes: None, chunks })
+}
+
+async fn download_file(
+    job: &Arc<Job>,
+    database: &DatabaseName,
+) -> Result<NamedTempFile, NodeError> {
+    let source = &ExportSource::begin_export(job, database).await?;
+    job.check_free_space(source.get_dimensions().get_size_bytes())?;
+    let file = create_temporary_file(&job.config.directory)?;
+    let output = file.as_file();
+    stream::iter((0..source.get_dimensions().get_region_count()).map(Ok::<_, NodeError>))
+        .try_for_each_concurrent(CONCURRENT_REGION_COUNT, |region| async move {
+            let bytes = source.read_region(region).await?;
+            job.check_free_space(0)?;
+            Ok(output
+                .write_all_at(&bytes, get_region_offset(region))
+                .map_err(TransferError::from)?)
+        })
+        .await?;
+    Ok(file)
+}
+
+/// Returns the chunks that `produce` sends, followed by its error, if any.
+fn spawn_producer<F>(
+    guard: JobGuard,
+    produce: impl FnOnce(mpsc::Sender<Bytes>) -> F,
+) -> BoxStream<'static, Result<Bytes, NodeError>>
+where
+    F: Future<Output = Result<(), NodeError>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(1);
+    let completion = guard.job.runtime.run_on(Pool::Background, produce(sender));
+    // The stream must not hold the job's permits, or a stalled client would keep them forever.
+    let cancellation = guard.cancellation;
+    let outcome = stream::once(async move {
+        let _cancellation = cancellation;
+        completion.await.inspect_err(|error| tracing::warn!(%error, "an export failed"))
+    });
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(Ok)
+        .chain(outcome.filter_map(|result| async { result.err().map(Err) }))
+        .boxed()
+}
+
+/// Writes the response body from a blocking job.
+struct ChunkWriter {
+    job: Arc<Job>,
+    sender: mpsc::Sender<Bytes>,
+}
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(DUMP_CHUNK_BYTES)];
+        let sending = self.sender.send(Bytes::copy_from_slice(bytes));
+        self.job.block_on_client(sending)?.or(Err(TransferError::Cancelled))?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

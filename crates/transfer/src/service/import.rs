@@ -1,0 +1,193 @@
+//! Imports and forks. The database exists only once its last step has succeeded.
+
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, DatabaseInfo, NodeError, Operation};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use tempfile::NamedTempFile;
+
+use super::directory::create_temporary_file;
+use super::job::{Job, check_size};
+use super::regions::{
+    Dimensions, ExportSource, FileSource, extract_info, import_regions, probe_import,
+};
+use super::{RequestExecutor, Transfers};
+use crate::header::{
+    FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
+};
+use crate::local::read_prefix;
+use crate::sandbox::check_integrity;
+use crate::{Supervisor, TransferError, restore_dump};
+
+const COPY_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ImportOptions {
+    pub max_size_bytes: Option<u64>,
+    /// The caller's assurance that a file in WAL mode has no commits in a `-wal` file.
+    pub checkpointed: bool,
+}
+
+/// A complete SQLite file in the directory for temporary files.
+struct ReceivedFile {
+    file: NamedTempFile,
+    dimensions: Dimensions,
+    needs_integrity_check: bool,
+}
+
+impl Transfers {
+    /// Creates `database` from `input`, which is a SQLite file or a SQL dump.
+    pub async fn import_database(
+        &self,
+        executor: Arc<dyn RequestExecutor>,
+        database: DatabaseName,
+        options: ImportOptions,
+        input: BoxStream<'static, io::Result<Bytes>>,
+    ) -> Result<DatabaseInfo, NodeError> {
+        let guard = self.start_job(executor, Credential::Admin).await?;
+        guard.run_in_background(|job| run_import(job, database, options, input)).await
+    }
+
+    /// Creates `target` as an independent copy of the current state of `source`.
+    pub async fn fork_database(
+        &self,
+        executor: Arc<dyn RequestExecutor>,
+        source: DatabaseName,
+        target: DatabaseName,
+    ) -> Result<DatabaseInfo, NodeError> {
+        let guard = self.start_job(executor, Credential::Admin).await?;
+        let run_fork = |job: Arc<Job>| async move {
+            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target)).await
+        };
+        guard.run_in_background(run_fork).await
+    }
+}
+
+async fn attempt_fork(
+    job: &Arc<Job>,
+    source: &DatabaseName,
+    target: &DatabaseName,
+) -> Result<DatabaseInfo, NodeError> {
+    let (export, description) = futures::join!(
+        ExportSource::begin_export(job, source),
+        job.send_repeatable_request(source, Operation::Describe, Bytes::new())
+    );
+    let max_size_bytes = extract_info(description?)?.max_size_bytes;
+    import_regions(job, target, &export?, Some(max_size_bytes), async { Ok(()) }).await
+}
+
+async fn run_import(
+    job: Arc<Job>,
+    database: DatabaseName,
+    options: ImportOptions,
+    input: BoxStream<'static, io::Result<Bytes>>,
+) -> Result<DatabaseInfo, NodeError> {
+    let max_bytes = options.max_size_bytes.unwrap_or(job.config.default_max_size_bytes);
+    let file = create_temporary_file(&job.config.directory)?;
+    let supervisor = job.create_supervisor(file.path().to_owned(), max_bytes);
+    let reception = job.runtime.run_blocking({
+        let reader =
+            InputReader { job: job.clone(), input: input.fuse().boxed(), chunk: Bytes::new() };
+        let supervisor = supervisor.clone();
+        move || Ok(receive_input(reader, file, options.checkpointed, max_bytes, &supervisor)?)
+    });
+    let ((), received) = futures::try_join!(probe_import(&job, &database), reception)?;
+
+    let ReceivedFile { file, dimensions, needs_integrity_check } = received;
+    let (file, path) = file.into_parts();
+    let source = FileSource { file, dimensions };
+    let validate = move || match needs_integrity_check {
+        true => Ok(check_integrity(&path, &supervisor)?),
+        false => Ok(()),
+    };
+    let validation = job.runtime.run_blocking(validate).shared();
+    let attempt =
+        || import_regions(&job, &database, &source, options.max_size_bytes, validation.clone());
+    job.retry_lost_transfer(attempt).await
+}
+
+fn receive_input(
+    mut reader: InputReader,
+    mut file: NamedTempFile,
+    is_checkpointed: bool,
+    max_bytes: u64,
+    supervisor: &Supervisor,
+) -> Result<ReceivedFile, TransferError> {
+    let job = reader.job.clone();
+    let prefix = read_prefix(&mut reader, HEADER_BYTES)?;
+    let input = Read::chain(prefix.as_slice(), reader);
+    let input_header = FileHeader::parse(&prefix)?;
+    if let Some(header) = input_header {
+        if header.is_wal_mode && !is_checkpointed {
+            return Err(TransferError::Invalid(
+                "the SQLite file is in WAL mode, so its latest commits may be in a -wal file; \
+                 use `flotilla db import NAME FILE`, which reads both, or pass checkpointed=true \
+                 if there is no -wal file"
+                    .into(),
+            ));
+        }
+        check_size(header.get_declared_bytes(), max_bytes)?;
+        job.check_free_space(header.get_declared_bytes())?;
+        copy_input(input, &mut file, supervisor)?;
+        file.as_file().write_all_at(&ROLLBACK_JOURNAL_VERSIONS, JOURNAL_VERSIONS_OFFSET as u64)?;
+    } else {
+        restore_dump(input, file.path(), supervisor)?;
+    }
+    let dimensions = read_dimensions(&mut file)?;
+    check_size(dimensions.get_size_bytes(), max_bytes)?;
+    Ok(ReceivedFile { file, dimensions, needs_integrity_check: input_header.is_some() })
+}
+
+fn copy_input(
+    mut input: impl Read,
+    output: &mut impl Write,
+    supervisor: &Supervisor,
+) -> Result<(), TransferError> {
+    let mut buffer = vec![0; COPY_BUFFER_BYTES];
+    loop {
+        supervisor()?;
+        match input.read(&mut buffer)? {
+            0 => return Ok(()),
+            length => output.write_all(&buffer[..length])?,
+        }
+    }
+}
+
+fn read_dimensions(file: &mut NamedTempFile) -> Result<Dimensions, TransferError> {
+    // A dump without tables writes no page.
+    if file.as_file().metadata()?.len() == 0 {
+        file.write_all(&create_empty_file(4096))?;
+    }
+    let header = FileHeader::parse(&read_prefix(&mut file.reopen()?, HEADER_BYTES)?)?
+        .ok_or_else(|| TransferError::Invalid("the dump produced no SQLite file".into()))?;
+    let page_count = header.get_page_count(file.as_file().metadata()?.len())?;
+    Ok(Dimensions { page_size: header.page_size, page_count })
+}
+
+/// Reads the request body from a blocking job.
+struct InputReader {
+    job: Arc<Job>,
+    input: BoxStream<'static, io::Result<Bytes>>,
+    chunk: Bytes,
+}
+
+impl Read for InputReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.chunk.is_empty() {
+            match self.job.block_on_client(self.input.next())? {
+                Some(Ok(chunk)) => self.chunk = chunk,
+                Some(Err(error)) => {
+                    Err(TransferError::Invalid(format!("the upload was interrupted: {error}")))?
+                }
+                None => return Ok(0),
+            }
+        }
+        (&mut self.chunk).reader().read(buffer)
+    }
+}

@@ -1,0 +1,203 @@
+//! The resources and limits of one transfer.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, NodeError, Operation, Reply, Request};
+use flotilla_runtime::{Pool, Runtime};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{RequestExecutor, TransferConfig, Transfers};
+use crate::{Supervisor, TransferError};
+
+const MAX_ATTEMPT_COUNT: u32 = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const DISK_CHECK_INTERVAL_MS: u64 = 20;
+
+pub(super) struct Job {
+    /// The task group of this transfer alone.
+    pub runtime: Runtime,
+    pub config: Arc<TransferConfig>,
+    process_runtime: Runtime,
+    executor: Arc<dyn RequestExecutor>,
+    credential: Credential,
+    start_time: Duration,
+    /// Held until the last task and thread of the transfer has ended.
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+/// The caller's reference to a job, without which the job is cancelled.
+pub(super) struct JobGuard {
+    pub job: Arc<Job>,
+    pub cancellation: CancellationGuard,
+}
+
+pub(super) struct CancellationGuard(Runtime);
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+impl Transfers {
+    pub(super) async fn start_job(
+        &self,
+        executor: Arc<dyn RequestExecutor>,
+        credential: Credential,
+    ) -> Result<JobGuard, TransferError> {
+        let busy_error = || TransferError::Busy(self.config.max_running_count);
+        let admission = self.admission_permits.clone().try_acquire_owned().or(Err(busy_error()))?;
+        let turn = self.running_permits.clone().acquire_owned();
+        let Some(Ok(turn)) = self.runtime.run_with_timeout(self.config.idle_timeout, turn).await
+        else {
+            return Err(busy_error());
+        };
+        let job = Arc::new(Job {
+            runtime: self.runtime.create_child(),
+            config: self.config.clone(),
+            process_runtime: self.runtime.clone(),
+            executor,
+            credential,
+            start_time: self.runtime.get_monotonic_time(),
+            _permits: [admission, turn],
+        });
+        Ok(JobGuard { cancellation: CancellationGuard(job.runtime.clone()), job })
+    }
+}
+
+impl JobGuard {
+    /// Runs `task` off the threads that serve clients.
+    pub async fn run_in_background<T, F>(&self, task: impl FnOnce(Arc<Job>) -> F) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.job.runtime.run_on(Pool::Background, task(self.job.clone())).await
+    }
+}
+
+impl Job {
+    pub fn send_request(
+        &self,
+        database: &DatabaseName,
+        operation: Operation,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Reply, NodeError>> + use<> {
+        self.executor.clone().execute_request(Request {
+            database: database.clone(),
+            credential: self.credential.clone(),
+            idempotency_key: None,
+            operation,
+            body,
+        })
+    }
+
+    /// Sends a request that outlives the job, and ignores its result.
+    pub fn send_detached_request(&self, database: &DatabaseName, operation: Operation) {
+        let request = self.send_request(database, operation, Bytes::new());
+        self.process_runtime.spawn(Pool::Background, async move { drop(request.await) });
+    }
+
+    /// Sends a request that has no visible effect, so that an unknown outcome is only a failure.
+    pub async fn send_repeatable_request(
+        &self,
+        database: &DatabaseName,
+        operation: Operation,
+        body: Bytes,
+    ) -> Result<Reply, NodeError> {
+        self.check_deadline()?;
+        self.send_request(database, operation, body).await.map_err(|error| match &*error.code {
+            "OUTCOME_UNKNOWN" => {
+                let message = format!("the transfer lost contact with the owner of {database}");
+                NodeError::new(503, "TRANSFER_LOST", message)
+            }
+            _ => error,
+        })
+    }
+
+    /// Repeats `attempt` while it fails because its database moved to another node.
+    pub async fn retry_lost_transfer<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, NodeError>
+    where
+        F: Future<Output = Result<T, NodeError>>,
+    {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match attempt().await {
+                Err(error) if error.code == "TRANSFER_LOST" => {
+                    tracing::info!(%error, "restarting a transfer");
+                    self.runtime.sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+        attempt().await
+    }
+
+    fn check_deadline(&self) -> Result<(), TransferError> {
+        if self.runtime.get_elapsed_time(self.start_time) > self.config.timeout {
+            return Err(TransferError::Timeout(self.config.timeout));
+        }
+        Ok(())
+    }
+
+    /// Waits for `future`, which depends on the client.
+    pub async fn wait_for_client<T>(
+        &self,
+        future: impl Future<Output = T>,
+    ) -> Result<T, TransferError> {
+        self.check_deadline()?;
+        let timeout = self.config.idle_timeout;
+        self.runtime.run_with_timeout(timeout, future).await.ok_or(TransferError::Idle(timeout))
+    }
+
+    /// Is `wait_for_client` for a blocking job.
+    pub fn block_on_client<T: Send>(
+        &self,
+        future: impl Future<Output = T> + Send,
+    ) -> Result<T, TransferError> {
+        self.runtime.block_on(self.wait_for_client(future)).ok_or(TransferError::Cancelled)?
+    }
+
+    /// Returns an error unless `additional_bytes` fit in the directory for temporary files.
+    pub fn check_free_space(&self, additional_bytes: u64) -> Result<(), TransferError> {
+        let volume = rustix::fs::statvfs(&self.config.directory).map_err(std::io::Error::from)?;
+        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        if free_bytes.saturating_sub(additional_bytes) < self.config.min_free_bytes {
+            return Err(TransferError::DiskFull);
+        }
+        Ok(())
+    }
+
+    /// Returns the supervisor of a blocking job that works on `path`, which may grow to `max_bytes`.
+    pub fn create_supervisor(self: &Arc<Self>, path: PathBuf, max_bytes: u64) -> Supervisor {
+        let job = self.clone();
+        let next_check_ms = AtomicU64::new(0);
+        Arc::new(move || {
+            job.runtime.yield_blocking();
+            let elapsed_ms = job.runtime.get_elapsed_time(job.start_time).as_millis() as u64;
+            if elapsed_ms < next_check_ms.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            next_check_ms.store(elapsed_ms + DISK_CHECK_INTERVAL_MS, Ordering::Relaxed);
+            if job.runtime.is_cancelled() {
+                return Err(TransferError::Cancelled);
+            }
+            job.check_deadline()?;
+            job.check_free_space(0)?;
+            check_size(path.metadata()?.len(), max_bytes)
+        })
+    }
+}
+
+pub(super) fn check_size(size_bytes: u64, max_bytes: u64) -> Result<(), TransferError> {
+    if size_bytes > max_bytes {
+        return Err(TransferError::TooLarge(format!(
+            "the database exceeds its size limit; max_size_bytes is {max_bytes}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Imports, exports and forks on the node that received the request, which need not be the owner.
+
+mod directory;
+mod export;
+mod import;
+mod job;
+mod regions;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use flotilla_node::{Node, NodeError, Reply, Request};
+use flotilla_runtime::Runtime;
+use tokio::sync::Semaphore;
+
+pub use directory::prepare_directory;
+pub use export::{Export, ExportFormat};
+pub use import::ImportOptions;
+
+/// Executes a request on the owner of its database.
+#[async_trait]
+pub trait RequestExecutor: Send + Sync + 'static {
+    async fn execute_request(self: Arc<Self>, request: Request) -> Result<Reply, NodeError>;
+}
+
+#[async_trait]
+impl RequestExecutor for Node {
+    async fn execute_request(self: Arc<Self>, request: Request) -> Result<Reply, NodeError> {
+        self.execute(request).await
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct TransferConfig {
+    /// An existing directory for temporary files.
+    pub directory: PathBuf,
+    pub max_running_count: usize,
+    /// How many more transfers may wait for their turn, each for at most `idle_timeout`.
+    pub max_waiting_count: usize,
+    /// The size limit of an imported database for which the request sets none.
+    pub default_max_size_bytes: u64,
+    /// A transfer fails rather than leave less free space than this in `directory`.
+    pub min_free_bytes: u64,
+    pub timeout: Duration,
+    /// How long a client may send or accept no bytes.
+    pub idle_timeout: Duration,
+}
+
+impl TransferConfig {
+    pub fn new(directory: PathBuf) -> Self {
+        Self {
+            directory,
+            max_running_count: 4,
+            max_waiting_count: 256,
+            default_max_size_bytes: 4 << 30,
+            min_free_bytes: 256 << 20,
+            timeout: Duration::from_secs(3600),
+            idle_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// The transfers of one process. Dropping the future or the stream of a transfer cancels it.
+pub struct Transfers {
+    runtime: Runtime,
+    config: Arc<TransferConfig>,
+    admission_permits: Arc<Semaphore>,
+    running_permits: Arc<Semaphore>,
+}
+
+impl Transfers {
+    pub fn new(runtime: Runtime, config: TransferConfig) -> Self {
+        let admitted_count = config.max_running_count + config.max_waiting_count;
+        Self {
+            runtime,
+            admission_permits: Arc::new(Semaphore::new(admitted_count)),
+            running_permits: Arc::new(Semaphore::new(config.max_running_count)),
+            config: Arc::new(config),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Copies a SQLite file between its owner and this node, several regions at a time.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_format::{DatabaseName, REGION_BYTES};
+use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, TransferId};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::job::Job;
+use crate::{TransferError, create_empty_file};
+
+/// Bounds the memory of a transfer, together with `REGION_BYTES`.
+pub(super) const CONCURRENT_REGION_COUNT: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct Dimensions {
+    pub page_size: u32,
+    pub page_count: u32,
+}
+
+impl Dimensions {
+    pub fn get_size_bytes(self) -> u64 {
+        u64::from(self.page_size) * u64::from(self.page_count)
+    }
+
+    pub fn get_region_count(self) -> u32 {
+        self.get_size_bytes().div_ceil(REGION_BYTES.into()) as u32
+    }
+
+    fn get_region_length(self, region: u32) -> usize {
+        (self.get_size_bytes() - get_region_offset(region)).min(REGION_BYTES.into()) as usize
+    }
+}
+
+pub(super) fn get_region_offset(region: u32) -> u64 {
+    u64::from(region) * u64::from(REGION_BYTES)
+}
+
+/// An immutable SQLite file.
+#[async_trait]
+pub(super) trait RegionSource: Sync {
+    fn get_dimensions(&self) -> Dimensions;
+
+    async fn read_region(&self, region: u32) -> Result<Bytes, NodeError>;
+}
+
+pub(super) struct FileSource {
+    pub file: File,
+    pub dimensions: Dimensions,
+}
+
+#[async_trait]
+impl RegionSource for FileSource {
+    fn get_dimensions(&self) -> Dimensions {
+        self.dimensions
+    }
+
+    async fn read_region(&self, region: u32) -> Result<Bytes, NodeError> {
+        let mut bytes = vec![0; self.dimensions.get_region_length(region)];
+        self.file
+            .read_exact_at(&mut bytes, get_region_offset(region))
+            .map_err(TransferError::from)?;
+        Ok(bytes.into())
+    }
+}
+
+/// A transfer on an owner, which is ended when this is dropped.
+struct OwnerTransfer {
+    job: Arc<Job>,
+    database: DatabaseName,
+    id: TransferId,
+}
+
+impl Drop for OwnerTransfer {
+    fn drop(&mut self) {
+        self.job
+            .send_detached_request(&self.database, Operation::EndTransfer { transfer: self.id });
+    }
+}
+
+/// A state of a database that its owner keeps pinned.
+pub(super) struct ExportSource {
+    transfer: OwnerTransfer,
+    dimensions: Dimensions,
+    has_pages: bool,
+}
+
+impl ExportSource {
+    pub async fn begin_export(job: &Arc<Job>, database: &DatabaseName) -> Result<Self, NodeError> {
+        let reply =
+            job.send_repeatable_request(database, Operation::BeginExport, Bytes::new()).await?;
+        let Reply::Export { transfer: id, page_size, page_count } = reply else {
+            return Err(create_reply_error("BeginExport"));
+        };
+        Ok(Self {
+            transfer: OwnerTransfer { job: job.clone(), database: database.clone(), id },
+            dimensions: Dimensions { page_size, page_count: page_count.max(1) },
+            has_pages: page_count > 0,
+        })
+    }
+}
+
+#[async_trait]
+impl RegionSource for ExportSource {
+    fn get_dimensions(&self) -> Dimensions {
+        self.dimensions
+    }
+
+    async fn read_region(&self, region: u32) -> Result<Bytes, NodeError> {
+        if !self.has_pages {
+            return Ok(create_empty_file(self.dimensions.page_size).into());
+        }
+        let OwnerTransfer { job, database, id } = &self.transfer;
+        let operation = Operation::ReadExport { transfer: *id, region };
+        match job.send_repeatable_request(database, operation, Bytes::new()).await? {
+            Reply::Body(bytes) if bytes.len() == self.dimensions.get_region_length(region) => {
+                Ok(bytes)
+            }
+            _ => Err(create_reply_error("ReadExport")),
+        }
+    }
+}
+
+/// Creates `database` from `source`, provided that `validation`, which runs meanwhile, succeeds.
+pub(super) async fn import_regions(
+    job: &Arc<Job>,
+    database: &DatabaseName,
+    source: &dyn RegionSource,
+    max_size_bytes: Option<u64>,
+    validation: impl Future<Output = Result<(), NodeError>>,
+) -> Result<DatabaseInfo, NodeError> {
+    let dimensions = source.get_dimensions();
+    let owner_transfer = begin_import(job, database, dimensions.page_size).await?;
+    let transfer = owner_transfer.id;
+    let upload = stream::iter(0..dimensions.get_region_count())
+        .map(|region| async move {
+            let operation = Operation::WriteImport { transfer, region };
+            job.send_repeatable_request(database, operation, source.read_region(region).await?)
+                .await
+        })
+        .buffer_unordered(CONCURRENT_REGION_COUNT)
+        .try_for_each(|_| async { Ok(()) });
+    futures::try_join!(validation, upload)?;
+    let operation =
+        Operation::FinishImport { transfer, page_count: dimensions.page_count, max_size_bytes };
+    extract_info(job.send_request(database, operation, Bytes::new()).await?)
+}
+
+async fn begin_import(
+    job: &Arc<Job>,
+    database: &DatabaseName,
+    page_size: u32,
+) -> Result<OwnerTransfer, NodeError> {
+    let operation = Operation::BeginImport { page_size };
+    match job.send_repeatable_request(database, operation, Bytes::new()).await? {
+        Reply::Import { transfer: id } => {
+            Ok(OwnerTransfer { job: job.clone(), database: database.clone(), id })
+        }
+        _ => Err(create_reply_error("BeginImport")),
+    }
+}
+
+/// Returns the error of an import into `database`, if that can be known before its input is read.
+pub(super) async fn probe_import(job: &Arc<Job>, database: &DatabaseName) -> Result<(), NodeError> {
+    job.retry_lost_transfer(|| begin_import(job, database, 4096)).await.map(drop)
+}
+
+pub(super) fn extract_info(reply: Reply) -> Result<DatabaseInfo, NodeError> {
+    match reply {
+        Reply::Info(info) => Ok(info),
+        _ => Err(create_reply_error("Describe or FinishImport")),
+    }
+}
+
+fn create_reply_error(operation: &str) -> NodeError {
+    NodeError::new(
+        500,
+        "TRANSFER_FAILED",
+        format!("the owner sent an invalid reply to {operation}"),
+    )
+}

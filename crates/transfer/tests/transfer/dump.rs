@@ -1,0 +1,145 @@
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+
+use crate::sample::*;
+
+fn get_restore_error(dump: impl AsRef<[u8]>) -> String {
+    restore_database(dump.as_ref()).unwrap_err().to_string()
+}
+
+#[test]
+fn dump_restores_exactly_in_every_encoding_and_line_ending() {
+    let original = create_database(SAMPLE_SQL);
+    let expected = read_sample_content(original.path());
+    let dump = dump_database(original.path());
+    let windows_dump = format!("\u{feff}{}", dump.replace('\n', "\r\n"));
+    let variants: [Vec<u8>; 7] = [
+        SAMPLE_SQL.into(),
+        dump.clone().into(),
+        dump.trim_end().into(),
+        dump.replace('\n', "\r").into(),
+        windows_dump.clone().into(),
+        windows_dump.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        windows_dump.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ];
+    for (index, variant) in variants.iter().enumerate() {
+        let restored = restore_database(variant).unwrap();
+        assert_eq!(read_sample_content(restored.path()), expected, "variant {index}");
+    }
+    assert_eq!(read_sample_content(create_database(&dump).path()), expected);
+}
+
+#[test]
+fn dump_of_the_sqlite3_shell_restores() {
+    let restored = restore_database(include_bytes!("sqlite3_dump.sql")).unwrap();
+    let original = create_database(SAMPLE_SQL);
+    for sql in [
+        "SELECT * FROM settings",
+        "SELECT name FROM users ORDER BY id",
+        "SELECT rowid FROM search('fox')",
+    ] {
+        assert_eq!(query_rows(restored.path(), sql), query_rows(original.path(), sql));
+    }
+}
+
+#[test]
+fn every_truncation_of_a_dump_is_refused() {
+    let original =
+        create_database("CREATE TABLE t(a); INSERT INTO t VALUES (12), ('é;'), (x'00');");
+    let dump = dump_database(original.path());
+    for length in 0..dump.trim_end().len() {
+        let message = get_restore_error(&dump.as_bytes()[..length]);
+        assert!(message.contains("truncated"), "length {length}: {message}");
+    }
+}
+
+#[test]
+fn errors_name_the_line() {
+    let cases: [(&[u8], &str); 7] = [
+        (b"CREATE TABLE t(a);\n\n-- c\nINSERT INTO u VALUES (1);", "line 4: no such table: u"),
+        (b"CREATE TABLE t(\r\na,\r\n, b);", "line 3: near \",\": syntax error"),
+        (b"CREATE TABLE t(a UNIQUE);\nINSERT INTO t VALUES (1), (1);", "line 2: UNIQUE"),
+        (b"CREATE TABLE t(a);\nINSERT INTO t\nVALUES ('\xe9');", "line 3: found invalid UTF-8"),
+        (b"C\0R\0E\0", "line 1: found a NUL byte"),
+        (b"BEGIN;\nROLLBACK; -- due to errors\n", "line 2: the dump has a ROLLBACK"),
+        (b"CREATE VIRTUAL TABLE t USING missing(a);", "line 1: no such module: missing"),
+    ];
+    for (dump, expected) in cases {
+        let message = get_restore_error(dump);
+        assert!(message.starts_with(expected), "{message}");
+    }
+}
+
+#[test]
+fn dump_cannot_reach_the_file_system() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().display();
+    for statement in [
+        format!("ATTACH '{path}/attached' AS other"),
+        format!("VACUUM INTO '{path}/copy'"),
+        format!("PRAGMA temp_store_directory = '{path}'"),
+        format!("EXPLAIN PRAGMA main.\"TEMP_STORE_DIRECTORY\" = '{path}'"),
+        format!("SELECT load_extension('{path}/library')"),
+        format!("SELECT writefile('{path}/file', 'text')"),
+        "SELECT * FROM pragma_database_list".to_owned(),
+        "PRAGMA hard_heap_limit = 1".to_owned(),
+    ] {
+        let message = get_restore_error(format!("CREATE TABLE t(a);\n{statement};"));
+        assert!(message.starts_with("line 2: "), "{statement}: {message}");
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn schema_that_a_dump_has_corrupted_is_refused() {
+    let message = get_restore_error(
+        "CREATE TABLE t(a); PRAGMA writable_schema = ON; UPDATE sqlite_schema SET rootpage = 1;",
+    );
+    assert!(message.contains("integrity_check"), "{message}");
+}
+
+#[test]
+fn column_name_that_is_not_utf8_is_accepted() {
+    let dump = "CREATE TABLE t(a); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE TABLE t(' || CAST(x'e9' AS TEXT) || ')';
+        PRAGMA writable_schema = RESET; INSERT INTO t SELECT * FROM t UNION SELECT 1;";
+    let restored = restore_database(dump.as_bytes()).unwrap();
+    assert_eq!(query_rows(restored.path(), "SELECT count(*) FROM t"), ["Integer(1)"]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 64,
+        rng_seed: RngSeed::Fixed(1),
+        ..Default::default()
+    })]
+
+    #[test]
+    fn values_restore_exactly(
+        integers in prop::collection::vec(any::<i64>(), 20),
+        real_bits in prop::collection::vec(any::<u64>(), 500),
+        texts in prop::collection::vec(r"[\\nrb'\r\n\x00é;]{0,8}", 50),
+        blobs in prop::collection::vec(any::<Vec<u8>>(), 10),
+    ) {
+        let original = create_database("CREATE TABLE t(value)");
+        let connection = Connection::open(original.path()).unwrap();
+        connection.execute_batch("PRAGMA synchronous = OFF; BEGIN").unwrap();
+        let values = integers.into_iter().map(ValueRef::Integer)
+            .chain(real_bits.into_iter().map(f64::from_bits).map(ValueRef::Real))
+            .chain([0.0, -0.0, 5e-324, f64::MAX, f64::NEG_INFINITY].map(ValueRef::Real))
+            .chain(texts.iter().map(|text| text.as_str().into()))
+            .chain(blobs.iter().flat_map(|bytes| [ValueRef::Blob(bytes), ValueRef::Text(bytes)]));
+        for value in values {
+            connection.execute("INSERT INTO t VALUES (?)", [value]).unwrap();
+        }
+        connection.execute_batch("COMMIT").unwrap();
+        let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+        let [actual, expected] = [restored, original].map(|file| query_rows(file.path(), "SELECT * FROM t"));
+        prop_assert_eq!(actual.len(), expected.len());
+        for (actual, expected) in actual.iter().zip(&expected) {
+            prop_assert_eq!(actual, expected);
+        }
+    }
+}

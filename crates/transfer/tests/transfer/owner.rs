@@ -1,0 +1,103 @@
+//! An owner that keeps SQLite files in memory, and can lose its transfers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_format::{DatabaseId, DatabaseName, REGION_BYTES};
+use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, Request, TransferId};
+use flotilla_transfer::RequestExecutor;
+
+#[derive(Default)]
+pub struct MemoryOwner(pub Mutex<OwnerState>);
+
+#[derive(Default)]
+pub struct OwnerState {
+    pub files: BTreeMap<DatabaseName, Bytes>,
+    pub transfers: BTreeMap<TransferId, BTreeMap<u32, Bytes>>,
+    /// The next request for this region has an unknown outcome, and all transfers are lost.
+    pub failing_region: Option<u32>,
+    transfer_count: u64,
+}
+
+impl OwnerState {
+    fn begin_transfer(&mut self, regions: BTreeMap<u32, Bytes>) -> TransferId {
+        self.transfer_count += 1;
+        self.transfers.insert(TransferId(self.transfer_count), regions);
+        TransferId(self.transfer_count)
+    }
+
+    fn get_regions(
+        &mut self,
+        transfer: TransferId,
+        region: u32,
+    ) -> Result<&mut BTreeMap<u32, Bytes>, NodeError> {
+        if self.failing_region.take_if(|failing_region| *failing_region == region).is_some() {
+            self.transfers.clear();
+            return Err(NodeError::new(503, "OUTCOME_UNKNOWN", "the owner died"));
+        }
+        self.transfers.get_mut(&transfer).ok_or(NodeError::new(503, "TRANSFER_LOST", "lost"))
+    }
+
+    fn get_file(&self, name: &DatabaseName) -> Result<Bytes, NodeError> {
+        self.files.get(name).cloned().ok_or(NodeError::new(404, "NOT_FOUND", "not found"))
+    }
+
+    fn describe_database(&self, name: DatabaseName) -> Result<Reply, NodeError> {
+        Ok(Reply::Info(DatabaseInfo {
+            size_bytes: self.get_file(&name)?.len() as u64,
+            name,
+            owner: String::new(),
+            id: DatabaseId(1),
+            token_generation: 0,
+            created_at_ms: 0,
+            last_commit_at_ms: 0,
+            max_size_bytes: u64::MAX,
+            commit_count: 0,
+            written_bytes: 0,
+        }))
+    }
+}
+
+#[async_trait]
+impl RequestExecutor for MemoryOwner {
+    async fn execute_request(self: Arc<Self>, request: Request) -> Result<Reply, NodeError> {
+        let state = &mut *self.0.lock().unwrap();
+        let name = request.database;
+        Ok(match request.operation {
+            Operation::Describe => state.describe_database(name)?,
+            Operation::BeginExport => {
+                let file = state.get_file(&name)?;
+                let regions = file.chunks(REGION_BYTES as usize).map(|chunk| file.slice_ref(chunk));
+                let transfer = state.begin_transfer((0..).zip(regions).collect());
+                Reply::Export { transfer, page_size: 512, page_count: file.len() as u32 / 512 }
+            }
+            Operation::ReadExport { transfer, region } => {
+                Reply::Body(state.get_regions(transfer, region)?[&region].clone())
+            }
+            Operation::BeginImport { .. } if state.files.contains_key(&name) => {
+                return Err(NodeError::new(400, "EXISTS", "exists"));
+            }
+            Operation::BeginImport { .. } => {
+                Reply::Import { transfer: state.begin_transfer(BTreeMap::new()) }
+            }
+            Operation::WriteImport { transfer, region } => {
+                state.get_regions(transfer, region)?.insert(region, request.body);
+                Reply::Done
+            }
+            Operation::FinishImport { transfer, .. } => {
+                let regions = std::mem::take(state.get_regions(transfer, 0)?);
+                state
+                    .files
+                    .insert(name.clone(), Vec::from_iter(regions.into_values()).concat().into());
+                state.describe_database(name)?
+            }
+            Operation::EndTransfer { transfer } => {
+                state.transfers.remove(&transfer);
+                Reply::Done
+            }
+            operation => panic!("a transfer sent {operation:?}"),
+        })
+    }
+}

@@ -1,0 +1,291 @@
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::DatabaseName;
+use flotilla_node::{Credential, NodeError};
+use flotilla_runtime::Runtime;
+use flotilla_system::SystemPlatform;
+use flotilla_transfer::{Export, ExportFormat, ImportOptions, TransferConfig, Transfers};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use rusqlite::Connection;
+use tempfile::TempDir;
+
+use crate::owner::MemoryOwner;
+use crate::sample::*;
+
+const LARGE_SQL: &str = "CREATE TABLE large AS SELECT randomblob(26000000) AS content;";
+const ENDLESS_QUERY: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
+
+struct Fixture {
+    runtime: Runtime,
+    transfers: Transfers,
+    owner: Arc<MemoryOwner>,
+    directory: TempDir,
+}
+
+fn parse_name(name: &str) -> DatabaseName {
+    name.parse().unwrap()
+}
+
+fn create_file_bytes(sql: &str) -> Vec<u8> {
+    fs::read(create_database(sql).path()).unwrap()
+}
+
+/// Runs `test`, and then waits until no temporary file and no transfer on the owner remains.
+fn run_test(configure: impl FnOnce(&mut TransferConfig), test: impl AsyncFnOnce(&Fixture)) {
+    let platform = SystemPlatform::new().unwrap();
+    let runtime = Runtime::new(platform.clone());
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = TransferConfig::new(directory.path().to_owned());
+    config.min_free_bytes = 0;
+    configure(&mut config);
+    let transfers = Transfers::new(runtime.clone(), config);
+    let fixture = Fixture { runtime, transfers, owner: Arc::default(), directory };
+    platform.run_main(async {
+        test(&fixture).await;
+        let cleanup = async {
+            while fixture.directory.path().read_dir().unwrap().count() > 0
+                || !fixture.owner.0.lock().unwrap().transfers.is_empty()
+            {
+                fixture.runtime.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        fixture.runtime.run_with_timeout(Duration::from_secs(30), cleanup).await.unwrap();
+    });
+}
+
+impl Fixture {
+    async fn import_bytes(
+        &self,
+        name: &str,
+        bytes: impl AsRef<[u8]>,
+        options: ImportOptions,
+    ) -> Result<Bytes, NodeError> {
+        let chunks = bytes.as_ref().chunks(60_000).map(|chunk| Ok(Bytes::copy_from_slice(chunk)));
+        let input = stream::iter(Vec::from_iter(chunks)).boxed();
+        let name = parse_name(name);
+        let result =
+            self.transfers.import_database(self.owner.clone(), name.clone(), options, input).await;
+        result.map(|_| self.owner.0.lock().unwrap().files[&name].clone())
+    }
+
+    async fn expect_refusal(
+        &self,
+        bytes: impl AsRef<[u8]>,
+        options: ImportOptions,
+        expected: &str,
+    ) {
+        let error = self.import_bytes("refused", bytes, options).await.map(drop).unwrap_err();
+        assert!(error.message.contains(expected), "{error}");
+        assert!(!self.owner.0.lock().unwrap().files.contains_key(&parse_name("refused")));
+    }
+
+    async fn begin_export(&self, name: &str, format: ExportFormat) -> Result<Export, NodeError> {
+        let owner = self.owner.clone();
+        self.transfers.export_database(owner, Credential::Admin, parse_name(name), format).await
+    }
+
+    async fn export_bytes(&self, name: &str, format: ExportFormat) -> Result<Vec<u8>, NodeError> {
+        self.begin_export(name, format).await?.chunks.map_ok(Vec::from).try_concat().await
+    }
+
+    fn fail_region(&self, region: u32) {
+        assert_eq!(self.owner.0.lock().unwrap().failing_region.replace(region), None);
+    }
+}
+
+#[test]
+fn files_of_every_page_size_and_encoding_round_trip() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let encodings = ["UTF-8", "UTF-16le", "UTF-16be"].into_iter().cycle();
+            for (page_size, encoding) in (9..=16).map(|exponent| 1_u32 << exponent).zip(encodings) {
+                let name = page_size.to_string();
+                let original = create_database(&format!(
+                    "PRAGMA page_size = {page_size}; PRAGMA encoding = '{encoding}'; {SAMPLE_SQL}"
+                ));
+                let bytes = fs::read(original.path()).unwrap();
+                fixture.import_bytes(&name, &bytes, ImportOptions::default()).await.unwrap();
+                assert!(fixture.export_bytes(&name, ExportFormat::Sqlite).await.unwrap() == bytes);
+
+                let dump = fixture.export_bytes(&name, ExportFormat::Sql).await.unwrap();
+                let restored =
+                    fixture.import_bytes(&(name + "-sql"), dump, Default::default()).await;
+                let restored = save_file(&restored.unwrap());
+                assert_eq!(
+                    read_sample_content(restored.path()),
+                    read_sample_content(original.path())
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn database_without_pages_round_trips() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            fixture.owner.0.lock().unwrap().files.insert(parse_name("empty"), Bytes::new());
+            for (name, format) in [("file", ExportFormat::Sqlite), ("dump", ExportFormat::Sql)] {
+                let export = fixture.export_bytes("empty", format).await.unwrap();
+                let file = save_file(
+                    &fixture.import_bytes(name, export, Default::default()).await.unwrap(),
+                );
+                Connection::open(file.path()).unwrap().execute_batch(SAMPLE_SQL).unwrap();
+            }
+        },
+    );
+}
+
+#[test]
+fn damaged_or_incomplete_files_leave_no_database() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let options = ImportOptions::default();
+            let bytes = create_file_bytes(SAMPLE_SQL);
+            for length in [0, 10, 50, 4096, bytes.len() - 4096, bytes.len() - 1] {
+                fixture.expect_refusal(&bytes[..length], options, "truncated").await;
+            }
+            let mut zeroed_page = bytes.clone();
+            zeroed_page[4096..8192].fill(0);
+            fixture.expect_refusal(zeroed_page, options, "integrity_check").await;
+            // The row no longer matches its index entry.
+            let mut changed_row = bytes.clone();
+            changed_row[memchr::memmem::find(&bytes, b"O'Brien").unwrap()] = b'P';
+            fixture.expect_refusal(changed_row, options, "integrity_check").await;
+
+            let input =
+                stream::iter([Ok(bytes.into()), Err(std::io::Error::other("reset"))]).boxed();
+            let import = fixture.transfers.import_database(
+                fixture.owner.clone(),
+                parse_name("a"),
+                options,
+                input,
+            );
+            assert_eq!(import.await.unwrap_err().message, "the upload was interrupted: reset");
+        },
+    );
+}
+
+#[test]
+fn file_in_wal_mode_requires_the_checkpointed_option() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let bytes = create_file_bytes("PRAGMA journal_mode = WAL; CREATE TABLE t(a);");
+            fixture.expect_refusal(&bytes, ImportOptions::default(), "WAL mode").await;
+            let options = ImportOptions { checkpointed: true, ..Default::default() };
+            let imported = fixture.import_bytes("app", &bytes, options).await.unwrap();
+            assert!(imported[18..20] == [1, 1] && imported[20..] == bytes[20..]);
+        },
+    );
+}
+
+#[test]
+fn imports_have_size_and_memory_limits() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let options = ImportOptions { max_size_bytes: Some(10_000), ..Default::default() };
+            let endless_table =
+                format!("CREATE TABLE t AS {ENDLESS_QUERY} SELECT zeroblob(999) FROM n;");
+            for input in [create_file_bytes(SAMPLE_SQL), SAMPLE_SQL.into(), endless_table.into()] {
+                fixture.expect_refusal(input, options, "max_size_bytes is 10000").await;
+            }
+        },
+    );
+}
+
+#[test]
+fn endless_statement_times_out() {
+    run_test(
+        |config| config.timeout = Duration::from_millis(300),
+        async |fixture| {
+            let dump = format!("{ENDLESS_QUERY} SELECT count(*) FROM n;");
+            fixture.expect_refusal(dump, ImportOptions::default(), "timeout").await;
+        },
+    );
+}
+
+#[test]
+fn import_does_not_fill_the_disk() {
+    run_test(
+        |config| config.min_free_bytes = u64::MAX,
+        async |fixture| {
+            for input in [create_file_bytes(SAMPLE_SQL), SAMPLE_SQL.into()] {
+                fixture.expect_refusal(input, ImportOptions::default(), "free space").await;
+            }
+        },
+    );
+}
+
+#[test]
+fn lost_transfers_restart_unless_bytes_were_sent() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let bytes = create_file_bytes(LARGE_SQL);
+            fixture.fail_region(2);
+            assert!(
+                fixture.import_bytes("app", &bytes, Default::default()).await.unwrap() == bytes
+            );
+            fixture.fail_region(2);
+            let fork = fixture.transfers.fork_database(
+                fixture.owner.clone(),
+                parse_name("app"),
+                parse_name("fork"),
+            );
+            fork.await.unwrap();
+            fixture.fail_region(2);
+            let dump = fixture.export_bytes("fork", ExportFormat::Sql).await.unwrap();
+            assert!(dump == dump_database(save_file(&bytes).path()).as_bytes());
+            fixture.fail_region(2);
+            let result = fixture.export_bytes("fork", ExportFormat::Sqlite).await;
+            assert_eq!(result.map(drop).unwrap_err().code, "TRANSFER_LOST");
+        },
+    );
+}
+
+#[test]
+fn transfers_past_the_limit_are_refused_and_cancellation_frees_resources() {
+    let configure =
+        |config: &mut TransferConfig| (config.max_running_count, config.max_waiting_count) = (1, 0);
+    run_test(configure, async |fixture| {
+        let dump = format!("{ENDLESS_QUERY} SELECT count(*) FROM n;");
+        let mut endless_import = Box::pin(fixture.import_bytes("app", dump, Default::default()));
+        assert!((&mut endless_import).now_or_never().is_none());
+        fixture.runtime.sleep(Duration::from_millis(100)).await;
+        fixture.expect_refusal(SAMPLE_SQL, Default::default(), "limit of 1 concurrent").await;
+    });
+}
+
+#[test]
+fn stalled_clients_time_out() {
+    run_test(
+        |config| config.idle_timeout = Duration::from_millis(200),
+        async |fixture| {
+            let (owner, input) = (fixture.owner.clone(), stream::pending().boxed());
+            let import = fixture.transfers.import_database(
+                owner,
+                parse_name("a"),
+                Default::default(),
+                input,
+            );
+            assert_eq!(import.await.unwrap_err().code, "TRANSFER_TIMEOUT");
+
+            let file = create_file_bytes(LARGE_SQL).into();
+            fixture.owner.0.lock().unwrap().files.insert(parse_name("app"), file);
+            let export = fixture.begin_export("app", ExportFormat::Sqlite).await.unwrap();
+            while !fixture.owner.0.lock().unwrap().transfers.is_empty() {
+                fixture.runtime.sleep(Duration::from_millis(5)).await;
+            }
+            let result = export.chunks.try_for_each(async |_| Ok(())).await;
+            assert_eq!(result.unwrap_err().code, "TRANSFER_TIMEOUT");
+        },
+    );
+}
