@@ -1,5 +1,6 @@
 //! The `flotilla` command.
 
+mod commands;
 mod dev;
 mod node;
 mod signals;
@@ -7,14 +8,14 @@ mod store_arguments;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A SQLite database service whose only durable state is in object storage.
 #[derive(Parser)]
-#[command(name = "flotilla", version)]
+#[command(name = "flotilla", version, after_help = commands::EXIT_CODE_HELP)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -26,6 +27,11 @@ enum Command {
     Dev(dev::DevArguments),
     /// Run one node of a cluster
     Node(Box<node::NodeArguments>),
+    #[command(flatten)]
+    Client(commands::ClientCommand),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:\n  source <(flotilla completions bash)")]
+    Completions { shell: clap_complete::Shell },
     /// Run the object store of `flotilla dev` and of the tests
     #[command(hide = true)]
     TestStore(flotilla_teststore::TestStoreArgs),
@@ -36,6 +42,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Node(arguments) => node::run_node(*arguments),
+        Command::Client(command) => commands::run_client_command(command),
+        Command::Completions { shell } => commands::print_completions(shell, Arguments::command()),
         Command::TestStore(arguments) => dev::run_test_store(arguments),
     }
 }
@@ -43,9 +51,6 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+        Err(error) => commands::report_error(&error),
     }
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, Node, Operation, Reply, Request};
 use flotilla_runtime::Runtime;
+use flotilla_transfer::Transfers;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -17,6 +18,7 @@ use crate::{Authenticator, MetricsExporter};
 pub struct ServerConfig {
     pub authenticator: Authenticator,
     pub exporter: MetricsExporter,
+    pub transfers: Transfers,
     /// Whether `/metrics` requires the admin token.
     pub has_private_metrics: bool,
     /// With `example.com`, the host `NAME.example.com` selects the database `NAME`.

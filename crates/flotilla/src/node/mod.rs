@@ -17,6 +17,7 @@ use flotilla_server::{
     load_tls_acceptor,
 };
 use flotilla_system::{SystemPlatform, abort_on_panic};
+use flotilla_transfer::{TransferConfig, Transfers, prepare_directory};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -77,8 +78,10 @@ async fn serve_node(
     let descriptor_limit = raise_descriptor_limit();
     let exporter = MetricsExporter::install(runtime)?;
     let store = connect_store(&arguments.store, arguments.instance_credentials)?;
-    let (cache_file, _directory_lock) = cache_file::open_cache_file(&arguments.cache_dir)
-        .with_context(|| format!("cannot use --cache-dir {}", arguments.cache_dir.display()))?;
+    let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
+    let (cache_file, _directory_lock) =
+        cache_file::open_cache_file(&arguments.cache_dir).with_context(cache_context)?;
+    prepare_directory(&arguments.cache_dir).with_context(cache_context)?;
     let client_listener = bind_port("--listen", arguments.listen)?;
     let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;
     let bound_peer_address = peer_listener.local_addr()?.to_string();
@@ -107,6 +110,10 @@ async fn serve_node(
     let server_config = ServerConfig {
         authenticator: Authenticator::new(admin_token, &cluster, external_key),
         exporter,
+        transfers: Transfers::new(
+            runtime.clone(),
+            TransferConfig::new(arguments.cache_dir.clone()),
+        ),
         has_private_metrics: client_port.private_metrics,
         domain: client_port.domain.clone(),
         tls_acceptor,

@@ -4,6 +4,7 @@ mod admin;
 pub mod extract;
 mod hrana;
 mod monitoring;
+mod transfer;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .merge(hrana::build_routes())
         .merge(admin::build_routes())
         .merge(monitoring::build_routes())
+        .merge(transfer::build_routes())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(state)

@@ -1,0 +1,139 @@
+//! The HTTP client of the commands.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Method, RequestBuilder, Response, Url};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::exit::Failure;
+use crate::node::ADMIN_TOKEN_VARIABLE;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Twice the time for which a node holds a request by default. Transfers have no timeout here.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
+pub struct ApiArguments {
+    /// Client port of any node
+    #[arg(long, global = true, env = "FLOTILLA_URL", default_value = "http://127.0.0.1:8080")]
+    #[arg(value_parser = parse_url)]
+    pub url: Url,
+
+    /// Admin token; `shell` and `db export` also accept a database's token
+    #[arg(long, global = true, env = ADMIN_TOKEN_VARIABLE, hide_env_values = true)]
+    token: Option<String>,
+
+    /// Print JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+fn parse_url(text: &str) -> Result<Url> {
+    let expectation = "expected a URL such as http://HOST:PORT";
+    let mut url = Url::parse(text).context(expectation)?;
+    ensure!(matches!(url.scheme(), "http" | "https"), expectation);
+    ensure!(!url.path().starts_with("/db/"), "{expectation}, without /db/NAME/");
+    url.set_path(&format!("{}/", url.path().trim_end_matches('/')));
+    Ok(url)
+}
+
+/// An error response of a node.
+#[derive(Debug, Deserialize, thiserror::Error)]
+#[error("{message} ({code})")]
+pub struct ApiError {
+    pub message: String,
+    pub code: String,
+}
+
+pub struct ApiClient {
+    http: reqwest::Client,
+    url: Url,
+}
+
+impl ApiClient {
+    pub fn new(arguments: &ApiArguments) -> Result<Self> {
+        let token = arguments.token.as_deref().map(str::trim).filter(|token| !token.is_empty());
+        let token = token
+            .with_context(|| format!("no token: set {ADMIN_TOKEN_VARIABLE} or pass --token"))?;
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
+            .context("the token has an invalid character")?;
+        authorization.set_sensitive(true);
+        let http = reqwest::Client::builder()
+            .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none())
+            .build()?;
+        Ok(Self { http, url: arguments.url.clone() })
+    }
+
+    pub fn get_url(&self, path: &str) -> String {
+        format!("{}{path}", self.url)
+    }
+
+    pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.build_transfer_request(method, path).timeout(REQUEST_TIMEOUT)
+    }
+
+    pub fn build_transfer_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, self.get_url(path))
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.fetch_json(self.build_request(Method::GET, path)).await
+    }
+
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &serde_json::Value,
+    ) -> Result<T> {
+        self.fetch_json(self.build_request(Method::POST, path).json(body)).await
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let request = request.build()?;
+        let is_write = request.method() != Method::GET;
+        let body = self.execute_request(request).await?.bytes().await;
+        let body = body.map_err(|error| self.describe_network_error(error, is_write))?;
+        serde_json::from_slice(&body)
+            .with_context(|| format!("the response of {} is not that of a node", self.url))
+    }
+
+    /// Returns the response if its status is a success.
+    pub async fn execute_request(&self, request: reqwest::Request) -> Result<Response> {
+        let is_write = request.method() != Method::GET;
+        let response = self.http.execute(request).await;
+        let response = response.map_err(|error| self.describe_network_error(error, is_write))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        // A response that is not a node's own may come from a proxy that had forwarded the request.
+        let (is_unknown, error) = match response.json::<ApiError>().await {
+            Ok(error) => (error.code == "OUTCOME_UNKNOWN", error.into()),
+            Err(_) => (status.is_server_error(), anyhow!("{} responded with {status}", self.url)),
+        };
+        Err(if is_write && is_unknown { error.context(Failure::OutcomeUnknown) } else { error })
+    }
+
+    fn describe_network_error(&self, error: reqwest::Error, is_write: bool) -> anyhow::Error {
+        let is_unsent = error.is_connect();
+        let cause = anyhow::Error::from(error).root_cause().to_string();
+        if is_unsent {
+            return anyhow::Error::new(ConnectError { url: self.url.to_string(), cause });
+        }
+        let error = anyhow!("the connection to {} failed: {cause}", self.url);
+        if is_write { error.context(Failure::OutcomeUnknown) } else { error }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot connect to {url}: {cause}; set FLOTILLA_URL or pass --url")]
+pub struct ConnectError {
+    url: String,
+    cause: String,
+}

@@ -1,0 +1,78 @@
+//! The `status` and `drain` commands.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::api::{ApiArguments, ApiClient, ConnectError};
+use super::output::{format_columns, print_result, start_spinner};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+#[command(after_help = "--url must name the node itself, not a load balancer.")]
+pub struct DrainArguments {
+    /// Time to wait for the node to close its client port
+    #[arg(long, value_name = "DURATION", default_value = "2m")]
+    timeout: humantime::Duration,
+
+    #[command(flatten)]
+    api: ApiArguments,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Status {
+    incarnation: String,
+    shard_count: u32,
+    members: Vec<Member>,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Member {
+    incarnation: String,
+    peer_address: String,
+    shard_count: u32,
+}
+
+pub async fn print_status(api: &ApiArguments) -> Result<()> {
+    print_result(api.json, &ApiClient::new(api)?.get_json("v1/status").await?, format_status)
+}
+
+fn format_status(status: &Status) -> String {
+    let header = ["PEER ADDRESS", "INCARNATION", "SHARDS", ""].map(String::from);
+    let rows = status.members.iter().map(|member| {
+        let note = if member.incarnation == status.incarnation { "(this node)" } else { "" };
+        let shard_count = member.shard_count.to_string();
+        [&member.peer_address, &member.incarnation, &shard_count, note].map(String::from)
+    });
+    let owned_count: u32 = status.members.iter().map(|member| member.shard_count).sum();
+    format!(
+        "{}\n\nNodes: {}. Shards with an owner: {owned_count} of {}.",
+        format_columns(std::iter::once(header).chain(rows)),
+        status.members.len(),
+        status.shard_count
+    )
+}
+
+pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Result<()> {
+    let client = ApiClient::new(&api)?;
+    let spinner = start_spinner("draining");
+    let response: Value = client.post_json("v1/drain", &json!({})).await?;
+    // The node closes its port only after its shards have moved.
+    let wait_until_closed = async {
+        while !client
+            .get_json::<Value>("v1/status")
+            .await
+            .is_err_and(|error| error.is::<ConnectError>())
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = tokio::time::timeout(*timeout, wait_until_closed).await.ok();
+    result
+        .with_context(|| format!("{} still accepts requests after --timeout {timeout}", api.url))?;
+    drop(spinner);
+    print_result(api.json, &response, |_| format!("Drained {}", api.url))
+}

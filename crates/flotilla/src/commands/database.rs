@@ -1,0 +1,150 @@
+//! The `db` commands.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use flotilla_format::DatabaseName;
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::api::{ApiArguments, ApiClient};
+use super::export::{ExportArguments, export_from_cluster};
+use super::import::{ImportArguments, import_database};
+use super::output::{format_columns, format_size, format_time, print_result, start_spinner};
+use super::run_until_signal;
+
+#[derive(clap::Subcommand)]
+pub enum DatabaseCommand {
+    /// Create an empty database
+    Create {
+        /// 1 to 63 characters of a-z, 0-9, - and _
+        name: DatabaseName,
+        /// Size limit of the database, such as 500MiB
+        #[arg(long, value_name = "SIZE")]
+        max_size: Option<ByteSize>,
+    },
+    /// List all databases
+    List,
+    /// Show a database's URL, size and usage
+    Show { name: DatabaseName },
+    /// Delete a database permanently
+    Delete {
+        name: DatabaseName,
+        /// Do not ask for confirmation, which is required without a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Create a database from a SQLite file or a SQL dump
+    Import(ImportArguments),
+    /// Save a consistent state of a database as a SQLite file or a SQL dump
+    Export(ExportArguments),
+    /// Create an independent copy of a database
+    Fork { source: DatabaseName, target: DatabaseName },
+}
+
+/// A database as the admin API describes it.
+#[derive(Deserialize, Serialize)]
+pub struct Database {
+    name: DatabaseName,
+    id: String,
+    owner: String,
+    created_at_ms: u64,
+    last_commit_at_ms: u64,
+    size_bytes: u64,
+    max_size_bytes: u64,
+    commit_count: u64,
+    written_bytes: u64,
+}
+
+#[derive(Deserialize, Serialize)]
+struct DatabaseList {
+    namespaces: Vec<Database>,
+}
+
+pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
+    let client = &ApiClient::new(api)?;
+    let print_created = |database: Database| {
+        print_result(api.json, &database, |Database { name, size_bytes, .. }| {
+            let url = client.get_url(&format!("db/{name}/"));
+            format!("Created {name} ({}) at {url}", format_size(*size_bytes))
+        })
+    };
+    match command {
+        DatabaseCommand::Create { name, max_size } => {
+            let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()) });
+            print_created(
+                client.post_json(&format!("v1/namespaces/{name}/create"), &settings).await?,
+            )
+        }
+        DatabaseCommand::List => {
+            print_result(api.json, &client.get_json("v1/namespaces").await?, format_list)
+        }
+        DatabaseCommand::Show { name } => {
+            let database = client.get_json(&format!("v1/namespaces/{name}")).await?;
+            print_result(api.json, &database, |database| format_details(client, database))
+        }
+        DatabaseCommand::Delete { name, yes } => {
+            if !yes {
+                confirm_deletion(client, &name).await?;
+            }
+            let request = client.build_request(Method::DELETE, &format!("v1/namespaces/{name}"));
+            let response: Value = client.fetch_json(request).await?;
+            print_result(api.json, &response, |_| format!("Deleted {name}"))
+        }
+        DatabaseCommand::Import(arguments) => {
+            print_created(run_until_signal(import_database(client, arguments)).await?)
+        }
+        DatabaseCommand::Export(arguments) => {
+            run_until_signal(export_from_cluster(client, &arguments, api.json)).await
+        }
+        DatabaseCommand::Fork { source, target } => {
+            let spinner = start_spinner("forking");
+            let path = format!("v1/namespaces/{source}/fork/{target}");
+            let database =
+                client.fetch_json(client.build_transfer_request(Method::POST, &path)).await?;
+            drop(spinner);
+            print_created(database)
+        }
+    }
+}
+
+async fn confirm_deletion(client: &ApiClient, name: &DatabaseName) -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "pass --yes to delete {name} without a confirmation");
+    let database: Database = client.get_json(&format!("v1/namespaces/{name}")).await?;
+    eprint!("Delete {name} ({}) permanently? [y/N] ", format_size(database.size_bytes));
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "{name} was not deleted");
+    Ok(())
+}
+
+fn format_list(list: &DatabaseList) -> String {
+    let header = ["NAME", "SIZE", "COMMITS", "LAST COMMIT", "OWNER"].map(String::from);
+    let rows = list.namespaces.iter().map(|database| {
+        [
+            database.name.to_string(),
+            format_size(database.size_bytes),
+            database.commit_count.to_string(),
+            format_time(database.last_commit_at_ms),
+            database.owner.clone(),
+        ]
+    });
+    format_columns(std::iter::once(header).chain(rows))
+}
+
+fn format_details(client: &ApiClient, database: &Database) -> String {
+    format_columns([
+        ["Name", database.name.as_str()],
+        ["URL", &client.get_url(&format!("db/{}/", database.name))],
+        ["ID", &database.id],
+        ["Owner", &database.owner],
+        ["Created", &format_time(database.created_at_ms)],
+        ["Last commit", &format_time(database.last_commit_at_ms)],
+        ["Size", &format_size(database.size_bytes)],
+        ["Size limit", &format_size(database.max_size_bytes)],
+        ["Commits", &database.commit_count.to_string()],
+        ["Written", &format_size(database.written_bytes)],
+    ])
+}

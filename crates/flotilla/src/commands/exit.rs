@@ -1,0 +1,35 @@
+//! The exit codes of all commands.
+
+use std::process::ExitCode;
+
+pub const EXIT_CODE_HELP: &str = "\
+Exit codes:
+  0  success
+  1  failure; a refused request has had no effect
+  2  invalid arguments
+  3  the outcome of a write is unknown
+  4  `verify` found missing or damaged objects";
+
+/// The errors, or their contexts, that have an exit code of their own.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the outcome is unknown, so check whether the change was made")]
+    OutcomeUnknown,
+    #[error("interrupted")]
+    Interrupted,
+    /// The reader of standard output, such as `head`, has exited.
+    #[error("standard output is closed")]
+    OutputClosed,
+}
+
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    // The last two are the codes that a shell reports for SIGINT and SIGPIPE.
+    let code = match error.downcast_ref() {
+        None => 1,
+        Some(Failure::OutcomeUnknown) => 3,
+        Some(Failure::Interrupted) => 130,
+        Some(Failure::OutputClosed) => return ExitCode::from(141),
+    };
+    eprintln!("error: {error:#}");
+    ExitCode::from(code)
+}

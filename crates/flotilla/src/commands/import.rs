@@ -1,0 +1,107 @@
+//! The `db import` command.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::task::Poll;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use flotilla_format::DatabaseName;
+use flotilla_transfer::LocalInput;
+use indicatif::ProgressBar;
+use reqwest::{Body, Method};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::api::ApiClient;
+use super::database::Database;
+use super::output::{start_progress, start_spinner};
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A -wal or -journal file beside FILE is applied to a temporary copy. No file is changed.
+A failed import leaves no database.
+
+Examples:
+  flotilla db import shop shop.db
+  gunzip < shop.sql.gz | flotilla db import shop -")]
+pub struct ImportArguments {
+    /// Name of the new database
+    name: DatabaseName,
+
+    /// SQLite file or SQL dump, or - for standard input
+    file: PathBuf,
+
+    /// Size limit of the database, such as 500MiB
+    #[arg(long, value_name = "SIZE")]
+    max_size: Option<ByteSize>,
+
+    /// Accept a piped SQLite file in WAL mode; commits in its -wal file are then missing
+    #[arg(long)]
+    checkpointed: bool,
+}
+
+/// Returns the reader of `path`, and its length if it is a regular file.
+fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
+    if path == "-" {
+        return Ok((Box::new(io::stdin()), None));
+    }
+    if !path.metadata()?.is_file() {
+        return Ok((Box::new(File::open(path)?), None));
+    }
+    let _spinner = start_spinner("reading");
+    let input = LocalInput::open(path)?;
+    let length = input.get_remaining_bytes();
+    Ok((Box::new(input), Some(length)))
+}
+
+pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> Result<Database> {
+    let ImportArguments { name, file, max_size, checkpointed } = arguments;
+    let input_context = format!("cannot read {}", file.display());
+    let (input, length) =
+        spawn_blocking(move || open_input(&file)).await?.context(input_context.clone())?;
+    let progress = start_progress(length, "uploading");
+
+    let (sender, mut receiver) = mpsc::channel(4);
+    let reader = spawn_blocking({
+        let progress = progress.clone();
+        move || send_chunks(input, &sender, &progress)
+    });
+    // The body ends only at the marker `None`. After a read error it stays open until the request is
+    // dropped, so that the node cannot take a part of the input for all of it.
+    let chunks = futures::stream::poll_fn(move |context| match receiver.poll_recv(context) {
+        Poll::Ready(Some(chunk)) => Poll::Ready(chunk.map(Ok::<_, io::Error>)),
+        Poll::Ready(None) | Poll::Pending => Poll::Pending,
+    });
+    let request = client
+        .build_transfer_request(Method::POST, &format!("v1/namespaces/{name}/import"))
+        .query(&[("checkpointed", checkpointed || length.is_some())])
+        .query(&[("max_size_bytes", max_size.map(|size| size.as_u64()))])
+        .body(Body::wrap_stream(chunks));
+    let result = tokio::select! {
+        result = client.fetch_json(request) => result,
+        Ok(Err(error)) = reader => Err(error).context(input_context),
+    };
+    progress.finish_and_clear();
+    result
+}
+
+fn send_chunks(
+    mut input: impl Read,
+    sender: &mpsc::Sender<Option<Bytes>>,
+    progress: &ProgressBar,
+) -> io::Result<()> {
+    loop {
+        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+        let length = input.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+        if sender.blocking_send((length > 0).then(|| chunk.into())).is_err() || length == 0 {
+            progress.set_message("checking and storing");
+            return Ok(());
+        }
+        progress.inc(length as u64);
+    }
+}

@@ -1,0 +1,219 @@
+//! The `shell` command.
+
+mod render;
+mod session;
+
+use std::io::{self, BufRead, IsTerminal};
+
+use anyhow::{Context, Result, bail, ensure};
+use flotilla_format::DatabaseName;
+use flotilla_transfer::Splitter;
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+
+use super::api::{ApiArguments, ApiClient};
+use super::exit::Failure;
+use super::output::print_line;
+use session::Session;
+
+const HELP: &str = "\
+End a statement with a semicolon. Ctrl-C discards the input, and Ctrl-D exits.
+
+.tables [PATTERN]   List the tables and views, optionally those that match a LIKE pattern
+.indexes [PATTERN]  List the indexes of the matching tables
+.schema [PATTERN]   Show the CREATE statements of the matching tables
+.mode table|json    Set the output format
+.help               Show this text
+.quit               Exit; an open transaction is rolled back";
+
+#[derive(clap::Args)]
+#[command(after_help = format!("\
+{HELP}
+
+With SQL or piped input, the first error ends the shell with exit code 1.
+
+Examples:
+  flotilla shell shop
+  flotilla shell shop --json 'SELECT count(*) FROM orders'
+  flotilla shell shop < migration.sql"))]
+pub struct ShellArguments {
+    /// Name of the database
+    name: DatabaseName,
+
+    /// Statements to run instead of those on standard input
+    sql: Option<String>,
+
+    #[command(flatten)]
+    api: ApiArguments,
+}
+
+struct Shell {
+    session: Session,
+    splitter: Splitter,
+    is_json: bool,
+    is_interactive: bool,
+    has_quit: bool,
+}
+
+pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Result<()> {
+    let mut shell = Shell {
+        session: Session::new(ApiClient::new(&api)?, &name),
+        splitter: Splitter::default(),
+        is_json: api.json,
+        is_interactive: sql.is_none() && io::stdin().is_terminal(),
+        has_quit: false,
+    };
+    let result = match sql {
+        Some(sql) => shell.run_script(sql.as_bytes(), true).await,
+        None if shell.is_interactive => shell.run_prompt(&name).await,
+        None => shell.run_script(io::stdin().lock(), false).await,
+    };
+    shell.session.close_stream().await;
+    result
+}
+
+impl Shell {
+    /// Piped input may be truncated, so only an argument may omit its last semicolon.
+    async fn run_script(&mut self, input: impl BufRead, is_argument: bool) -> Result<()> {
+        for (index, line) in input.lines().enumerate() {
+            let line = line.with_context(|| format!("cannot read line {}", index + 1))?;
+            self.run_line(line.trim_start_matches(|first| index == 0 && first == '\u{feff}'))
+                .await?;
+            if self.has_quit {
+                break;
+            }
+        }
+        if is_argument {
+            self.run_line(";").await?;
+        }
+        if let Some(line_number) = self.splitter.get_pending_line_number() {
+            bail!("line {line_number}: the statement has no final semicolon, and was not run");
+        }
+        ensure!(
+            !self.session.is_in_transaction(),
+            "the transaction has no COMMIT, and was rolled back"
+        );
+        Ok(())
+    }
+
+    async fn run_prompt(&mut self, name: &DatabaseName) -> Result<()> {
+        self.session.execute_statement("SELECT 1", None).await?;
+        let mut editor = DefaultEditor::new()?;
+        let history_path = std::env::home_dir().unwrap_or_default().join(".flotilla_history");
+        // The shell works without a history file.
+        drop(editor.load_history(&history_path));
+        print_line(format!("Connected to {name}. Enter .help for help."))?;
+        let mut entry = String::new();
+        while !self.has_quit {
+            let line = match editor.readline(&self.format_prompt(name)) {
+                Ok(line) => line,
+                Err(ReadlineError::Interrupted) => {
+                    (self.splitter, entry) = Default::default();
+                    continue;
+                }
+                Err(ReadlineError::Eof) => break,
+                Err(error) => return Err(error.into()),
+            };
+            if let Err(error) = self.run_entry(&line).await {
+                eprintln!("error: {error:#}");
+                self.splitter = Splitter::default();
+            }
+            entry.extend([&line, "\n"]);
+            if self.splitter.get_pending_line_number().is_none() {
+                editor.add_history_entry(std::mem::take(&mut entry).trim_end())?;
+                drop(editor.append_history(&history_path));
+            }
+        }
+        if self.session.is_in_transaction() {
+            eprintln!("The open transaction was rolled back.");
+        }
+        Ok(())
+    }
+
+    fn format_prompt(&self, name: &DatabaseName) -> String {
+        let label = format!("{name}{}", if self.session.is_in_transaction() { "*" } else { "" });
+        match self.splitter.get_pending_line_number() {
+            Some(_) => format!("{:>width$}> ", "...", width = label.len()),
+            None => format!("{label}> "),
+        }
+    }
+
+    /// Runs what was typed or pasted, until its first error or Ctrl-C.
+    async fn run_entry(&mut self, text: &str) -> Result<()> {
+        let run_lines = async {
+            for line in text.split('\n') {
+                self.run_line(line).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = run_lines => return result,
+            _ = tokio::signal::ctrl_c() => {}
+        }
+        Err(self
+            .session
+            .abandon_stream(anyhow::anyhow!("interrupted").context(Failure::OutcomeUnknown)))
+    }
+
+    async fn run_line(&mut self, line: &str) -> Result<()> {
+        let is_command =
+            self.splitter.get_pending_line_number().is_none() && line.trim_start().starts_with('.');
+        if is_command {
+            self.run_command(line).await?;
+        }
+        // The splitter counts the lines of commands too.
+        let text = format!("{}\n", if is_command { "" } else { line });
+        let mut input = text.as_bytes();
+        while let Some(statement) = self.splitter.split_statement(&mut input) {
+            let result = self.run_statement(str::from_utf8(&statement.sql)?).await;
+            match self.is_interactive {
+                true => result?,
+                false => result.with_context(|| format!("line {}", statement.line_number))?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_statement(&mut self, sql: &str) -> Result<()> {
+        let result = self.session.execute_statement(sql, None).await?;
+        if result.cols.is_empty() {
+            if self.is_interactive && result.affected_row_count > 0 {
+                print_line(format!(
+                    "{} changed",
+                    render::format_row_count(result.affected_row_count)
+                ))?;
+            }
+            Ok(())
+        } else if self.is_json {
+            print_line(render::format_json(&result))
+        } else {
+            print_line(render::format_table(&result))
+        }
+    }
+
+    async fn run_command(&mut self, line: &str) -> Result<()> {
+        let words: Vec<&str> = line.trim().trim_end_matches(';').split_whitespace().collect();
+        let (column, condition) = match words[..] {
+            [".tables"] | [".tables", _] => ("name", "type IN ('table', 'view') ORDER BY name"),
+            [".indexes"] | [".indexes", _] => ("name", "type = 'index' ORDER BY name"),
+            [".schema"] | [".schema", _] => ("sql || ';'", "sql NOT NULL ORDER BY rowid"),
+            [".help"] => return print_line(HELP),
+            [".mode", mode @ ("table" | "json")] => {
+                self.is_json = mode == "json";
+                return Ok(());
+            }
+            [".quit" | ".exit" | ".q"] => {
+                self.has_quit = true;
+                return Ok(());
+            }
+            _ => bail!("unknown command or invalid arguments: {line}; enter .help for help"),
+        };
+        let sql = format!(
+            r"SELECT {column} FROM sqlite_schema
+              WHERE name NOT LIKE 'sqlite\_%' ESCAPE '\' AND tbl_name LIKE ? AND {condition}"
+        );
+        let pattern = words.get(1).map_or("%", |word| word.trim_matches(['\'', '"']));
+        let result = self.session.execute_statement(&sql, Some(pattern)).await?;
+        result.rows.iter().flatten().try_for_each(|value| print_line(render::format_value(value)))
+    }
+}

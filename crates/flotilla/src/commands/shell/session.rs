@@ -1,0 +1,118 @@
+//! One Hrana stream, which keeps a transaction open between statements.
+
+use anyhow::{Context, Result};
+use flotilla_format::DatabaseName;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use crate::commands::api::{ApiClient, ApiError};
+
+#[derive(Deserialize)]
+struct PipelineResponse {
+    baton: Option<String>,
+    results: (StreamResult, StreamResult),
+}
+
+#[derive(Deserialize)]
+struct StreamResult {
+    response: Option<StreamResponse>,
+    error: Option<ApiError>,
+}
+
+#[derive(Deserialize)]
+struct StreamResponse {
+    result: Option<StatementResult>,
+    is_autocommit: Option<bool>,
+}
+
+#[derive(Deserialize)]
+pub struct StatementResult {
+    pub cols: Vec<Column>,
+    pub rows: Vec<Vec<SqlValue>>,
+    pub affected_row_count: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Column {
+    pub name: Option<String>,
+}
+
+/// `value` stays raw, because serde_json refuses `1e999`, which stands for infinity.
+#[derive(Deserialize)]
+pub struct SqlValue {
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub value: Option<Box<RawValue>>,
+    pub base64: Option<String>,
+}
+
+pub struct Session {
+    client: ApiClient,
+    path: String,
+    baton: Option<String>,
+    is_in_transaction: bool,
+}
+
+impl Session {
+    pub fn new(client: ApiClient, database: &DatabaseName) -> Self {
+        let path = format!("db/{database}/v3/pipeline");
+        Self { client, path, baton: None, is_in_transaction: false }
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.is_in_transaction
+    }
+
+    pub async fn execute_statement(
+        &mut self,
+        sql: &str,
+        argument: Option<&str>,
+    ) -> Result<StatementResult> {
+        let arguments =
+            Vec::from_iter(argument.map(|text| json!({ "type": "text", "value": text })));
+        let request = json!({
+            "baton": self.baton,
+            "requests": [
+                { "type": "execute", "stmt": { "sql": sql, "args": arguments } },
+                { "type": "get_autocommit" },
+            ],
+        });
+        let response = self.client.post_json(&self.path, &request).await;
+        let PipelineResponse { baton, results: (execution, autocommit) } =
+            response.map_err(|error| self.abandon_stream(error))?;
+        self.baton = baton;
+        // A stream whose transaction has timed out still waits for a ROLLBACK.
+        let is_autocommit = autocommit.response.and_then(|response| response.is_autocommit);
+        let is_open =
+            self.baton.is_some() && is_autocommit.map_or(self.is_in_transaction, |value| !value);
+        let was_open = std::mem::replace(&mut self.is_in_transaction, is_open);
+        match execution.error {
+            Some(error) if was_open && !is_open => {
+                Err(error).context("the transaction was rolled back")
+            }
+            Some(error) => Err(error.into()),
+            None => execution
+                .response
+                .and_then(|response| response.result)
+                .context("the response has no result"),
+        }
+    }
+
+    /// Forgets the stream after `error`, because its baton may have been consumed.
+    pub fn abandon_stream(&mut self, error: anyhow::Error) -> anyhow::Error {
+        self.baton = None;
+        match std::mem::take(&mut self.is_in_transaction) {
+            true => error.context("the transaction is no longer open"),
+            false => error,
+        }
+    }
+
+    /// Rolls back an open transaction. If this fails, the transaction times out instead.
+    pub async fn close_stream(self) {
+        if self.is_in_transaction {
+            let request = json!({ "baton": self.baton, "requests": [{ "type": "close" }] });
+            drop(self.client.post_json::<Value>(&self.path, &request).await);
+        }
+    }
+}
