@@ -1,0 +1,16 @@
+//! Faults on real processes. Each test shows that its fault happened, and ends with a read-back
+//! through empty caches and a check of the whole history. None asserts a speed.
+
+mod cache;
+mod checkpoints;
+mod crashes;
+mod detection;
+mod fencing;
+mod fixture;
+mod hazards;
+mod minio;
+mod moves;
+mod random;
+mod sql;
+mod store_errors;
+mod tenants;
