@@ -1,0 +1,7 @@
+//! What the generator writes, and what the databases must contain as a result.
+
+pub mod active_set;
+pub mod content;
+pub mod dataset;
+pub mod ledger;
+pub mod schema;

@@ -1,0 +1,106 @@
+//! The cluster under test: one that this program starts, or one that already runs.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use flotilla_testkit::{ADMIN_TOKEN, CacheState, Cluster, ClusterConfig, wait_until};
+use flotilla_teststore::ControlClient;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::client::balancer::{Balancer, resolve_url};
+use crate::options::ClusterOptions;
+
+pub struct Environment {
+    pub balancer: Arc<Balancer>,
+    pub store_addresses: Vec<SocketAddr>,
+    local_cluster: Option<Cluster>,
+    _health_checks: AbortOnDropHandle<()>,
+}
+
+impl Environment {
+    pub async fn start(options: &ClusterOptions, has_peer_proxies: bool) -> Result<Self> {
+        let (local_cluster, balancer, store_urls) = match options.local {
+            Some(node_count) => {
+                let config = build_cluster_config(options, node_count)?;
+                let cluster = Cluster::start(ClusterConfig { has_peer_proxies, ..config }).await?;
+                let nodes = cluster.get_nodes();
+                let urls: Vec<_> = nodes.iter().map(|node| node.client.get_url().into()).collect();
+                let store_url = cluster.get_store_endpoint("load").url;
+                (Some(cluster), Balancer::new(&urls, ADMIN_TOKEN.to_owned())?, vec![store_url])
+            }
+            None => {
+                ensure!(!options.nodes.is_empty(), "give either --local NODES or --nodes URLS");
+                let token = options.admin_token.clone();
+                let token = token.context("--nodes needs FLOTILLA_ADMIN_TOKEN or --admin-token")?;
+                (None, Balancer::new(&options.nodes, token)?, options.stores.clone())
+            }
+        };
+        balancer.check_nodes().await;
+        ensure!(
+            balancer.nodes.iter().any(|node| node.is_healthy()),
+            "no node answers GET /health with status 200"
+        );
+        Ok(Self {
+            store_addresses: store_urls
+                .iter()
+                .map(|url| resolve_url(url))
+                .collect::<Result<_>>()?,
+            local_cluster,
+            _health_checks: AbortOnDropHandle::new(tokio::spawn(
+                balancer.clone().run_health_checks(),
+            )),
+            balancer,
+        })
+    }
+
+    pub fn get_local_cluster(&self) -> Option<&Cluster> {
+        self.local_cluster.as_ref()
+    }
+
+    pub fn get_store_control(&self) -> Option<ControlClient> {
+        self.store_addresses.first().map(|address| ControlClient::new(&format!("http://{address}")))
+    }
+
+    /// Waits until the shards of `cluster` are balanced and requests go to every node again.
+    pub async fn wait_until_restored(&self, cluster: &Cluster) -> Result<()> {
+        cluster.wait_until_balanced().await?;
+        wait_until("every node receives requests", || async {
+            ensure!(self.balancer.nodes.iter().all(|node| node.is_healthy()), "a node is skipped");
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn restart_with_empty_caches(&self, cluster: &Cluster) -> Result<()> {
+        eprintln!("Killing all nodes and restarting them with empty caches");
+        cluster.kill_all_nodes();
+        cluster.start_stopped_nodes(CacheState::Deleted).await?;
+        self.wait_until_restored(cluster).await
+    }
+
+    /// Describes each local node that has exited by itself.
+    pub fn list_crashes(&self) -> Vec<String> {
+        let nodes = self.local_cluster.iter().flat_map(Cluster::get_nodes);
+        nodes.filter_map(|node| node.check_process().err()).map(|error| error.to_string()).collect()
+    }
+}
+
+fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<ClusterConfig> {
+    let binary = match &options.binary {
+        Some(binary) => binary.clone(),
+        None => std::env::current_exe()?.with_file_name("flotilla"),
+    };
+    ensure!(binary.is_file(), "{binary:?} does not exist: build it, or give --binary");
+    let mut store_flags = vec!["--latency".to_owned(), options.store_profile.clone()];
+    store_flags
+        .extend(options.stall_probability.map(|value| format!("--stall-probability={value}")));
+    Ok(ClusterConfig {
+        node_flags: options.node_flags.iter().filter(|flag| !flag.is_empty()).cloned().collect(),
+        store_flags,
+        node_cpu_lists: options.node_cpus.clone(),
+        store_cpu_list: options.store_cpus.clone(),
+        output_directory: options.output_directory.clone(),
+        ..ClusterConfig::new(std::path::absolute(binary)?, node_count.into())
+    })
+}

@@ -1,0 +1,186 @@
+//! The options that all scenarios share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum, value_parser};
+use humantime::parse_duration;
+
+#[derive(Clone, Debug, Args)]
+pub struct Options {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    #[command(flatten)]
+    pub workload: WorkloadOptions,
+    #[command(flatten)]
+    pub run: RunOptions,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterOptions {
+    /// Start a test store and this many nodes on loopback
+    #[arg(long, value_name = "NODES", conflicts_with_all = ["nodes", "stores", "state"])]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub local: Option<u16>,
+    /// With --local: the flotilla binary [default: the one beside this program]
+    #[arg(long, value_name = "PATH")]
+    pub binary: Option<PathBuf>,
+    /// With --local: further arguments of every node, such as "--batch-interval 2ms"
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
+    pub node_flags: Vec<String>,
+    /// With --local: the test store's latency profile
+    #[arg(long, value_name = "PROFILE", default_value = "standard")]
+    pub store_profile: String,
+    /// With --local: the probability that a store request stalls [default: the profile's]
+    #[arg(long, value_name = "P")]
+    pub stall_probability: Option<f64>,
+    /// With --local: the CPUs of the next node, such as 0-7; repeat it for each node
+    #[arg(long, value_name = "CPUS")]
+    pub node_cpus: Vec<String>,
+    /// With --local: the CPUs of the store
+    #[arg(long, value_name = "CPUS")]
+    pub store_cpus: Option<String>,
+    /// With --local: keep logs and caches here instead of in a temporary directory
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: Option<PathBuf>,
+    /// The client URLs of running nodes, separated by commas
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    pub nodes: Vec<String>,
+    /// The URLs of their test store's processes, for the floor and the request counts
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    pub stores: Vec<String>,
+    /// The admin token of --nodes
+    #[arg(long, value_name = "TOKEN", env = "FLOTILLA_ADMIN_TOKEN", hide_env_values = true)]
+    pub admin_token: Option<String>,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Workload (counts and rates are per unit of --scale)")]
+pub struct WorkloadOptions {
+    /// How many nodes' worth of workload to generate [default: the number of nodes]
+    #[arg(long, value_name = "UNITS", value_parser = value_parser!(u32).range(1..=1000))]
+    pub scale: Option<u32>,
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
+    #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub databases: u32,
+    /// The size of the active set [default: a fifth of --databases]
+    #[arg(long, value_name = "COUNT")]
+    pub active: Option<u32>,
+    /// How long a database stays in the active set
+    #[arg(long, value_name = "DURATION", default_value = "200s", value_parser = parse_period)]
+    pub drift_period: Duration,
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 1500)]
+    pub commit_rate: u32,
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 150)]
+    pub read_rate: u32,
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_period)]
+    pub import_period: Duration,
+    /// Imports that start together, in databases of one owner; 0 disables imports
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub import_concurrency: usize,
+    #[arg(long, value_name = "SIZE", default_value = "10MB")]
+    pub import_size: ByteSize,
+    /// One initial size for all databases [default: log-normal, median 24 KB, mean 100 KB]
+    #[arg(long, value_name = "SIZE")]
+    pub database_size: Option<ByteSize>,
+    /// Further databases, in total, which together get 1% of the commits and reads
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub large_databases: u32,
+    #[arg(long, value_name = "SIZE", default_value = "1GB")]
+    pub large_size: ByteSize,
+    /// Send the admin token instead of a token per database
+    #[arg(long)]
+    pub use_admin_token: bool,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Gives each of several generators its own databases and random numbers
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    pub generator_index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Phase {
+    Setup,
+    Run,
+    Verify,
+}
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Run")]
+pub struct RunOptions {
+    /// The measured time [default: 180s; 30m for soak]
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    pub duration: Option<Duration>,
+    /// The time after which a request counts as failed
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_period)]
+    pub timeout: Duration,
+    /// Threads for commits and reads [default: one per 5,000 requests a second]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=256))]
+    pub threads: Option<u32>,
+    /// Connections opened before the run [default: enough for a latency of 100 ms]
+    #[arg(long, value_name = "COUNT")]
+    pub connections: Option<usize>,
+    /// The phases of this invocation; leaving one out needs --state
+    #[arg(long, value_delimiter = ',', default_value = "setup,run,verify")]
+    pub phases: Vec<Phase>,
+    /// The file that carries tokens and acknowledged commits between invocations
+    #[arg(long, value_name = "FILE")]
+    pub state: Option<PathBuf>,
+    /// Start the run at this Unix time, in seconds
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// With --local: before the final check, kill all nodes, delete their caches and restart them
+    #[arg(long)]
+    pub verify_cold: bool,
+    /// Write the report, with histograms and time series, to this file
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// The resolution of the time series
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_period)]
+    pub bucket: Duration,
+}
+
+pub fn parse_period(text: &str) -> anyhow::Result<Duration> {
+    let period = parse_duration(text)?;
+    let valid_periods = Duration::from_millis(10)..=Duration::from_secs(7 * 86_400);
+    ensure!(valid_periods.contains(&period), "expected a duration from 10ms to 7days");
+    Ok(period)
+}
+
+impl WorkloadOptions {
+    pub fn get_scale(&self, node_count: usize) -> u32 {
+        self.scale.unwrap_or(node_count as u32)
+    }
+
+    pub fn get_active_count(&self) -> u32 {
+        self.active.unwrap_or(self.databases.div_ceil(5))
+    }
+}
+
+impl Options {
+    /// Checks what clap cannot, before the set-up starts.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let Self { cluster, workload, run } = self;
+        ensure!(
+            (1..=workload.databases).contains(&workload.get_active_count()),
+            "--active is {}, expected 1 to --databases ({})",
+            workload.get_active_count(),
+            workload.databases
+        );
+        ensure!(
+            (ByteSize::kb(1)..=ByteSize::gb(1)).contains(&workload.import_size),
+            "--import-size is {}, expected 1KB to 1GB",
+            workload.import_size
+        );
+        ensure!(cluster.local.is_some() || !run.verify_cold, "--verify-cold needs --local");
+        ensure!(
+            run.state.is_some()
+                || Phase::value_variants().iter().all(|phase| run.phases.contains(phase)),
+            "--phases leaves out a phase, which needs --state"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! Samples the nodes' metrics and the store's counters during a run.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use flotilla_testkit::Metrics;
+use flotilla_teststore::{ControlClient, Counters, RequestTotals};
+use futures::future::join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tokio_util::sync::CancellationToken;
+
+use super::Run;
+use super::workload::FLOOR_CALLER;
+use crate::client::balancer::Balancer;
+use crate::report::{NodeSample, ResourceSample, Resources, StoreUsage};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
+const CPU_SERIES: &str = "process_cpu_seconds_total";
+
+pub struct Monitor {
+    balancer: Arc<Balancer>,
+    store: Option<ControlClient>,
+    initial_counters: Counters,
+    initial_generator_cpu_s: f64,
+    /// The last successful scrape of each node.
+    node_metrics: Vec<Option<Metrics>>,
+    resources: Resources,
+}
+
+impl Monitor {
+    /// Reads the initial values of all counters.
+    pub async fn new(balancer: Arc<Balancer>, store: Option<ControlClient>) -> Result<Self> {
+        let initial_counters = match &store {
+            Some(store) => {
+                store.get_counters().await.context("cannot read the store's counters")?
+            }
+            None => Counters::default(),
+        };
+        Ok(Self {
+            node_metrics: scrape_nodes(&balancer).await,
+            initial_generator_cpu_s: get_generator_cpu_seconds(),
+            balancer,
+            store,
+            initial_counters,
+            resources: Resources::default(),
+        })
+    }
+
+    pub async fn sample_until(mut self, run: Arc<Run>, end: CancellationToken) -> Resources {
+        while !end.is_cancelled() {
+            end.run_until_cancelled(tokio::time::sleep(SAMPLE_INTERVAL)).await;
+            self.take_sample(run.get_elapsed()).await;
+        }
+        self.resources.generator_cpu_s = get_generator_cpu_seconds() - self.initial_generator_cpu_s;
+        self.resources
+    }
+
+    async fn take_sample(&mut self, time: Duration) {
+        let mut nodes = Vec::new();
+        let scrapes = scrape_nodes(&self.balancer).await;
+        for (metrics, previous) in scrapes.into_iter().zip(&mut self.node_metrics) {
+            nodes.push(metrics.as_ref().map(|metrics| NodeSample {
+                memory_bytes: metrics.get_value("process_resident_memory_bytes") as u64,
+                descriptor_count: metrics.get_value("process_open_fds") as u64,
+                backlog_bytes: metrics.get_value("flotilla_backlog_bytes") as u64,
+                shard_count: metrics.get_value("flotilla_owned_shards") as u64,
+            }));
+            let Some(metrics) = metrics else { continue };
+            // Less CPU time than before means a new process, whose counters started at zero.
+            let previous_metrics = previous
+                .take()
+                .filter(|old| old.get_value(CPU_SERIES) <= metrics.get_value(CPU_SERIES));
+            let get_increase = |series| {
+                metrics.get_value(series)
+                    - previous_metrics.as_ref().map_or(0.0, |old| old.get_value(series))
+            };
+            self.resources.node_cpu_s += get_increase(CPU_SERIES);
+            self.resources.takeover_count += get_increase("flotilla_takeovers_total") as u64;
+            self.resources.fenced_count += get_increase("flotilla_fenced_total") as u64;
+            *previous = Some(metrics);
+        }
+        let counters = self.fetch_counters().await;
+        if let Some(counters) = &counters {
+            self.resources.store_usage = subtract_counters(counters, &self.initial_counters);
+        }
+        self.resources.samples.push(ResourceSample {
+            time_s: time.as_secs_f64(),
+            nodes,
+            node_cpu_s: self.resources.node_cpu_s,
+            takeover_count: self.resources.takeover_count,
+            fenced_count: self.resources.fenced_count,
+            stored_bytes: counters.map(|counters| counters.sum_stored().stored_bytes),
+        });
+    }
+
+    async fn fetch_counters(&self) -> Option<Counters> {
+        tokio::time::timeout(SCRAPE_TIMEOUT, self.store.as_ref()?.get_counters()).await.ok()?.ok()
+    }
+}
+
+/// Returns `None` for each node that does not answer.
+pub async fn scrape_nodes(balancer: &Balancer) -> Vec<Option<Metrics>> {
+    let scrapes = balancer.nodes.iter().map(|node| async {
+        node.admin_client.with_timeout(SCRAPE_TIMEOUT).get_metrics().await.ok()
+    });
+    join_all(scrapes).await
+}
+
+fn subtract_counters(current: &Counters, initial: &Counters) -> Vec<StoreUsage> {
+    let sum_by_kind_and_class = |counters: &Counters| {
+        let mut sums: BTreeMap<_, RequestTotals> = BTreeMap::new();
+        for row in counters.requests.iter().filter(|row| row.caller != FLOOR_CALLER) {
+            *sums.entry((row.kind, row.class)).or_default() += row.totals;
+        }
+        sums
+    };
+    let initial_sums = sum_by_kind_and_class(initial);
+    let usages = sum_by_kind_and_class(current).into_iter().map(|((kind, class), sum)| {
+        let initial = initial_sums.get(&(kind, class)).copied().unwrap_or_default();
+        StoreUsage {
+            kind,
+            class,
+            request_count: sum.request_count.saturating_sub(initial.request_count),
+            uploaded_bytes: sum.uploaded_bytes.saturating_sub(initial.uploaded_bytes),
+            downloaded_bytes: sum.downloaded_bytes.saturating_sub(initial.downloaded_bytes),
+            late_response_count: sum
+                .late_response_count
+                .saturating_sub(initial.late_response_count),
+        }
+    });
+    usages.filter(|usage| usage.request_count > 0).collect()
+}
+
+fn get_generator_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}

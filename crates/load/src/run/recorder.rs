@@ -1,0 +1,100 @@
+//! Collects one sample for every measured request.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::client::{Failure, Outcome};
+use crate::report::{FailureCount, Violations};
+
+/// The `database` of a sample whose request has none in the dataset.
+pub const NO_DATABASE: u32 = u32::MAX;
+const MAX_FAILURE_KIND_COUNT: usize = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Commit,
+    Read,
+    Import,
+    Floor,
+    Probe,
+    HotCommit,
+    FloodCommit,
+    ColdCommit,
+    ColdQuery,
+    ColdLargeQuery,
+    LaterLargeQuery,
+    Migration,
+    Scan,
+    Creation,
+    Misbehaving,
+}
+
+impl Class {
+    pub fn get_name(self) -> String {
+        serde_json::to_value(self)
+            .ok()
+            .and_then(|name| Some(name.as_str()?.to_owned()))
+            .expect("a variant serializes as its name")
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// Since the start of the run.
+    pub scheduled_us: u64,
+    /// From the scheduled time until the response or the failure.
+    pub latency_us: u32,
+    /// From the scheduled time until the generator began the request.
+    pub lag_us: u32,
+    pub database: u32,
+    /// Zero unless the request is a commit.
+    pub payload_bytes: u32,
+    pub node: u16,
+    pub class: Class,
+    pub outcome: Outcome,
+}
+
+impl Sample {
+    pub fn get_scheduled_time(&self) -> Duration {
+        Duration::from_micros(self.scheduled_us)
+    }
+
+    pub fn get_end_time(&self) -> Duration {
+        Duration::from_micros(self.scheduled_us + u64::from(self.latency_us))
+    }
+}
+
+#[derive(Default)]
+pub struct Recorder {
+    recent_samples: Mutex<Vec<Sample>>,
+    pub failures: Mutex<BTreeMap<String, FailureCount>>,
+    pub violations: Mutex<Violations>,
+}
+
+impl Recorder {
+    pub fn add_sample(&self, sample: Sample) {
+        self.recent_samples.lock().push(sample);
+    }
+
+    pub fn add_failure(&self, class: Class, database_name: &str, failure: Failure) {
+        if failure.outcome == Outcome::Wrong {
+            self.violations.lock().add_violation(format!("database {database_name}: {failure}"));
+        }
+        let key = format!("{}: {:.60}", class.get_name(), failure.kind);
+        let mut failures = self.failures.lock();
+        let has_capacity = failures.len() < MAX_FAILURE_KIND_COUNT || failures.contains_key(&key);
+        let entry = failures.entry(if has_capacity { key } else { "other".to_owned() });
+        let example = || FailureCount { count: 0, example: format!("{:.200}", failure.message) };
+        entry.or_insert_with(example).count += 1;
+    }
+
+    /// Frequent calls keep the buffer small, so that its growth never delays a timing thread.
+    pub fn take_samples(&self) -> Vec<Sample> {
+        let replacement = Vec::with_capacity(1 << 15);
+        std::mem::replace(&mut self.recent_samples.lock(), replacement)
+    }
+}

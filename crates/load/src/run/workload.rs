@@ -1,0 +1,183 @@
+//! The standard workload: commits, reads, imports, and the bare PUTs that measure the floor.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use http_body_util::Full;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::Run;
+use super::recorder::{Class, NO_DATABASE};
+use super::worker::{PreparedCommit, Request, RowChoice, Worker};
+use crate::client::pool::ConnectionPool;
+use crate::client::{Failure, Outcome};
+use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES, SeededRng, create_rng};
+use crate::data::dataset::LARGE_GROUP;
+use crate::data::ledger::Effect;
+
+/// The access key id of the floor's PUTs, by which the report leaves them out of the counts.
+pub const FLOOR_CALLER: &str = "load-floor";
+const FLOOR_RATE: f64 = 200.0;
+const FLOOR_OBJECT: [u8; 4096] = [0; 4096];
+const LARGE_DATABASE_SHARE: f64 = 0.01;
+const IMPORT_PREPARATION_TIME: Duration = Duration::from_millis(300);
+
+/// The ids of random number streams. A stream that several workers share adds the worker's index.
+const COMMIT_STREAM: u64 = 1 << 16;
+const READ_STREAM: u64 = 2 << 16;
+const IMPORT_STREAM: u64 = 3 << 16;
+const FLOOR_STREAM: u64 = 4 << 16;
+pub const SCENARIO_STREAM: u64 = 5 << 16;
+
+/// Sends `rate` standard commits a second in total to the active set.
+pub fn start_commits(workers: &[Arc<Worker>], stream_id: u64, rate: f64, window: Range<Duration>) {
+    for (stream_id, worker) in (stream_id..).zip(workers) {
+        let send = |worker: Arc<Worker>, time, mut rng| async move {
+            let database = choose_database(&worker.run, time, &mut rng);
+            let request = worker.begin_request(Class::Commit, database, time, &mut rng);
+            send_standard_commit(&worker, request, &mut rng).await;
+        };
+        worker.start_open_loop(stream_id, rate / workers.len() as f64, window.clone(), send);
+    }
+}
+
+/// Sends 1-8 KB as an insert (40%), an update (40%) or a batch of both and an event (20%).
+pub async fn send_standard_commit(worker: &Worker, request: Request, rng: &mut SeededRng) -> bool {
+    let half_sizes = STANDARD_PAYLOAD_BYTES.start() / 2..=STANDARD_PAYLOAD_BYTES.end() / 2;
+    let (row_counts, sizes) = match (rng.random_range(0..5), worker.run.is_update_only) {
+        (0, false) => ((1, 1), half_sizes),
+        (0, true) => ((0, 2), half_sizes),
+        (1 | 2, false) => ((1, 0), STANDARD_PAYLOAD_BYTES),
+        _ => ((0, 1), STANDARD_PAYLOAD_BYTES),
+    };
+    let commit = PreparedCommit::new(&worker.run, request.database, row_counts, &sizes, rng);
+    worker.send_commit(request, commit).await
+}
+
+fn choose_database(run: &Run, time: Duration, rng: &mut SeededRng) -> u32 {
+    if run.options.workload.large_databases > 0 && rng.random_bool(LARGE_DATABASE_SHARE) {
+        return rng.random_range(run.dataset.get_group(LARGE_GROUP));
+    }
+    run.active_set.choose_skewed(rng, time)
+}
+
+pub fn start_commits_and_reads(workers: &[Arc<Worker>], window: Range<Duration>) {
+    let run = &workers[0].run;
+    let get_total_rate = |rate| f64::from(rate) * f64::from(run.scale);
+    let options = &run.options.workload;
+    start_commits(workers, COMMIT_STREAM, get_total_rate(options.commit_rate), window.clone());
+    let read_rate = get_total_rate(options.read_rate) / workers.len() as f64;
+    for (stream_id, worker) in (READ_STREAM..).zip(workers) {
+        let send = |worker: Arc<Worker>, time, mut rng| async move {
+            let database = choose_database(&worker.run, time, &mut rng);
+            let request = worker.begin_request(Class::Read, database, time, &mut rng);
+            let choice = if rng.random() { RowChoice::LastWritten } else { RowChoice::Random };
+            worker.send_read(request, choice, &mut rng).await;
+        };
+        worker.start_open_loop(stream_id, read_rate, window.clone(), send);
+    }
+}
+
+/// `owners` has each database's owner by name. It may be empty if imports come one at a time.
+pub async fn run_imports(
+    worker: Arc<Worker>,
+    owners: BTreeMap<String, String>,
+    end: Duration,
+) -> Result<()> {
+    let run = worker.run.clone();
+    let period = run.options.workload.import_period / run.scale;
+    let mut rng = create_rng(run.seed, IMPORT_STREAM);
+    // The random phase keeps several generators from importing at the same times.
+    let mut time = IMPORT_PREPARATION_TIME + period.mul_f64(rng.random());
+    while time < end {
+        run.sleep_until(time - IMPORT_PREPARATION_TIME).await;
+        for database in choose_import_databases(&run, &owners, time, &mut rng) {
+            worker.spawn(send_import(worker.clone(), database, time, create_rng(rng.random(), 0)));
+        }
+        time += period;
+    }
+    Ok(())
+}
+
+fn choose_import_databases(
+    run: &Run,
+    owners: &BTreeMap<String, String>,
+    time: Duration,
+    rng: &mut SeededRng,
+) -> Vec<u32> {
+    // Only a large database has enough rows for an import that consists of updates.
+    let mut candidates = match run.is_update_only {
+        true => run.dataset.get_group(LARGE_GROUP).collect(),
+        false => run.active_set.list_databases(time),
+    };
+    candidates.shuffle(rng);
+    let get_owner = |database: &u32| owners.get(&run.dataset.get_database(*database).name);
+    let owner = candidates.first().and_then(get_owner);
+    let candidates = candidates.into_iter().filter(|database| get_owner(database) == owner);
+    candidates.take(run.options.workload.import_concurrency).collect()
+}
+
+async fn send_import(worker: Arc<Worker>, database: u32, time: Duration, mut rng: SeededRng) {
+    let run = worker.run.clone();
+    let row_count = run.options.workload.import_size.as_u64().div_ceil(MEAN_PAYLOAD_BYTES) as u32;
+    let row_counts = if run.is_update_only { (0, row_count) } else { (row_count, 0) };
+    let (prepared, mut rng) = tokio::task::spawn_blocking(move || {
+        (PreparedCommit::new(&run, database, row_counts, &STANDARD_PAYLOAD_BYTES, &mut rng), rng)
+    })
+    .await
+    .expect("the preparation must not panic");
+    worker.run.sleep_until(time).await;
+    if worker.run.stop.is_cancelled() {
+        let ledger = &worker.run.dataset.get_database(database).ledger;
+        ledger.lock().finish_commit(prepared.commit, Effect::NotApplied);
+    } else {
+        let request = worker.begin_request(Class::Import, database, time, &mut rng);
+        worker.send_commit(request, prepared).await;
+    }
+}
+
+pub fn start_floor(worker: &Arc<Worker>, stores: &[SocketAddr], window: Range<Duration>) {
+    if stores.is_empty() {
+        return;
+    }
+    let pools: Arc<[_]> = stores.iter().map(|&address| ConnectionPool::new(address, 256)).collect();
+    worker.start_open_loop(FLOOR_STREAM, FLOOR_RATE, window, move |worker, time, mut rng| {
+        let pools = pools.clone();
+        async move {
+            let request = worker.begin_request(Class::Floor, NO_DATABASE, time, &mut rng);
+            let store_index = rng.random_range(0..pools.len());
+            // A distributed test store treats this key as it treats a node's log.
+            let generator_index = worker.run.options.workload.generator_index;
+            let path = format!("/floor/log/{generator_index}-{store_index}/0");
+            let put = put_object(&pools[store_index], &path);
+            let result = tokio::time::timeout_at(request.route.deadline.into(), put).await;
+            worker.finish_request(
+                request,
+                0,
+                result.unwrap_or_else(|_| Err(Failure::from_timeout())),
+            );
+        }
+    });
+}
+
+/// The test store reads the caller's name from the signature header, and checks no signature.
+async fn put_object(pool: &ConnectionPool, path: &str) -> Result<(), Failure> {
+    let authorization = format!(
+        "AWS4-HMAC-SHA256 Credential={FLOOR_CALLER}/20000101/us-east-1/s3/aws4_request, \
+         SignedHeaders=host, Signature=0"
+    );
+    let request = hyper::Request::put(path).header(hyper::header::AUTHORIZATION, authorization);
+    let request = request.body(Full::new(Bytes::from_static(&FLOOR_OBJECT)));
+    match pool.send_request(request.expect("the path and the header are valid")).await? {
+        (200, _) => Ok(()),
+        (status, body) => {
+            Err(Failure::new(Outcome::Refused, status.to_string(), String::from_utf8_lossy(&body)))
+        }
+    }
+}

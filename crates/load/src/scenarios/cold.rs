@@ -1,0 +1,146 @@
+//! First accesses to databases that no node has cached.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::{Args, value_parser};
+use humantime::parse_duration;
+
+use crate::data::content::SeededRng;
+use crate::data::dataset::GroupSpec;
+use crate::environment::Environment;
+use crate::run::Run;
+use crate::run::recorder::Class;
+use crate::run::worker::{Request, RowChoice, Worker};
+use crate::run::workload::{SCENARIO_STREAM, send_standard_commit};
+
+const COLD_LARGE_GROUP: &str = "cold-large";
+const LARGE_QUERY_RATE: f64 = 5.0;
+
+#[derive(Args)]
+pub struct ColdDatabases {
+    /// Databases, in total, that are each accessed once
+    #[arg(long, value_name = "COUNT", default_value_t = 2000, value_parser = value_parser!(u32).range(1..))]
+    cold_databases: u32,
+    #[arg(long, value_name = "SIZE", default_value = "1MB")]
+    cold_size: ByteSize,
+    /// With --local: the time for snapshots between the set-up and the restart with empty caches
+    #[arg(long, value_name = "DURATION", default_value = "90s", value_parser = parse_duration)]
+    idle_time: Duration,
+}
+
+impl ColdDatabases {
+    pub fn get_group(&self) -> GroupSpec {
+        GroupSpec::new("cold", self.cold_databases, Some(self.cold_size.as_u64()))
+    }
+
+    pub async fn empty_caches(&self, environment: &Environment) -> Result<()> {
+        let Some(cluster) = environment.get_local_cluster() else {
+            eprintln!(
+                "Databases are cold only if the nodes restarted with empty caches after the set-up"
+            );
+            return Ok(());
+        };
+        eprintln!("Waiting {:?} for snapshots", self.idle_time);
+        tokio::time::sleep(self.idle_time).await;
+        environment.restart_with_empty_caches(cluster).await
+    }
+}
+
+#[derive(Args)]
+pub struct ColdQuery {
+    #[command(flatten)]
+    pub databases: ColdDatabases,
+    /// First queries a second, in total
+    #[arg(long, default_value_t = 25)]
+    rate: u32,
+    /// Databases, in total, of --cold-large-size
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    cold_large_databases: u32,
+    #[arg(long, value_name = "SIZE", default_value = "1GB")]
+    cold_large_size: ByteSize,
+}
+
+impl ColdQuery {
+    pub fn list_groups(&self) -> Vec<GroupSpec> {
+        let large_bytes = Some(self.cold_large_size.as_u64());
+        vec![
+            self.databases.get_group(),
+            GroupSpec::new(COLD_LARGE_GROUP, self.cold_large_databases, large_bytes),
+        ]
+    }
+
+    pub async fn start(&self, run: &Arc<Run>, window: Range<Duration>) -> Result<()> {
+        let worker = run.start_worker(32).await?;
+        let send_read = |worker: Arc<Worker>, request, mut rng| async move {
+            worker.send_read(request, RowChoice::Random, &mut rng).await;
+        };
+        let small_databases = run.dataset.get_group(&self.databases.get_group().name);
+        let accesses = small_databases.map(|database| (Class::ColdQuery, database));
+        start_accesses(
+            &worker,
+            SCENARIO_STREAM,
+            self.rate.into(),
+            window.clone(),
+            accesses,
+            send_read,
+        );
+
+        // Few databases give few first queries. Later ones show how a database serves as it loads.
+        let large_databases = run.dataset.get_group(COLD_LARGE_GROUP);
+        let first_accesses =
+            large_databases.clone().map(|database| (Class::ColdLargeQuery, database));
+        let later_accesses =
+            large_databases.cycle().map(|database| (Class::LaterLargeQuery, database));
+        let accesses = first_accesses.chain(later_accesses);
+        start_accesses(&worker, SCENARIO_STREAM + 1, LARGE_QUERY_RATE, window, accesses, send_read);
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct ColdBurst {
+    #[command(flatten)]
+    pub databases: ColdDatabases,
+    /// First commits a second, in total
+    #[arg(long, default_value_t = 1000)]
+    rate: u32,
+}
+
+impl ColdBurst {
+    pub async fn start(&self, run: &Arc<Run>, window: Range<Duration>) -> Result<()> {
+        let worker = run.start_worker(256).await?;
+        let send_commit = |worker: Arc<Worker>, request, mut rng| async move {
+            send_standard_commit(&worker, request, &mut rng).await;
+        };
+        let databases = run.dataset.get_group(&self.databases.get_group().name);
+        let accesses = databases.map(|database| (Class::ColdCommit, database));
+        start_accesses(&worker, SCENARIO_STREAM, self.rate.into(), window, accesses, send_commit);
+        Ok(())
+    }
+}
+
+/// Calls `send` at `rate` for each class and database of `accesses`, until `window` ends.
+fn start_accesses<F: Future<Output = ()> + Send + 'static>(
+    worker: &Arc<Worker>,
+    stream_id: u64,
+    rate: f64,
+    window: Range<Duration>,
+    mut accesses: impl Iterator<Item = (Class, u32)> + Send + 'static,
+    send: impl Fn(Arc<Worker>, Request, SeededRng) -> F + Send + 'static,
+) {
+    worker.start_open_loop(stream_id, rate, window, move |worker, time, mut rng| {
+        let sending = accesses.next().map(|(class, database)| {
+            let request = worker.begin_request(class, database, time, &mut rng);
+            send(worker, request, rng)
+        });
+        async move {
+            if let Some(sending) = sending {
+                sending.await;
+            }
+        }
+    });
+}

@@ -1,0 +1,180 @@
+//! What happens beside the standard workload.
+
+mod cold;
+mod interference;
+mod misbehaving;
+mod overload;
+mod rolling_restart;
+mod takeover;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+
+use crate::data::dataset::GroupSpec;
+use crate::environment::Environment;
+use crate::options::Options;
+use crate::report::Report;
+use crate::run::Run;
+use crate::run::recorder::{Class, Sample};
+
+/// Adds a scenario's results to the report, once all samples are known.
+pub type Analysis = Box<dyn FnOnce(&[Sample], &mut Report)>;
+
+#[derive(Subcommand)]
+pub enum Scenario {
+    /// The standard workload alone
+    Standard,
+    /// The standard workload with updates only, so that the amount of data is fixed
+    Soak,
+    /// Fail nodes and measure the time until all of their databases commit again
+    Takeover(takeover::Takeover),
+    /// Drain and restart every node in turn
+    RollingRestart(rolling_restart::RollingRestart),
+    /// First queries on uncached databases
+    ColdQuery(cold::ColdQuery),
+    /// A burst of commits to uncached databases
+    ColdBurst(cold::ColdBurst),
+    /// Many commits to one database
+    Hot(interference::Hot),
+    /// Commits of 100-250 KB to one database
+    Flood(interference::Flood),
+    /// A schema migration across all databases
+    Migration(interference::Migration),
+    /// Long table scans
+    Scans(interference::Scans),
+    /// Database creation at a high rate
+    Creations(interference::Creations),
+    /// Twice the capacity, then recovery
+    Overload(overload::Overload),
+    /// Tenants that send endless, huge, abandoned, slow and malformed requests
+    Misbehaving(misbehaving::Misbehaving),
+}
+
+impl Scenario {
+    /// Applies the scenario's defaults, and checks its requirements.
+    pub fn adjust_options(&self, options: &mut Options) -> Result<()> {
+        let workload = &mut options.workload;
+        if self.is_update_only() && workload.large_databases == 0 && workload.import_concurrency > 0
+        {
+            // These receive the imports.
+            workload.large_databases = 4;
+            workload.large_size = workload.import_size * 5u64;
+        }
+        let minimum_node_count = match self {
+            Self::Takeover(takeover) => takeover.get_minimum_node_count(),
+            Self::RollingRestart(_) => 2,
+            _ => 0,
+        };
+        ensure!(
+            options.cluster.local.unwrap_or(0) >= minimum_node_count,
+            "this scenario needs --local with at least {minimum_node_count} nodes"
+        );
+        Ok(())
+    }
+
+    pub fn get_default_duration(&self) -> Duration {
+        Duration::from_secs(if matches!(self, Self::Soak) { 1800 } else { 180 })
+    }
+
+    /// Otherwise `--duration` is the time before the first fault.
+    pub fn has_fixed_duration(&self) -> bool {
+        !matches!(self, Self::Takeover(_) | Self::RollingRestart(_))
+    }
+
+    pub fn is_update_only(&self) -> bool {
+        matches!(self, Self::Soak)
+    }
+
+    pub fn needs_peer_proxies(&self) -> bool {
+        matches!(self, Self::Takeover(takeover) if takeover.cuts_peers())
+    }
+
+    /// Returns the databases that the scenario needs beside those of the workload.
+    pub fn list_groups(&self) -> Vec<GroupSpec> {
+        match self {
+            Self::ColdQuery(scenario) => scenario.list_groups(),
+            Self::ColdBurst(scenario) => vec![scenario.databases.get_group()],
+            Self::Hot(_) => vec![interference::Hot::get_group()],
+            Self::Flood(_) => vec![interference::Flood::get_group()],
+            Self::Scans(scenario) => vec![scenario.get_group()],
+            Self::Misbehaving(scenario) => vec![scenario.get_group()],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Runs between the set-up and the measurement.
+    pub async fn prepare_cluster(&self, environment: &Environment) -> Result<()> {
+        match self {
+            Self::ColdQuery(scenario) => scenario.databases.empty_caches(environment).await,
+            Self::ColdBurst(scenario) => scenario.databases.empty_caches(environment).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns when the run is to end.
+    pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
+        // The first and last quarters show the workload without the interference.
+        let window = run.duration / 4..run.duration * 3 / 4;
+        match self {
+            Self::Standard | Self::Soak => {
+                run.sleep_until(run.duration).await;
+                return Ok(Box::new(|_, _| {}));
+            }
+            Self::Takeover(scenario) => return scenario.execute(run, environment).await,
+            Self::RollingRestart(scenario) => return scenario.execute(run, environment).await,
+            Self::Overload(scenario) => return scenario.execute(run, window).await,
+            Self::ColdQuery(scenario) => scenario.start(run, window.clone()).await?,
+            Self::ColdBurst(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Hot(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Flood(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Migration(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Scans(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Creations(scenario) => scenario.start(run, window.clone()).await?,
+            Self::Misbehaving(scenario) => scenario.start(run, window.clone()).await?,
+        }
+        run.sleep_until(run.duration).await;
+        Ok(Box::new(|samples, report| analyze_interference(samples, report, window)))
+    }
+}
+
+/// An interference that runs out of work ends before `window` does.
+fn analyze_interference(samples: &[Sample], report: &mut Report, window: Range<Duration>) {
+    let is_workload =
+        |class| matches!(class, Class::Commit | Class::Read | Class::Import | Class::Floor);
+    let interfering_samples = samples.iter().filter(|sample| !is_workload(sample.class));
+    let end = interfering_samples.map(Sample::get_end_time).max().unwrap_or(window.end);
+    add_window_latencies(samples, report, &(window.start..end));
+    report
+        .figures
+        .insert("interference_s".to_owned(), end.saturating_sub(window.start).as_secs_f64());
+}
+
+/// Reports the workload's commits before, during and after `window`.
+fn add_window_latencies(samples: &[Sample], report: &mut Report, window: &Range<Duration>) {
+    for (name, times) in [
+        ("commit.before", Duration::ZERO..window.start),
+        ("commit.during", window.clone()),
+        ("commit.after", window.end..Duration::MAX),
+    ] {
+        report.add_latencies(name, filter_commits(samples, times));
+    }
+    if let Some(latencies) = report.latencies.get("commit.during") {
+        report.figures.insert("commit_during_p99_ms".to_owned(), latencies.p99_ms);
+    }
+    report.add_event(window.start, "start".to_owned());
+    report.add_event(window.end, "end".to_owned());
+}
+
+/// Returns the workload's commits that were scheduled in `times`.
+fn filter_commits(
+    samples: &[Sample],
+    times: Range<Duration>,
+) -> impl Iterator<Item = &Sample> + Clone {
+    samples.iter().filter(move |sample| {
+        sample.class == Class::Commit && times.contains(&sample.get_scheduled_time())
+    })
+}

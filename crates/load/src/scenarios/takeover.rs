@@ -1,0 +1,332 @@
+//! Fails a node and measures, through the others, the time until all of its databases commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, ValueEnum, value_parser};
+use flotilla_testkit::{CacheState, Cluster, Metrics, Node};
+use flotilla_teststore::{ControlClient, Fault, FaultEffect, FaultId, KeyClass, RequestKind};
+use futures::{StreamExt, stream};
+use humantime::parse_duration;
+use rand::RngExt;
+
+use super::{Analysis, filter_commits};
+use crate::client::Outcome;
+use crate::data::content::{STANDARD_PAYLOAD_BYTES, create_rng};
+use crate::data::dataset::{LARGE_GROUP, WORKLOAD_GROUP};
+use crate::environment::Environment;
+use crate::report::{self, Report};
+use crate::run::Run;
+use crate::run::monitor::scrape_nodes;
+use crate::run::recorder::{Class, Sample};
+use crate::run::worker::{PreparedCommit, Worker};
+use crate::run::workload::SCENARIO_STREAM;
+
+const PROBE_CONCURRENCY: usize = 2000;
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The time that the fault stays in place after the takeover, which the bystanders' figures include.
+const OBSERVATION_TIME: Duration = Duration::from_secs(1);
+const PHASE_SERIES_PREFIX: &str = "flotilla_last_takeover_phase_seconds{phase=\"";
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum FaultKind {
+    /// SIGKILL
+    Kill,
+    /// SIGSTOP
+    Pause,
+    /// The node's store requests get no response
+    CutStore,
+    /// The node's peer traffic is dropped in both directions
+    CutPeers,
+    /// Each of the others in turn
+    All,
+}
+
+#[derive(Args)]
+pub struct Takeover {
+    #[arg(long, value_delimiter = ',', default_value = "kill")]
+    fault: Vec<FaultKind>,
+    /// Takeovers per kind of fault; the victim rotates
+    #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = value_parser!(u16).range(1..))]
+    repeat: u16,
+    /// The time from a restored and balanced cluster to the next fault
+    #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = parse_duration)]
+    interval: Duration,
+    /// Probe all of the victim's databases instead of the active ones
+    #[arg(long)]
+    probe_all: bool,
+    /// Limit each node's snapshot uploads to this many bytes a second
+    #[arg(long, value_name = "SIZE")]
+    throttle_checkpoints: Option<ByteSize>,
+    /// Kill a second node this long after each fault
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    second_kill_after: Option<Duration>,
+}
+
+/// One takeover, before the workload's samples are known.
+struct Measurement {
+    fault: FaultKind,
+    victims: Vec<usize>,
+    victim_databases: BTreeSet<u32>,
+    probed_database_count: usize,
+    fault_time: Duration,
+    last_probe_time: Duration,
+    phases_ms: BTreeMap<String, f64>,
+}
+
+impl Takeover {
+    pub fn get_minimum_node_count(&self) -> u16 {
+        if self.second_kill_after.is_some() || self.cuts_peers() { 3 } else { 2 }
+    }
+
+    pub fn cuts_peers(&self) -> bool {
+        self.list_faults().contains(&FaultKind::CutPeers)
+    }
+
+    fn list_faults(&self) -> Vec<FaultKind> {
+        let kinds =
+            FaultKind::value_variants().iter().copied().filter(|kind| *kind != FaultKind::All);
+        kinds
+            .filter(|kind| self.fault.contains(kind) || self.fault.contains(&FaultKind::All))
+            .collect()
+    }
+
+    pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
+        let cluster = environment.get_local_cluster().context("this scenario needs --local")?;
+        let store = environment.get_store_control().context("this scenario needs a store")?;
+        let throttles = self.add_throttles(cluster, &store).await?;
+        run.sleep_until(run.duration).await;
+        let (faults, nodes) = (self.list_faults(), cluster.get_nodes());
+        let mut rng = create_rng(run.seed, SCENARIO_STREAM);
+        let mut measurements = Vec::new();
+        let mut result = Ok(());
+        for (index, &fault) in
+            faults.iter().cycle().take(faults.len() * usize::from(self.repeat)).enumerate()
+        {
+            if index > 0 {
+                tokio::time::sleep(self.interval).await;
+            }
+            // Faults must not keep one phase relative to the nodes' periodic work.
+            tokio::time::sleep(Duration::from_secs_f64(rng.random())).await;
+            let victim_count = 1 + usize::from(self.second_kill_after.is_some());
+            let victims: Vec<_> =
+                nodes.iter().cycle().skip(index).take(victim_count).cloned().collect();
+            result = async {
+                measurements
+                    .push(self.measure_takeover(run, cluster, &store, fault, &victims).await?);
+                environment.wait_until_restored(cluster).await
+            }
+            .await;
+            if result.is_err() {
+                break;
+            }
+        }
+        for id in throttles {
+            store.remove_fault(id).await?;
+        }
+        Ok(Box::new(move |samples, report| {
+            measurements.into_iter().for_each(|measurement| measurement.analyze(samples, report));
+            if let Err(error) = result {
+                report.violations.add_violation(format!("the scenario failed: {error:#}"));
+            }
+        }))
+    }
+
+    async fn add_throttles(
+        &self,
+        cluster: &Cluster,
+        store: &ControlClient,
+    ) -> Result<Vec<FaultId>> {
+        let mut ids = Vec::new();
+        if let Some(rate) = self.throttle_checkpoints {
+            let fault = Fault::new(FaultEffect::Throttle { bytes_per_second: rate.as_u64() });
+            for node in cluster.get_nodes() {
+                let fault =
+                    fault.clone().with_caller(&node.access_key_id).with_kind(RequestKind::Put);
+                ids.push(store.add_fault(fault.with_class(KeyClass::Layers)).await?);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Applies `fault` to the first victim and kills the second, if any. Restores both afterwards.
+    async fn measure_takeover(
+        &self,
+        run: &Arc<Run>,
+        cluster: &Cluster,
+        store: &ControlClient,
+        fault: FaultKind,
+        victims: &[Arc<Node>],
+    ) -> Result<Measurement> {
+        let victim_databases = list_owned_databases(run, victims).await?;
+        let mut candidates: Vec<_> = run.dataset.get_group(LARGE_GROUP).collect();
+        match self.probe_all {
+            true => candidates.extend(run.dataset.get_group(WORKLOAD_GROUP)),
+            false => candidates.extend(run.active_set.list_databases(run.get_elapsed())),
+        }
+        candidates.retain(|database| victim_databases.contains(database));
+        let probed_database_count = candidates.len();
+        ensure!(probed_database_count > 0, "node {} owns no active database", victims[0].index);
+        let worker = run.start_worker(probed_database_count.min(PROBE_CONCURRENCY)).await?;
+        let metrics_before = scrape_nodes(&run.balancer).await;
+
+        let victim = &victims[0];
+        let mut store_fault = None;
+        let fault_time = run.get_elapsed();
+        match fault {
+            FaultKind::Kill => kill_node(victim).await?,
+            FaultKind::Pause => victim.pause(),
+            FaultKind::CutStore => {
+                let fault = Fault::new(FaultEffect::Hang).with_caller(&victim.access_key_id);
+                store_fault = Some(store.add_fault(fault).await?);
+            }
+            FaultKind::CutPeers => {
+                let peers = (0..run.balancer.nodes.len()).filter(|index| *index != victim.index);
+                cluster.get_network().partition_node(victim.index, peers);
+            }
+            FaultKind::All => unreachable!("list_faults expands it"),
+        }
+        // The probes cover the second victim's databases too, so they must follow its fault.
+        if let Some(delay) = self.second_kill_after {
+            run.sleep_until(fault_time + delay).await;
+            kill_node(&victims[1]).await?;
+        }
+        let probing =
+            worker.spawn(probe_databases(worker.clone(), candidates, victim.index, fault_time));
+        let probe_result = probing.await?;
+        let last_probe_time = run.get_elapsed();
+        tokio::time::sleep(OBSERVATION_TIME).await;
+        let phases_ms = compare_phases(&metrics_before, &scrape_nodes(&run.balancer).await);
+
+        victim.resume();
+        if let Some(id) = store_fault {
+            store.remove_fault(id).await?;
+        }
+        if fault == FaultKind::CutPeers {
+            cluster.get_network().restore_links();
+        }
+        cluster.start_stopped_nodes(CacheState::Deleted).await?;
+        probe_result?;
+        let victims = victims.iter().map(|node| node.index).collect();
+        Ok(Measurement {
+            fault,
+            victims,
+            victim_databases,
+            probed_database_count,
+            fault_time,
+            last_probe_time,
+            phases_ms,
+        })
+    }
+}
+
+async fn kill_node(node: &Arc<Node>) -> Result<()> {
+    let node = node.clone();
+    Ok(tokio::task::spawn_blocking(move || node.kill()).await?)
+}
+
+async fn list_owned_databases(run: &Run, nodes: &[Arc<Node>]) -> Result<BTreeSet<u32>> {
+    let owners = run.balancer.list_owners().await?;
+    let is_owned = |name| nodes.iter().any(|node| owners.get(name) == Some(&node.peer_address));
+    let databases = (0..).zip(&run.dataset.databases);
+    Ok(databases.filter(|(_, database)| is_owned(&database.name)).map(|(index, _)| index).collect())
+}
+
+/// Returns once each of `databases` has acknowledged an update sent through another node.
+async fn probe_databases(
+    worker: Arc<Worker>,
+    databases: Vec<u32>,
+    victim: usize,
+    fault_time: Duration,
+) -> Result<()> {
+    let (worker, run) = (&worker, &worker.run);
+    let probe_database = |database: u32| async move {
+        let mut rng = create_rng(run.seed ^ fault_time.as_secs(), database.into());
+        while run.get_elapsed() < fault_time + TAKEOVER_TIMEOUT {
+            let mut request =
+                worker.begin_request(Class::Probe, database, run.get_elapsed(), &mut rng);
+            request.route.excluded_node = Some(victim);
+            let commit =
+                PreparedCommit::new(run, database, (0, 1), &STANDARD_PAYLOAD_BYTES, &mut rng);
+            if worker.send_commit(request, commit).await {
+                return Ok(());
+            }
+            tokio::time::sleep(PROBE_RETRY_INTERVAL).await;
+        }
+        let name = &run.dataset.get_database(database).name;
+        anyhow::bail!("database {name} did not commit within {TAKEOVER_TIMEOUT:?} of the fault")
+    };
+    // No probe may be dropped in flight, because the ledger needs its outcome.
+    let results = stream::iter(databases).map(probe_database).buffer_unordered(PROBE_CONCURRENCY);
+    results.collect::<Vec<_>>().await.into_iter().collect()
+}
+
+/// Returns the maximum of each phase gauge over the nodes on which it has changed.
+fn compare_phases(before: &[Option<Metrics>], after: &[Option<Metrics>]) -> BTreeMap<String, f64> {
+    let mut phases_ms = BTreeMap::new();
+    for (before, after) in before.iter().zip(after) {
+        let (Some(before), Some(after)) = (before, after) else { continue };
+        for (series, &seconds) in
+            after.0.iter().filter(|(series, value)| before.get_value(series) != **value)
+        {
+            if let Some(phase) = series.strip_prefix(PHASE_SERIES_PREFIX) {
+                let max_ms: &mut f64 =
+                    phases_ms.entry(phase.trim_end_matches("\"}").to_owned()).or_default();
+                *max_ms = max_ms.max(seconds * 1000.0);
+            }
+        }
+    }
+    phases_ms
+}
+
+impl Measurement {
+    fn analyze(self, samples: &[Sample], report: &mut Report) {
+        let fault =
+            self.fault.to_possible_value().expect("no variant is hidden").get_name().to_owned();
+        let commits =
+            filter_commits(samples, self.fault_time..self.last_probe_time + OBSERVATION_TIME);
+        let (affected_commits, bystander_commits): (Vec<&Sample>, Vec<_>) = commits
+            .filter(|commit| !self.victims.contains(&commit.node.into()))
+            .partition(|commit| self.victim_databases.contains(&commit.database));
+        let takeover = report::Takeover {
+            victims: self.victims,
+            fault_time_s: self.fault_time.as_secs_f64(),
+            duration_ms: (self.last_probe_time - self.fault_time).as_secs_f64() * 1000.0,
+            probed_database_count: self.probed_database_count,
+            failed_commit_count: affected_commits
+                .iter()
+                .filter(|commit| commit.outcome != Outcome::Success)
+                .count() as u64,
+            phases_ms: self.phases_ms,
+            bystanders: report.measure_latencies(bystander_commits),
+            fault,
+        };
+        let affected_latencies = report.measure_latencies(affected_commits);
+        report
+            .latencies
+            .entry("commit.taken_over".to_owned())
+            .or_default()
+            .merge(&affected_latencies);
+        report
+            .latencies
+            .entry("commit.bystander".to_owned())
+            .or_default()
+            .merge(&takeover.bystanders);
+        for (name, value) in [
+            (
+                format!("worst_{}_takeover_ms", takeover.fault.replace('-', "_")),
+                takeover.duration_ms,
+            ),
+            ("worst_bystander_p99_ms".to_owned(), takeover.bystanders.p99_ms),
+        ] {
+            let worst = report.figures.entry(name).or_default();
+            *worst = worst.max(value);
+        }
+        report.add_event(self.fault_time, format!("{} {}", takeover.fault, takeover.victims[0]));
+        report.takeovers.push(takeover);
+    }
+}
