@@ -2,6 +2,7 @@
 
 pub mod monitor;
 pub mod recorder;
+mod timer;
 pub mod worker;
 pub mod workload;
 
@@ -92,11 +93,9 @@ impl Run {
         self.get_instant(Duration::ZERO).elapsed()
     }
 
-    /// Does not round up to a millisecond, as tokio's timer does.
+    /// May be late by a millisecond or two.
     pub async fn sleep_until(&self, time: Duration) {
-        // A caller that is behind its schedule must not starve the requests that it has started.
-        tokio::task::coop::consume_budget().await;
-        flotilla_teststore::sleep_until(self.get_instant(time)).await;
+        tokio::time::sleep_until(self.get_instant(time).into()).await;
     }
 
     fn abort(&self, error: anyhow::Error) {

@@ -13,6 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Run;
 use super::recorder::{Class, Sample};
+use super::timer::Timer;
 use crate::client::hrana::StatementResult;
 use crate::client::{Client, Failure, Outcome, Route};
 use crate::data::content::{SeededRng, create_rng};
@@ -94,12 +95,13 @@ impl Worker {
         let schedule = async move {
             let mut rng = create_rng(worker.run.seed, stream_id);
             let mut time = window.start;
+            let timer = Timer::new()?;
             loop {
                 time += Duration::from_secs_f64(rng.sample::<f64, _>(Exp1) / rate);
                 if time >= window.end {
                     return Ok(());
                 }
-                worker.run.sleep_until(time).await;
+                timer.sleep_until(worker.run.get_instant(time)).await?;
                 worker.spawn(send(worker.clone(), time, create_rng(rng.next_u64(), 0)));
             }
         };
