@@ -142,3 +142,46 @@ pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiErr
         ApiError::from_invalid_request(format!("the request body is invalid: {error}"))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::{StreamExt, stream};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    async fn read_chunks(chunks: Vec<Bytes>, has_end: bool) -> Result<Bytes, ApiError> {
+        let tail = stream::pending().take(usize::from(!has_end));
+        let body = Body::from_stream(stream::iter(chunks).chain(tail).map(Ok::<_, Infallible>));
+        read_sql_body(&Arc::default(), &"app".parse().unwrap(), body).await
+    }
+
+    proptest! {
+        #![proptest_config(crate::build_proptest_config(24))]
+
+        #[test]
+        fn body_of_unknown_length_equals_its_chunks(
+            lengths in prop::collection::vec(prop_oneof![0..100usize, 0..600_000usize], 0..8),
+        ) {
+            let chunks: Vec<Bytes> =
+                lengths.iter().map(|length| (0..*length).map(|index| index as u8).collect()).collect();
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+            prop_assert!(runtime.block_on(read_chunks(chunks.clone(), true)).unwrap() == chunks.concat());
+        }
+    }
+
+    #[tokio::test]
+    async fn body_of_unknown_length_is_limited() {
+        let mut chunks = vec![Bytes::from(vec![0; MAX_REQUEST_BYTES / 32]); 32];
+        assert_eq!(read_chunks(chunks.clone(), true).await.unwrap().len(), MAX_REQUEST_BYTES);
+        chunks.push("x".into());
+        assert_eq!(read_chunks(chunks, false).await.unwrap_err().0.status, 413);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_body_times_out() {
+        assert_eq!(read_chunks(vec!["{".into()], false).await.unwrap_err().0.status, 408);
+    }
+}

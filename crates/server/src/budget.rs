@@ -164,3 +164,69 @@ pub fn attach_reservation(bytes: impl Into<Bytes>, reservation: impl Send + 'sta
 
     Bytes::from_owner(Owner(bytes.into(), reservation))
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::limits::MAX_REQUEST_BYTES;
+
+    fn build_name(index: usize) -> DatabaseName {
+        format!("database-{index}").parse().unwrap()
+    }
+
+    /// Reserves until a request has to wait or is refused.
+    fn exhaust_budget(budget: &Arc<MemoryBudget>, index: usize, size: usize) -> Vec<Reservation> {
+        let database = build_name(index);
+        std::iter::from_fn(|| budget.reserve_request(&database, size).now_or_never()?.ok())
+            .collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_request_waits_for_a_release_or_times_out() {
+        let (budget, database) = (Arc::default(), build_name(0));
+        let mut reservations = exhaust_budget(&budget, 0, MAX_REQUEST_BYTES);
+        assert_eq!(reservations.len(), 3);
+        let error = budget.reserve_request(&database, MAX_REQUEST_BYTES).await.err().unwrap();
+        assert_eq!(error.0.status, 429);
+
+        let mut waiter = Box::pin(budget.reserve_request(&database, MAX_REQUEST_BYTES));
+        assert!((&mut waiter).now_or_never().is_none());
+        reservations.pop();
+        assert!(waiter.now_or_never().unwrap().is_ok());
+    }
+
+    #[tokio::test]
+    async fn large_requests_of_many_databases_leave_room_for_small_ones() {
+        let budget = Arc::default();
+        let reservations: Vec<_> =
+            (0..100).flat_map(|index| exhaust_budget(&budget, index, MAX_REQUEST_BYTES)).collect();
+        assert_eq!(budget.get_used_bytes(), LARGE_REQUEST.node_bytes);
+        assert!(budget.reserve_request(&build_name(100), CHUNK_BYTES).await.is_ok());
+
+        drop(reservations);
+        assert_eq!(budget.get_used_bytes(), 0);
+        assert!(budget.usage.lock().database_bytes.is_empty());
+    }
+
+    #[tokio::test]
+    async fn small_requests_of_few_databases_do_not_exclude_others() {
+        let budget = Arc::default();
+        let _reservations: Vec<_> =
+            (0..10).map(|index| exhaust_budget(&budget, index, 0)).collect();
+        assert!(budget.reserve_request(&build_name(0), 0).await.is_err());
+        assert!(budget.reserve_request(&build_name(10), CHUNK_BYTES).await.is_ok());
+    }
+
+    #[test]
+    fn unread_responses_are_bounded() {
+        let (budget, database) = (Arc::<MemoryBudget>::default(), build_name(0));
+        let body = Bytes::from(vec![0; 16 << 20]);
+        let hold_body = || budget.hold_response(&database, body.clone());
+        let slices: Vec<_> = (0..10).map(|_| hold_body().unwrap().slice(..1)).collect();
+        assert_eq!(hold_body().unwrap_err().0.code, "OUTCOME_UNKNOWN");
+        drop(slices);
+        assert_eq!(hold_body().unwrap(), body);
+    }
+}

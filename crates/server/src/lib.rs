@@ -20,3 +20,14 @@ pub use connection::{Server, bind_listener, load_tls_acceptor};
 pub use error::SetupError;
 pub use exporter::MetricsExporter;
 pub use state::ServerConfig;
+
+#[cfg(test)]
+fn build_proptest_config(case_count: u32) -> proptest::test_runner::Config {
+    use proptest::test_runner::{Config, RngSeed};
+
+    Config {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Config::with_cases(case_count)
+    }
+}

@@ -34,3 +34,39 @@ fn find_host_label<'a>(host: &'a str, domain: &str) -> Option<&'a str> {
     let (label, parent) = host.trim_end_matches('.').split_once('.')?;
     parent.eq_ignore_ascii_case(domain.trim_matches('.')).then_some(label)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn select_name(path: &str, headers: &[(&'static str, &str)]) -> Result<String, String> {
+        let headers =
+            headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        select_database(&path.parse().unwrap(), &headers.collect(), Some("db.example.com"))
+            .map(|name| name.to_string())
+            .map_err(|error| error.0.code)
+    }
+
+    #[test]
+    fn path_precedes_header_and_header_precedes_host() {
+        let headers = [("host", "C.DB.example.com.:8080"), ("x-namespace", "b")];
+        assert_eq!(select_name("/db/a/v2/pipeline", &headers).unwrap(), "a");
+        assert_eq!(select_name("/db/a", &headers).unwrap(), "a");
+        assert_eq!(select_name("/v2/pipeline", &headers).unwrap(), "b");
+        assert_eq!(select_name("/v2/pipeline", &headers[..1]).unwrap(), "c");
+    }
+
+    #[test]
+    fn other_hosts_select_nothing() {
+        for host in ["127.0.0.1:80", "[::1]:80", "db.example.com", "a.b.db.example.com", "a.com"] {
+            assert_eq!(select_name("/", &[("host", host)]).unwrap_err(), "DATABASE_NOT_SELECTED");
+        }
+    }
+
+    #[test]
+    fn invalid_name_does_not_select_by_the_next_method() {
+        for path in ["/db/A/v2", "/db/../v2", "/db/a%2Fb/v2"] {
+            assert_eq!(select_name(path, &[("x-namespace", "b")]).unwrap_err(), "NAME_INVALID");
+        }
+    }
+}

@@ -2,6 +2,8 @@
 
 mod claims;
 mod keys;
+#[cfg(test)]
+mod tests;
 
 use std::str::FromStr;
 use std::time::Duration;

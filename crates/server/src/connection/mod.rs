@@ -18,7 +18,7 @@ use tokio::time::sleep;
 pub use tls::load_tls_acceptor;
 
 use crate::exporter::RequestMetrics;
-use crate::routes::build_router;
+use crate::routes::build_routes;
 use crate::state::{ServerConfig, ServerState};
 
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -78,7 +78,7 @@ impl Server {
 }
 
 async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
-    let router = build_router(state.clone());
+    let router = build_routes().with_state(state.clone());
     while !state.stop_accepting.is_cancelled() {
         if state.connection_tasks.len() >= state.config.max_connection_count {
             sleep(ACCEPT_RETRY_DELAY).await;

@@ -164,3 +164,62 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
         Poll::Pending
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    fn connect_socket(
+        phase: Phase,
+        buffer_bytes: usize,
+    ) -> (ClientSocket<DuplexStream>, DuplexStream) {
+        let (server, client) = duplex(buffer_bytes);
+        (ClientSocket::new(server, Arc::new(Mutex::new(phase))), client)
+    }
+
+    /// Writes 8 MiB to a client that reads `bytes_per_second`.
+    async fn write_to_client(bytes_per_second: usize) -> io::Result<()> {
+        let (mut socket, mut client) = connect_socket(Phase::Idle, 4096);
+        tokio::spawn(async move {
+            while client.read_exact(&mut vec![0; bytes_per_second]).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        socket.write_all(&vec![0; 8 << 20]).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn write_times_out_only_below_the_minimum_rate() {
+        write_to_client(150 << 10).await.unwrap();
+        assert_eq!(write_to_client(20 << 10).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_times_out_only_inside_headers() {
+        let (mut socket, mut client) = connect_socket(Phase::Idle, 4096);
+        assert!(timeout(10 * SOCKET_TIMEOUT, socket.read_u8()).await.is_err());
+        client.write_all(b"G").await.unwrap();
+        assert_eq!(socket.read_u16().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test]
+    async fn large_write_is_split() {
+        let (mut socket, _client) = connect_socket(Phase::Idle, 1 << 20);
+        assert_eq!(socket.write(&vec![0; 1 << 20]).await.unwrap(), CHUNK_BYTES);
+        assert!(futures::poll!(Box::pin(socket.write(b"x"))).is_pending());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn shutdown_after_a_refusal_discards_the_rest_of_the_body() {
+        let (mut socket, mut client) = connect_socket(Phase::Refused, 4096);
+        tokio::spawn(async move { socket.shutdown().await });
+        client.write_all(&vec![0; 1 << 20]).await.unwrap();
+        sleep(2 * LINGER_TIMEOUT).await;
+        assert!(client.write_all(b"x").await.is_err());
+    }
+}

@@ -14,7 +14,7 @@ use axum::http::{Method, Uri};
 use crate::error::ApiError;
 use crate::state::ServerState;
 
-pub fn build_router(state: Arc<ServerState>) -> Router {
+pub fn build_routes() -> Router<Arc<ServerState>> {
     Router::new()
         .merge(hrana::build_routes())
         .merge(admin::build_routes())
@@ -22,7 +22,6 @@ pub fn build_router(state: Arc<ServerState>) -> Router {
         .merge(transfer::build_routes())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .with_state(state)
 }
 
 /// Removes empty path segments, which clients produce when they append `/v3/pipeline` to a URL that
@@ -53,4 +52,41 @@ async fn refuse_path(uri: Uri) -> ApiError {
 async fn refuse_method(method: Method, uri: Uri) -> ApiError {
     let message = format!("the path {:.200} does not accept the method {method}", uri.path());
     ApiError::new(405, "METHOD_NOT_ALLOWED", message)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use serde_json::Value;
+
+    use super::*;
+
+    /// The process tests check the methods and the tokens of each documented path.
+    #[test]
+    fn openapi_file_has_the_paths_of_the_router() {
+        let text = include_str!("../../../../docs/openapi.yaml");
+        let document: Value = serde_saphyr::from_str(text).unwrap();
+        let paths = document["paths"].as_object().unwrap();
+        let documented_paths: BTreeSet<&str> = paths.keys().map(String::as_str).collect();
+
+        // Axum shows a router's paths only in its debug output.
+        let debug_text = format!("{:?}", build_routes());
+        let (routes_text, _) = debug_text.split_once("fallback_router").unwrap();
+        let routed_paths = routes_text.split('"').filter(|text| text.starts_with('/')).collect();
+        assert_eq!(documented_paths, routed_paths);
+    }
+
+    #[test]
+    fn normalize_path_removes_empty_segments() {
+        for (text, expected) in [
+            ("//v3/pipeline", "/v3/pipeline"),
+            ("/db/app//v3/cursor?a=//b", "/db/app/v3/cursor?a=//b"),
+            ("/db/app/", "/db/app/"),
+        ] {
+            let mut uri = text.parse().unwrap();
+            normalize_path(&mut uri);
+            assert_eq!(uri.to_string(), expected);
+        }
+    }
 }

@@ -10,6 +10,8 @@ mod outbox;
 mod pipeline;
 mod session;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;

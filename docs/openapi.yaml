@@ -1,0 +1,297 @@
+openapi: 3.1.0
+info:
+  title: Flotilla
+  version: 0.1.0
+  description: |
+    The client port of a Flotilla node. Any node serves any request. As in sqld, the admin API calls
+    a database a namespace. docs/api.md explains the error codes and the limits.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:8080
+tags:
+  - { name: Admin, description: "Databases, tokens and nodes" }
+  - { name: Hrana, description: "SQL, in libSQL's client protocol" }
+  - { name: Monitoring, description: "Health, metrics and version" }
+security:
+  - adminToken: []
+
+paths:
+  /v1/namespaces:
+    get:
+      operationId: listDatabases
+      tags: [Admin]
+      summary: List all databases, sorted by name
+      responses:
+        "200":
+          description: The databases
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [namespaces]
+                properties:
+                  namespaces: { type: array, items: { $ref: "#/components/schemas/Namespace" } }
+        default: &error { $ref: "#/components/responses/Error" }
+  /v1/namespaces/{name}:
+    parameters: &name [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: describeDatabase
+      tags: [Admin]
+      summary: Get a database's settings and usage
+      responses: &namespace
+        "200": { $ref: "#/components/responses/Namespace" }
+        default: *error
+    delete:
+      operationId: deleteDatabase
+      tags: [Admin]
+      summary: Delete a database, which invalidates its tokens
+      responses: &empty
+        "200":
+          description: An empty object
+          content: { application/json: { schema: { type: object } } }
+        default: *error
+  /v1/namespaces/{name}/create:
+    parameters: *name
+    post:
+      operationId: createDatabase
+      tags: [Admin]
+      summary: Create an empty database
+      requestBody: { $ref: "#/components/requestBodies/Settings" }
+      responses: *namespace
+  /v1/namespaces/{name}/config:
+    parameters: *name
+    post:
+      operationId: configureDatabase
+      tags: [Admin]
+      summary: Change the given settings
+      requestBody: { $ref: "#/components/requestBodies/Settings" }
+      responses: *namespace
+  /v1/namespaces/{name}/tokens:
+    parameters: *name
+    post:
+      operationId: createToken
+      tags: [Admin]
+      summary: Issue a token for one database
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [access]
+              additionalProperties: false
+              properties:
+                access: { enum: [rw, ro] }
+                expires_in_seconds:
+                  type: [integer, "null"]
+                  minimum: 1
+                  maximum: 4294967295
+                  description: Without it, the token does not expire.
+      responses:
+        "200":
+          description: The token, an Ed25519 JWT
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token]
+                properties: { token: { type: string } }
+        default: *error
+  /v1/namespaces/{name}/tokens/revoke:
+    parameters: *name
+    post:
+      operationId: revokeTokens
+      tags: [Admin]
+      summary: Invalidate all tokens that have been issued for the database
+      responses: *namespace
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [Admin]
+      summary: Get this node's view of the cluster
+      responses:
+        "200":
+          description: The members and their shard counts
+          content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
+        default: *error
+  /v1/drain:
+    post:
+      operationId: drainNode
+      tags: [Admin]
+      summary: Start to drain this node, which then exits, as after SIGTERM
+      responses: *empty
+
+  /health:
+    get:
+      operationId: checkHealth
+      tags: [Monitoring]
+      summary: Check that the node can serve any database
+      security: []
+      responses: &text
+        "200":
+          description: Text
+          content: { text/plain: { schema: { type: string } } }
+        default: *error
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [Monitoring]
+      summary: Get Prometheus metrics; with --private-metrics, the admin token is required
+      security: []
+      responses: *text
+  /version:
+    get:
+      operationId: getVersion
+      tags: [Monitoring]
+      summary: Get the version of the node
+      security: []
+      responses: *text
+
+  # Without the prefix /db/{name}, the header x-namespace or the host selects the database.
+  /v2/pipeline: &pipeline_path
+    post: &pipeline
+      tags: [Hrana]
+      summary: Execute a pipeline of requests on a stream
+      security: [{ adminToken: [] }, { databaseToken: [] }]
+      parameters: &hrana_headers
+        - $ref: "#/components/parameters/Namespace"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, description: Hrana's PipelineReqBody }
+            example:
+              requests: [{ type: execute, stmt: { sql: SELECT 1 } }, { type: close }]
+      responses:
+        "200":
+          description: Hrana's PipelineRespBody, which also reports the errors of statements
+          content: { application/json: { schema: { type: object } } }
+        default: *error
+  /v3/pipeline: *pipeline_path
+  /db/{name}/v2/pipeline: { parameters: *name, post: *pipeline }
+  /db/{name}/v3/pipeline: { parameters: *name, post: *pipeline }
+  /v3/cursor:
+    post: &cursor
+      tags: [Hrana]
+      summary: Execute a batch on a stream, and get its result as lines
+      security: [{ adminToken: [] }, { databaseToken: [] }]
+      parameters: *hrana_headers
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, description: Hrana's CursorReqBody }
+            example:
+              batch: { steps: [{ stmt: { sql: SELECT 1 } }] }
+      responses:
+        "200":
+          description: Hrana's CursorRespBody, then one CursorEntry per line
+          content: { application/x-ndjson: { schema: { type: string } } }
+        default: *error
+  /db/{name}/v3/cursor: { parameters: *name, post: *cursor }
+  /v2: &probe_path
+    get: &probe
+      tags: [Hrana]
+      summary: Confirm that this Hrana version is supported
+      security: []
+      responses:
+        "200": { description: The version is supported }
+  /v3: *probe_path
+  /db/{name}/v2: { parameters: *name, get: *probe }
+  /db/{name}/v3: { parameters: *name, get: *probe }
+  /:
+    get: &websocket
+      tags: [Hrana]
+      summary: Upgrade to WebSocket with hrana1, hrana2 or hrana3; the hello message has the token
+      security: []
+      responses:
+        "101": { description: The connection is upgraded }
+        default: *error
+  /db/{name}: { parameters: *name, get: *websocket }
+  /db/{name}/: { parameters: *name, get: *websocket }
+
+components:
+  securitySchemes:
+    adminToken: { type: http, scheme: bearer, description: The value of FLOTILLA_ADMIN_TOKEN }
+    databaseToken: { type: http, scheme: bearer, bearerFormat: JWT }
+  parameters:
+    Name:
+      { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    Namespace:
+      name: x-namespace
+      in: header
+      description: Selects the database, unless the path does.
+      schema: { $ref: "#/components/schemas/Name" }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeated request returns the response of the first that committed.
+      schema: { type: string, minLength: 1, maxLength: 128 }
+  requestBodies:
+    Settings:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              max_size_bytes: &size
+                type: [integer, string, "null"]
+                minimum: 1
+                description: The size limit, in bytes or as text such as 2GiB. Also named max_db_size.
+              max_db_size: *size
+  responses:
+    Namespace:
+      description: The database
+      content: { application/json: { schema: { $ref: "#/components/schemas/Namespace" } } }
+    Error:
+      description: The request had no effect, unless the code is OUTCOME_UNKNOWN
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, message, error]
+            properties:
+              code: { type: string, examples: [AUTH_EXPIRED] }
+              message: { type: string }
+              error: { type: string, description: Equal to message }
+  schemas:
+    Name: { type: string, pattern: "^[a-z0-9_-]{1,63}$" }
+    Namespace:
+      type: object
+      required:
+        - name
+        - id
+        - owner
+        - created_at_ms
+        - last_commit_at_ms
+        - size_bytes
+        - max_size_bytes
+        - commit_count
+        - written_bytes
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        id: { type: string, description: "Hexadecimal, and never reused, unlike the name" }
+        owner: { type: string, description: The peer address of the node that serves it }
+        created_at_ms: { type: integer, description: Unix time }
+        last_commit_at_ms: { type: integer, description: Unix time }
+        size_bytes: { type: integer }
+        max_size_bytes: { type: integer }
+        commit_count: { type: integer, description: Requests that have committed changes }
+        written_bytes: { type: integer, description: The log bytes of those commits }
+    Status:
+      type: object
+      required: [incarnation, shard_count, members]
+      properties:
+        incarnation: { type: string, description: That of the node that answers }
+        shard_count: { type: integer }
+        members:
+          type: array
+          items:
+            type: object
+            required: [incarnation, peer_address, shard_count]
+            properties:
+              incarnation: { type: string }
+              peer_address: { type: string }
+              shard_count: { type: integer }
