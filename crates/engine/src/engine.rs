@@ -1,36 +1,294 @@
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use flotilla_runtime::Runtime;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_sqlite::{MemoryBudget, Reservation, Session};
+use parking_lot::RwLock;
+use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Committer, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
+use crate::baton::Baton;
+use crate::connection_pool::ConnectionPool;
+use crate::database::{CounterGuard, Database};
+use crate::delay_monitor::DelayMonitor;
+use crate::execution::{self, Job};
+use crate::plan::Plan;
+use crate::stream::Stream;
+use crate::stream_table::Garbage;
+use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
 
-#[derive(Clone, Debug, Default)]
-pub struct EngineConfig {}
+/// A larger body is decoded in a blocking job.
+const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
+/// Bounds the memory of a body and its decoded form, as a multiple of the body.
+const DECODING_MEMORY_FACTOR: usize = 5;
+const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
+/// A database is throttled for one to two of these periods after it exceeds a limit.
+const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
+
+/// The wait for a core above which the node may be overloaded, and how long a burst may cause it.
+const TARGET_DISPATCH_DELAY: Duration = Duration::from_millis(20);
+const MAX_DISPATCH_BURST_DURATION: Duration = Duration::from_secs(2);
+/// Above this delay, one request per database is still too much.
+const SEVERE_DISPATCH_DELAY: Duration = Duration::from_millis(250);
+/// The queue that a database keeps while it gets more requests than it can run.
+const OVERLOADED_QUEUE_LENGTH: usize = 256;
 
 /// The connections, streams and write locks of all databases of one node incarnation.
-pub struct Engine {}
+pub struct Engine {
+    runtime: Runtime,
+    pub(crate) config: EngineConfig,
+    pub(crate) pool: ConnectionPool,
+    budget: Arc<MemoryBudget>,
+    databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
+    next_pool_key: AtomicU64,
+    dispatch_monitor: DelayMonitor,
+}
+
+/// What a request holds from its admission to its end.
+struct Admission {
+    _request_guard: Option<CounterGuard>,
+    _thread_permit: Option<OwnedSemaphorePermit>,
+}
 
 impl Engine {
     /// Starts an engine whose work ends when `runtime` is cancelled.
-    pub fn start(_runtime: Runtime, _config: EngineConfig) -> Arc<Self> {
-        Arc::new(Self {})
+    pub fn start(runtime: Runtime, config: EngineConfig) -> Arc<Self> {
+        let engine = Arc::new(Self {
+            runtime: runtime.clone(),
+            pool: ConnectionPool::new(config.connection_pool_bytes),
+            budget: MemoryBudget::new(config.memory),
+            config,
+            databases: RwLock::default(),
+            next_pool_key: AtomicU64::new(0),
+            dispatch_monitor: DelayMonitor::new(TARGET_DISPATCH_DELAY, MAX_DISPATCH_BURST_DURATION),
+        });
+        runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
+        engine
     }
 
     /// Executes `request`. The caller polls the future to completion, unless the runtime is cancelled.
     pub async fn execute(
         self: &Arc<Self>,
-        _volume: Arc<dyn Volume>,
-        _request: SqlRequest,
-        _committer: Committer,
+        volume: Arc<dyn Volume>,
+        request: SqlRequest,
+        committer: Committer,
     ) -> Result<SqlOutcome, SqlError> {
-        todo!()
+        let SqlRequest { endpoint, access, max_size_bytes, .. } = request;
+        let volume_id = volume.get_id();
+        let database = self.get_database(volume_id);
+        let arrival_time = self.runtime.get_monotonic_time();
+        let mut reservation = database.account.create_reservation();
+        let plan = self.decode(&database, request, &mut reservation, arrival_time).await?;
+        let baton = plan.pipeline.baton.as_ref().map(|text| {
+            Baton::decode(text, volume_id.database_id, access).ok_or_else(|| {
+                let message = "the baton was not issued for this database and access level";
+                SqlError::refuse(400, "BATON_INVALID", message)
+            })
+        });
+        let baton = baton.transpose()?;
+        let stream = match &baton {
+            Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
+            None => Ok(Stream::new(&database, Session::default())),
+        };
+        let stream = match stream {
+            Ok(stream) => stream,
+            Err(error) => return execution::reject(endpoint, &plan, &error, &self.config),
+        };
+        let mut job = Job { volume, plan, endpoint, access, max_size_bytes, baton, stream };
+        let admission = match self.admit(&database, &mut job, &mut reservation, arrival_time).await
+        {
+            Ok(admission) => admission,
+            Err(error) => {
+                if let Some(baton) = &job.baton {
+                    let now = self.runtime.get_monotonic_time();
+                    database.streams.lock().insert(baton, access, Some(job.stream), now);
+                }
+                return Err(error);
+            }
+        };
+        let engine = self.clone();
+        let dispatch_time = self.runtime.get_monotonic_time();
+        let run_job = move || {
+            let now = engine.runtime.get_monotonic_time();
+            engine.dispatch_monitor.record_delay(now.saturating_sub(dispatch_time), now);
+            let result = execution::run(&engine, &database, job, committer);
+            drop((admission, reservation));
+            result
+        };
+        self.runtime.run_blocking(run_job).await
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.
-    pub fn close_volume(&self, _id: VolumeId) {}
+    pub fn close_volume(&self, id: VolumeId) {
+        let Some(database) = self.databases.write().remove(&id) else { return };
+        database.runtime.cancel();
+        let streams = std::mem::take(&mut *database.streams.lock());
+        let connections: Vec<_> =
+            std::iter::from_fn(|| self.pool.take(database.pool_key)).collect();
+        self.runtime.spawn(Pool::Background, async move { drop((streams, connections)) });
+    }
 
     /// Returns whether a stream of the volume is inside a transaction, between or during requests.
-    pub fn has_open_transaction(&self, _id: VolumeId) -> bool {
-        false
+    pub fn has_open_transaction(&self, id: VolumeId) -> bool {
+        let databases = self.databases.read();
+        databases.get(&id).is_some_and(|database| database.transaction_count.get_value() > 0)
+    }
+
+    /// Returns the memory of connections, requests, uncommitted pages and large responses.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.budget.get_used_bytes()
+    }
+
+    /// Returns the number of databases for which the engine holds any state.
+    pub fn get_database_count(&self) -> usize {
+        self.databases.read().len()
+    }
+
+    fn get_database(&self, id: VolumeId) -> Arc<Database> {
+        if let Some(database) = self.databases.read().get(&id) {
+            return database.clone();
+        }
+        let create_database = || {
+            let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
+            let (runtime, account) = (self.runtime.create_child(), self.budget.create_account());
+            Arc::new(Database::new(runtime, pool_key, account, &self.config))
+        };
+        self.databases.write().entry(id).or_insert_with(create_database).clone()
+    }
+
+    async fn decode(
+        &self,
+        database: &Database,
+        request: SqlRequest,
+        reservation: &mut Reservation,
+        arrival_time: Duration,
+    ) -> Result<Plan, SqlError> {
+        let SqlRequest { endpoint, body, .. } = request;
+        if body.len() <= MAX_INLINE_BODY_BYTES {
+            return Plan::decode(endpoint, &body);
+        }
+        reservation.resize(body.len())?;
+        let deadline = arrival_time + self.config.queue_timeout;
+        let _permit =
+            database.acquire_permit(&database.decoder_permits, deadline, "a thread").await?;
+        reservation.resize(body.len() * DECODING_MEMORY_FACTOR)?;
+        let plan = self.runtime.run_blocking(move || Plan::decode(endpoint, &body)).await?;
+        reservation.shrink(plan.size_bytes);
+        Ok(plan)
+    }
+
+    /// Waits until `job` may run. An open transaction is not refused for load, because some clients
+    /// react to any HTTP error by running the rest of the transaction in autocommit mode.
+    async fn admit(
+        &self,
+        database: &Database,
+        job: &mut Job,
+        reservation: &mut Reservation,
+        arrival_time: Duration,
+    ) -> Result<Admission, SqlError> {
+        let is_autocommit = job.stream.is_autocommit();
+        let mut is_write = job.plan.contains_write(&job.stream.stored_sql);
+        if is_write && job.access == Access::ReadOnly {
+            if is_autocommit {
+                let message = "the token is read-only, and the request contains a write";
+                return Err(SqlError::refuse(403, "FORBIDDEN", message));
+            }
+            is_write = false;
+        }
+        let mut request_guard = None;
+        if is_autocommit {
+            self.check_load(database, arrival_time)?;
+            reservation.resize(job.plan.size_bytes)?;
+            request_guard = Some(database.request_count.increment());
+        }
+        let deadline = arrival_time + self.config.queue_timeout;
+        if is_write && job.stream.write_lock.is_none() {
+            match database.acquire_write_lock(&*job.volume, deadline).await {
+                Ok(write_lock) => job.stream.write_lock = Some(write_lock),
+                Err(SqlError::Refused { .. }) if !is_autocommit => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let mut thread_permit = None;
+        if job.stream.write_lock.is_none() {
+            let (permits, deadline) = match is_autocommit {
+                true => (&database.reader_permits, deadline),
+                false => (&database.transaction_permits, deadline + self.config.queue_timeout),
+            };
+            thread_permit = Some(database.acquire_permit(permits, deadline, "a thread").await?);
+        }
+        if is_autocommit {
+            let now = self.runtime.get_monotonic_time();
+            database.queue_monitor.record_delay(now.saturating_sub(arrival_time), now);
+        }
+        Ok(Admission { _request_guard: request_guard, _thread_permit: thread_permit })
+    }
+
+    /// Under overload every database gets the same short queue, so the busiest lose the excess.
+    fn check_load(&self, database: &Database, now: Duration) -> Result<(), SqlError> {
+        let request_count = database.request_count.get_value();
+        let max_count = self.config.max_requests_per_database;
+        if request_count >= max_count {
+            let message = format!("the database already has {max_count} requests in progress");
+            return Err(SqlError::refuse(429, "TOO_MANY_REQUESTS", message));
+        }
+        let dispatch_delay = self.dispatch_monitor.get_overload_delay(now);
+        if dispatch_delay.is_some_and(|delay| request_count > 0 || delay > SEVERE_DISPATCH_DELAY) {
+            return Err(SqlError::refuse(429, "OVERLOADED", "the node is overloaded; retry later"));
+        }
+        if request_count >= OVERLOADED_QUEUE_LENGTH
+            && database.queue_monitor.get_overload_delay(now).is_some()
+        {
+            let message = "the database gets more requests than it can run; retry later";
+            return Err(SqlError::refuse(429, "OVERLOADED", message));
+        }
+        Ok(())
+    }
+
+    /// Enforces the time limits between requests, and frees the state of idle databases.
+    fn expire(&self, now: Duration, ends_throttling_period: bool) {
+        let connections = self.pool.take_idle(now.saturating_sub(self.config.idle_timeout));
+        let mut garbage = Garbage { connections, streams: Vec::new() };
+        let databases: Vec<_> =
+            self.databases.read().iter().map(|(id, database)| (*id, database.clone())).collect();
+        for (id, database) in databases {
+            if ends_throttling_period {
+                database.account.expire_violations();
+            }
+            database.streams.lock().expire(&database, &self.config, now, &mut garbage);
+            let is_unused = || {
+                database.account.get_used_bytes() == 0
+                    && !database.account.is_throttled()
+                    && database.streams.lock().is_empty()
+            };
+            if is_unused() {
+                // Requests clone the `Arc` under this lock. The map and this loop hold one each.
+                let mut databases = self.databases.write();
+                let is_current =
+                    databases.get(&id).is_some_and(|entry| Arc::ptr_eq(entry, &database));
+                if is_current && Arc::strong_count(&database) == 2 && is_unused() {
+                    databases.remove(&id);
+                }
+            }
+        }
+        metrics::gauge!("flotilla_sql_memory_bytes").set(self.get_memory_bytes() as f64);
+        metrics::gauge!("flotilla_sql_idle_connections")
+            .set(self.pool.get_connection_count() as f64);
+    }
+}
+
+async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {
+    let mut throttling_start_time = runtime.get_monotonic_time();
+    loop {
+        runtime.sleep(EXPIRY_PERIOD).await;
+        let Some(engine) = engine.upgrade() else { return };
+        let now = runtime.get_monotonic_time();
+        let ends_throttling_period = now >= throttling_start_time + THROTTLING_PERIOD;
+        if ends_throttling_period {
+            throttling_start_time = now;
+        }
+        engine.expire(now, ends_throttling_period);
     }
 }

@@ -1,9 +1,25 @@
 //! Executes Hrana requests on SQLite databases whose pages a `Volume` supplies.
+//!
+//! `Engine::execute` decodes a request into a `Plan`, takes its `Stream`, waits for the `Database`'s
+//! write lock or for a thread, and runs one `Execution` in a blocking job.
 
+mod baton;
+mod config;
+mod connection_pool;
+mod database;
+mod delay_monitor;
 mod engine;
+mod execution;
+mod plan;
 mod request;
+mod sql;
+mod stored_sql;
+mod stream;
+mod stream_table;
 mod volume;
 
-pub use engine::{Engine, EngineConfig};
+pub use config::EngineConfig;
+pub use engine::Engine;
+pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
 pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
-pub use volume::{Committer, Page, PageChanges, Snapshot, Volume, VolumeError, VolumeId};
+pub use volume::{Committer, Volume, VolumeId};

@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use flotilla_sqlite::MemoryLimitError;
 
 use crate::VolumeError;
 
@@ -43,4 +44,18 @@ pub enum SqlError {
     Refused { status: u16, code: &'static str, message: String },
     #[error(transparent)]
     Volume(#[from] VolumeError),
+}
+
+impl SqlError {
+    pub(crate) fn refuse(status: u16, code: &'static str, message: impl Into<String>) -> Self {
+        metrics::counter!("flotilla_sql_refused_total", "code" => code).increment(1);
+        // A decoder's message may quote input of any length.
+        Self::Refused { status, code, message: flotilla_hrana::Error::new(code, message).message }
+    }
+}
+
+impl From<MemoryLimitError> for SqlError {
+    fn from(error: MemoryLimitError) -> Self {
+        Self::refuse(429, "OUT_OF_MEMORY", error.to_string())
+    }
 }

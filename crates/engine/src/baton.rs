@@ -1,0 +1,94 @@
+//! The token that names a stream's next request.
+//!
+//! A baton carries its stream's session, so a stream without other state needs no memory and survives
+//! expiry and takeover. The random `stream_id` and `nonce` protect the streams that do have state. The
+//! other fields need no signature: a client can set each of them with SQL.
+
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use flotilla_sqlite::Session;
+use serde::{Deserialize, Serialize};
+
+use crate::Access;
+
+const FORMAT_VERSION: u8 = 1;
+const MAX_ENCODED_BYTES: usize = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Baton {
+    pub stream_id: StreamId,
+    /// Changes with every response, so that a baton runs one request.
+    pub nonce: [u8; 8],
+    pub has_transaction: bool,
+    pub has_temporary_objects: bool,
+    pub session: Session,
+}
+
+pub(crate) type StreamId = [u8; 16];
+
+impl Baton {
+    pub fn encode(&self, database_id: u128, access: Access) -> String {
+        let mut bytes = postcard::to_vec(self).expect("a baton is serializable");
+        bytes.extend(compute_checksum(&bytes, database_id, access));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    /// Returns `None` unless `text` was encoded with the same `database_id` and `access`.
+    pub fn decode(text: &str, database_id: u128, access: Access) -> Option<Self> {
+        if text.len() > MAX_ENCODED_BYTES {
+            return None;
+        }
+        let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (payload, checksum) = bytes.split_last_chunk()?;
+        let is_valid = *checksum == compute_checksum(payload, database_id, access);
+        postcard::from_bytes_exact(payload).ok().filter(|_| is_valid)
+    }
+}
+
+fn compute_checksum(payload: &[u8], database_id: u128, access: Access) -> [u8; 8] {
+    let input = [&[FORMAT_VERSION, access as u8], &database_id.to_le_bytes()[..], payload].concat();
+    xxhash_rust::xxh3::xxh3_64(&input).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn generate_baton() -> impl Strategy<Value = Baton> {
+        any::<(StreamId, [u8; 8], bool, bool, (u16, i64, u64, u64))>().prop_map(|fields| {
+            let (stream_id, nonce, has_transaction, has_temporary_objects, session) = fields;
+            let (settings, last_insert_rowid, change_count, total_change_count) = session;
+            let session = Session { settings, last_insert_rowid, change_count, total_change_count };
+            Baton { stream_id, nonce, has_transaction, has_temporary_objects, session }
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn decodes_only_for_its_database_and_access(baton in generate_baton(), database_id: u128) {
+            let text = baton.encode(database_id, Access::ReadWrite);
+            prop_assert_eq!(Baton::decode(&text, database_id, Access::ReadWrite), Some(baton));
+            prop_assert_eq!(Baton::decode(&text, database_id, Access::ReadOnly), None);
+            prop_assert_eq!(Baton::decode(&text, database_id ^ 1, Access::ReadWrite), None);
+        }
+
+        #[test]
+        fn rejects_changed_character(baton in generate_baton(), index: usize, replacement: char) {
+            let text = baton.encode(7, Access::ReadWrite);
+            let index = index % text.len();
+            let changed_text = format!("{}{replacement}{}", &text[..index], &text[index + 1..]);
+            let decoded = Baton::decode(&changed_text, 7, Access::ReadWrite);
+            prop_assert_eq!(decoded.is_some(), changed_text == text);
+        }
+
+        #[test]
+        fn rejects_arbitrary_text(text in "[A-Za-z0-9_-]{0,140}") {
+            prop_assert_eq!(Baton::decode(&text, 7, Access::ReadWrite), None);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+use std::time::Duration;
+
+use flotilla_sqlite::MemoryLimits;
+
+/// The engine's limits. docs/limits.md states the defaults.
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    pub memory: MemoryLimits,
+    pub max_response_bytes: usize,
+    /// The execution time of all statements of one request.
+    pub statement_timeout: Duration,
+    /// The time that a request may wait for the write lock or for a thread.
+    pub queue_timeout: Duration,
+    /// The time that a transaction may keep the write lock if another request waits for it.
+    pub contended_transaction_timeout: Duration,
+    pub transaction_timeout: Duration,
+    /// The time after which an idle stream, and an idle pooled connection, is dropped.
+    pub idle_timeout: Duration,
+    /// Waiting and running requests, except those of open transactions.
+    pub max_requests_per_database: usize,
+    /// Streams that keep a connection between requests, as for a transaction or a temporary table.
+    pub max_streams_per_database: usize,
+    /// Blocking jobs beside the writer's. Open transactions have as many again.
+    pub max_readers_per_database: usize,
+    /// The memory of the node's idle connections.
+    pub connection_pool_bytes: usize,
+}
+
+impl Default for EngineConfig {
+    fn default() -> Self {
+        Self {
+            memory: MemoryLimits::default(),
+            max_response_bytes: 32 << 20,
+            statement_timeout: Duration::from_secs(10),
+            queue_timeout: Duration::from_secs(30),
+            contended_transaction_timeout: Duration::from_secs(5),
+            transaction_timeout: Duration::from_secs(300),
+            idle_timeout: Duration::from_secs(60),
+            max_requests_per_database: 16_384,
+            max_streams_per_database: 256,
+            max_readers_per_database: 4,
+            connection_pool_bytes: 384 << 20,
+        }
+    }
+}

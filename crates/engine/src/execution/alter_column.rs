@@ -1,0 +1,99 @@
+//! libSQL's `ALTER TABLE t ALTER COLUMN c TO c <definition>`, by SQLite's procedure for editing the schema
+//! text. Unlike libSQL, it checks and converts the existing rows, so the database stays consistent.
+
+use flotilla_hrana::Error;
+use flotilla_sqlite::{Connection, Value, ValueRef};
+
+use super::failure::{Failure, convert_to_request_error};
+use crate::sql::{ColumnAlteration, quote_identifier, replace_column_definition};
+
+/// What determines the layout of a table's records and automatic indexes.
+const STRUCTURE_QUERIES: [&str; 2] = [
+    "SELECT lower(name), pk, hidden, pk AND upper(type) = 'INTEGER' FROM pragma_table_xinfo(?1, 'main')",
+    "SELECT list.name, info.cid, info.desc, upper(info.coll) FROM pragma_index_list(?1, 'main') AS list,
+     pragma_index_xinfo(list.name, 'main') AS info WHERE list.origin != 'c'",
+];
+
+pub(super) fn alter_column(connection: &Connection, sql: &str) -> Result<(), Failure> {
+    let alteration = ColumnAlteration::parse(sql).expect("the statement was classified");
+    if alteration.schema.as_ref().is_some_and(|schema| !schema.eq_ignore_ascii_case("main")) {
+        return Err(create_error("ALTER COLUMN supports only tables of the main schema"));
+    }
+    let was_autocommit = connection.is_autocommit();
+    connection.query("SAVEPOINT alter_column", &[])?;
+    let result = apply_alteration(connection, &alteration)
+        .and_then(|()| Ok(connection.query("RELEASE alter_column", &[]).map(drop)?));
+    if result.is_err() {
+        let undo = || {
+            if was_autocommit {
+                connection.roll_back()?;
+            } else if !connection.is_autocommit() {
+                connection.query("ROLLBACK TO alter_column", &[])?;
+                connection.query("RELEASE alter_column", &[])?;
+            }
+            connection.reset_schema()
+        };
+        connection.run_without_limits(undo).map_err(convert_to_request_error)?;
+    }
+    result
+}
+
+fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> Result<(), Failure> {
+    let ColumnAlteration { table, column, definition, .. } = alteration;
+    let table_name = ValueRef::Text(table.as_bytes());
+    let rows = connection.query(
+        "SELECT sql, schema_version
+         FROM main.sqlite_master AS master, pragma_schema_version, pragma_table_list(?1) AS list,
+             pragma_table_xinfo(?1, 'main') AS info
+         WHERE master.type = 'table' AND master.name = ?1 COLLATE NOCASE
+             AND master.name NOT LIKE 'sqlite\\_%' ESCAPE '\\' AND list.schema = 'main'
+             AND list.type = 'table' AND info.name = ?2 COLLATE NOCASE AND info.hidden = 0",
+        &[table_name, ValueRef::Text(column.as_bytes())],
+    )?;
+    let create_not_found_error = || create_error(format!("no such column: {table}.{column}"));
+    let Some([Value::Text(old_sql), Value::Integer(schema_version)]) =
+        rows.first().and_then(|row| row.first_chunk())
+    else {
+        return Err(create_not_found_error());
+    };
+    let new_sql = replace_column_definition(old_sql, column, definition)
+        .ok_or_else(create_not_found_error)?;
+    let get_structure = || {
+        let results = STRUCTURE_QUERIES.iter().map(|query| connection.query(query, &[table_name]));
+        results.collect::<Result<Vec<_>, _>>()
+    };
+    let old_structure = get_structure()?;
+    let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
+    let rewrite_rows = format!("UPDATE OR ABORT {table} SET {column} = {column}");
+    connection.run_without_triggers(|| {
+        // Rows that are older than an added column do not store it, and would take the new default.
+        connection.query(&rewrite_rows, &[])?;
+        connection.run_with_writable_schema(|| {
+            connection.query(
+                "UPDATE main.sqlite_master SET sql = ?2 WHERE type = 'table' AND name = ?1 COLLATE NOCASE",
+                &[table_name, ValueRef::Text(new_sql.as_bytes())],
+            )?;
+            connection.query(&format!("PRAGMA main.schema_version = {}", schema_version + 1), &[])
+        })??;
+        connection.reset_schema()?;
+        let new_structure = get_structure().map_err(|error| match error.get_code_name() {
+            "SQLITE_CORRUPT" => create_error(format!("invalid column definition: {error}")),
+            _ => error.into(),
+        })?;
+        if new_structure != old_structure {
+            return Err(create_error(
+                "ALTER COLUMN cannot change a column's name, PRIMARY KEY, UNIQUE or GENERATED clause",
+            ));
+        }
+        // The first REINDEX applies a new collation, and the second the converted values.
+        let reindex = format!("REINDEX {table}");
+        for sql in [&reindex, &rewrite_rows, &reindex] {
+            connection.query(sql, &[])?;
+        }
+        Ok(())
+    })?
+}
+
+fn create_error(message: impl Into<String>) -> Failure {
+    Error::new("SQLITE_ERROR", message).into()
+}

@@ -1,0 +1,316 @@
+//! Runs one request in a blocking job, and publishes what it committed.
+
+mod alter_column;
+mod arguments;
+mod failure;
+mod output;
+mod statement;
+mod transaction;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
+
+use self::failure::{Failure, separate_failure};
+use self::output::Output;
+use crate::baton::Baton;
+use crate::database::Database;
+use crate::plan::Plan;
+use crate::stream::{Stream, Transaction};
+use crate::{
+    Access, Committer, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, Volume, VolumeError,
+    sql,
+};
+
+pub(crate) struct Job {
+    pub volume: Arc<dyn Volume>,
+    pub plan: Plan,
+    pub endpoint: Endpoint,
+    pub access: Access,
+    pub max_size_bytes: u64,
+    /// The baton that the request consumed.
+    pub baton: Option<Baton>,
+    pub stream: Stream,
+}
+
+struct Execution<'a> {
+    engine: &'a Engine,
+    database: &'a Database,
+    volume: &'a dyn Volume,
+    access: Access,
+    max_size_bytes: u64,
+    stream: Stream,
+    is_closed: bool,
+    output: Output,
+    deadline: Duration,
+    statement_count: usize,
+    /// Set once this request has given the connection a snapshot.
+    snapshot_choice: Option<transaction::SnapshotChoice>,
+    /// The highest transaction id that the response shows.
+    transaction_id: u64,
+    needs_confirmation: bool,
+}
+
+pub(crate) fn run(
+    engine: &Engine,
+    database: &Database,
+    job: Job,
+    committer: Committer,
+) -> Result<SqlOutcome, SqlError> {
+    let Job { volume, plan, endpoint, access, max_size_bytes, baton, mut stream } = job;
+    let now = database.runtime.get_monotonic_time();
+    drop(stream.enforce_timeouts(database, &engine.config, now));
+    let mut execution = Execution {
+        engine,
+        database,
+        volume: &*volume,
+        access,
+        max_size_bytes,
+        stream,
+        is_closed: false,
+        output: Output::new(endpoint, database, engine.config.max_response_bytes),
+        deadline: now + engine.config.statement_timeout,
+        statement_count: 0,
+        snapshot_choice: None,
+        transaction_id: 0,
+        needs_confirmation: false,
+    };
+    let result = execution.run_requests(&plan.pipeline.requests);
+    let result = result.and_then(|()| execution.finish(baton.as_ref(), committer));
+    if let (Err(_), Some(baton)) = (&result, &baton) {
+        // The request had no effect, and the stream's state is lost, as after a takeover.
+        database.streams.lock().insert(baton, access, None, now);
+    }
+    result
+}
+
+/// Answers every request of `plan` with `error`, and closes the stream. Clients keep their baton after an
+/// HTTP error, but discard it after this response.
+pub(crate) fn reject(
+    endpoint: Endpoint,
+    plan: &Plan,
+    error: &Error,
+    config: &EngineConfig,
+) -> Result<SqlOutcome, SqlError> {
+    let mut writer = output::create_writer(endpoint);
+    for _ in &plan.pipeline.requests {
+        writer.write_error(error);
+        if writer.get_size() > config.max_response_bytes {
+            return Err(SqlError::refuse(400, error.code, &*error.message));
+        }
+    }
+    Ok(SqlOutcome {
+        body: writer.finish(None).into(),
+        transaction_id: 0,
+        needs_confirmation: false,
+    })
+}
+
+impl Execution<'_> {
+    fn run_requests(&mut self, requests: &[StreamRequest]) -> Result<(), SqlError> {
+        if let Some(connection) = &self.stream.connection {
+            connection.set_deadline(self.deadline);
+            connection.set_max_size(self.max_size_bytes);
+            if matches!(self.stream.transaction, Transaction::Aborted(_)) {
+                connection.roll_back().map_err(failure::convert_to_request_error)?;
+            }
+        }
+        for request in requests {
+            if let Some(error) = separate_failure(self.run_request(request))? {
+                self.output.writer.write_error(&error);
+            }
+            self.output.check_total_size()?;
+        }
+        Ok(())
+    }
+
+    fn run_request(&mut self, request: &StreamRequest) -> Result<(), Failure> {
+        if self.is_closed {
+            return Err(Error::new("STREAM_CLOSED", "an earlier request closed the stream").into());
+        }
+        match request {
+            StreamRequest::Close => {
+                self.is_closed = true;
+                self.output.writer.write_empty_result("close");
+            }
+            StreamRequest::Execute(statement) => {
+                let result_start = self.output.writer.begin_execute();
+                let error = separate_failure(self.execute(statement))?;
+                self.output.writer.end_execute(result_start, error.as_ref());
+            }
+            StreamRequest::Batch(steps) => self.run_batch(steps)?,
+            StreamRequest::Sequence(source) => {
+                self.with_text(source, |execution, text| {
+                    sql::split_statements(text)
+                        .try_for_each(|sql| execution.run_statement(sql, None))
+                })?;
+                self.output.writer.write_empty_result("sequence");
+            }
+            StreamRequest::Describe(source) => {
+                self.with_text(source, |execution, text| {
+                    execution.describe(get_only_statement(text)?)
+                })?;
+            }
+            StreamRequest::StoreSql { sql_id, sql } => {
+                self.stream.stored_sql.insert(*sql_id, sql)?;
+                self.output.writer.write_empty_result("store_sql");
+            }
+            StreamRequest::CloseSql { sql_id } => {
+                self.stream.stored_sql.remove(*sql_id);
+                self.output.writer.write_empty_result("close_sql");
+            }
+            StreamRequest::GetAutocommit => {
+                self.output.writer.write_autocommit(self.stream.is_autocommit());
+            }
+        }
+        Ok(())
+    }
+
+    fn run_batch(&mut self, steps: &[BatchStep]) -> Result<(), SqlError> {
+        self.output.writer.begin_batch();
+        let mut step_outcomes = Vec::with_capacity(steps.len());
+        for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
+            let is_autocommit = self.stream.is_autocommit();
+            if condition
+                .as_ref()
+                .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
+            {
+                self.output.writer.begin_step(index);
+                let error = separate_failure(self.execute(statement))?;
+                self.output.writer.end_step(error.as_ref());
+                step_outcomes.push(Some(error.is_none()));
+            } else {
+                self.output.writer.skip_step();
+                step_outcomes.push(None);
+            }
+            self.output.check_total_size()?;
+        }
+        self.output.writer.end_batch();
+        Ok(())
+    }
+
+    fn execute(&mut self, statement: &Statement) -> Result<(), Failure> {
+        self.with_text(&statement.sql, |execution, text| {
+            execution.run_statement(get_only_statement(text)?, Some(statement))
+        })
+    }
+
+    fn with_text(
+        &mut self,
+        source: &SqlSource,
+        function: impl FnOnce(&mut Self, &str) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        match source {
+            SqlSource::Text(text) => function(self, text),
+            SqlSource::Stored(sql_id) => {
+                let text = self.stream.stored_sql.get_text(*sql_id)?;
+                // A short request can refer to a long text many times.
+                if text.len() > statement::MAX_ROLLBACK_BYTES {
+                    self.check_progress()?;
+                }
+                function(self, &text)
+            }
+        }
+    }
+
+    /// Publishes the request's commits with its response, and stores the stream.
+    fn finish(
+        mut self,
+        previous_baton: Option<&Baton>,
+        committer: Committer,
+    ) -> Result<SqlOutcome, SqlError> {
+        self.save_stream_state()?;
+        let (database, access) = (self.database, self.access);
+        let baton = (!self.is_closed).then(|| self.create_baton(previous_baton));
+        let baton_text = baton.map(|baton| baton.encode(self.volume.get_id().database_id, access));
+        let Self { engine, volume, mut stream, output, .. } = self;
+        let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
+        // The node keeps the response of a commit as its receipt, in memory of its own.
+        let body = output.finish(baton_text.as_deref(), changes.is_none());
+        let (transaction_id, needs_confirmation) = (self.transaction_id, self.needs_confirmation);
+        let mut outcome = SqlOutcome { body, transaction_id, needs_confirmation };
+        if database.runtime.is_cancelled() {
+            return Err(VolumeError::Closed.into());
+        }
+        let has_committed = changes.is_some();
+        if let Some(changes) = changes {
+            outcome.transaction_id = committer(changes, &outcome.body)?;
+            outcome.needs_confirmation = false;
+        }
+
+        let now = database.runtime.get_monotonic_time();
+        if let Some(connection) = &stream.connection {
+            if !connection.is_pinned() {
+                connection.set_snapshot(None);
+            } else if has_committed {
+                connection.set_snapshot(Some(volume.get_latest_snapshot()));
+            }
+        }
+        // The connection returns before the lock, so that the next writer finds its pages cached.
+        if let Some(connection) = stream.connection.take_if(|connection| connection.is_reusable()) {
+            engine.pool.insert(database.pool_key, connection, now);
+        }
+        if !stream.connection.as_ref().is_some_and(|connection| connection.is_writing()) {
+            stream.write_lock = None;
+        }
+        if let Some(baton) = baton {
+            database.streams.lock().insert(&baton, access, Some(stream), now);
+        }
+        Ok(outcome)
+    }
+
+    fn save_stream_state(&mut self) -> Result<(), SqlError> {
+        let stream = &mut self.stream;
+        let Some(connection) = &stream.connection else { return Ok(()) };
+        if self.is_closed {
+            connection.roll_back().map_err(failure::convert_to_request_error)?;
+        }
+        stream.session = connection.save_session().map_err(failure::convert_to_request_error)?;
+        if self.is_closed || connection.is_reusable() {
+            stream.permit = None;
+            return Ok(());
+        }
+        if connection.get_snapshot().is_some() {
+            // A rollback restores the temporary objects that its transaction dropped.
+            stream.has_temporary_objects &= !connection.is_autocommit();
+            stream.has_temporary_objects |=
+                connection.has_temporary_objects().map_err(failure::convert_to_request_error)?;
+        }
+        if stream.permit.is_none() {
+            let permit = self.database.stream_permits.clone().try_acquire_owned().map_err(|_| {
+                let message = format!(
+                    "the database already has {} streams with a transaction or temporary objects",
+                    self.engine.config.max_streams_per_database
+                );
+                SqlError::refuse(429, "TOO_MANY_STREAMS", message)
+            });
+            stream.permit = Some(permit?);
+        }
+        Ok(())
+    }
+
+    fn create_baton(&self, previous_baton: Option<&Baton>) -> Baton {
+        let generate_random = || self.database.runtime.generate_random_u64();
+        let generate_stream_id =
+            || (u128::from(generate_random()) << 64 | u128::from(generate_random())).to_le_bytes();
+        Baton {
+            stream_id: previous_baton.map_or_else(generate_stream_id, |baton| baton.stream_id),
+            nonce: generate_random().to_le_bytes(),
+            has_transaction: !self.stream.is_autocommit(),
+            has_temporary_objects: self.stream.has_temporary_objects,
+            session: self.stream.session,
+        }
+    }
+}
+
+fn get_only_statement(text: &str) -> Result<&str, Error> {
+    let mut statements = sql::split_statements(text);
+    match (statements.next(), statements.next()) {
+        (Some(statement), None) => Ok(statement),
+        (None, _) => Err(Error::new("SQL_NO_STATEMENT", "the SQL text contains no statement")),
+        _ => {
+            Err(Error::new("SQL_MANY_STATEMENTS", "the SQL text contains more than one statement"))
+        }
+    }
+}

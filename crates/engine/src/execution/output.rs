@@ -1,0 +1,134 @@
+//! The response under construction, within the limits on its size and on memory.
+
+use bytes::Bytes;
+use flotilla_hrana::{Column, Error, ResponseWriter, ValueRef};
+use flotilla_runtime::Runtime;
+use flotilla_sqlite::{Reservation, Statement};
+
+use super::failure::Failure;
+use crate::database::Database;
+use crate::{Endpoint, SqlError};
+
+/// The first chunk is not reserved. The limit on threads bounds its total.
+const CHUNK_BYTES: usize = 64 * 1024;
+/// Room beyond the limit for the errors that report it.
+const ERROR_ALLOWANCE_BYTES: usize = 1 << 20;
+/// The longest JSON encoding of one byte of text, `\u0000`.
+const MAX_BYTES_PER_TEXT_BYTE: usize = 6;
+
+pub(super) struct Output {
+    pub writer: ResponseWriter,
+    runtime: Runtime,
+    reservation: Reservation,
+    max_bytes: usize,
+}
+
+/// A response that stays in the database's account until a slow client has read it.
+struct ReservedBody {
+    body: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+pub(super) fn create_writer(endpoint: Endpoint) -> ResponseWriter {
+    match endpoint {
+        Endpoint::Pipeline => ResponseWriter::for_pipeline(),
+        Endpoint::Cursor => ResponseWriter::for_cursor(),
+    }
+}
+
+pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
+    let get_column = |index| Column {
+        name: statement.get_column_name(index).unwrap_or_default(),
+        declared_type: statement.get_declared_type(index),
+    };
+    (0..statement.get_column_count()).map(get_column).collect()
+}
+
+impl Output {
+    pub fn new(endpoint: Endpoint, database: &Database, max_bytes: usize) -> Self {
+        Self {
+            writer: create_writer(endpoint),
+            runtime: database.runtime.clone(),
+            reservation: database.account.create_reservation(),
+            max_bytes,
+        }
+    }
+
+    pub fn reserve_columns(&mut self, columns: &[Column]) -> Result<(), Failure> {
+        let texts =
+            columns.iter().flat_map(|column| column.declared_type.iter().chain([&column.name]));
+        match texts.map(|text| ValueRef::Text(text.as_bytes()).get_max_encoded_size()).sum() {
+            // A COMMIT has taken effect by now, and must not fail.
+            0 => Ok(()),
+            size_bytes => self.reserve(size_bytes),
+        }
+    }
+
+    pub fn write_row(&mut self, statement: &Statement) -> Result<(), Failure> {
+        self.writer.begin_row();
+        for index in 0..statement.get_column_count() {
+            let value = match statement.get_value(index)? {
+                flotilla_sqlite::ValueRef::Null => ValueRef::Null,
+                flotilla_sqlite::ValueRef::Integer(integer) => ValueRef::Integer(integer),
+                flotilla_sqlite::ValueRef::Real(float) => ValueRef::Float(float),
+                flotilla_sqlite::ValueRef::Text(text) => ValueRef::Text(text),
+                flotilla_sqlite::ValueRef::Blob(blob) => ValueRef::Blob(blob),
+            };
+            self.reserve(match value {
+                // The exact size takes a pass over the text, which is worthwhile only for long ones.
+                ValueRef::Text(text) if text.len() <= 256 => {
+                    ValueRef::Null.get_max_encoded_size() + text.len() * MAX_BYTES_PER_TEXT_BYTE
+                }
+                _ => value.get_max_encoded_size(),
+            })?;
+            self.writer.write_value(value);
+        }
+        self.writer.end_row();
+        Ok(())
+    }
+
+    /// Fails the request if results that are not rows, such as errors, have filled the response.
+    pub fn check_total_size(&mut self) -> Result<(), SqlError> {
+        let size_bytes = self.writer.get_size();
+        if size_bytes > self.max_bytes + ERROR_ALLOWANCE_BYTES {
+            let Error { code, message } = self.create_size_error();
+            return Err(SqlError::refuse(413, code, message));
+        }
+        if size_bytes > self.reservation.get_size() + 2 * CHUNK_BYTES {
+            self.reservation.resize(size_bytes)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, baton: Option<&str>, keeps_reservation: bool) -> Bytes {
+        let body = self.writer.finish(baton);
+        if !keeps_reservation || body.len() <= CHUNK_BYTES {
+            return body.into();
+        }
+        self.reservation.shrink(body.len());
+        Bytes::from_owner(ReservedBody { body, _reservation: self.reservation })
+    }
+
+    fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {
+        let size_bytes = self.writer.get_size() + additional_bytes;
+        if size_bytes > self.max_bytes {
+            return Err(self.create_size_error().into());
+        }
+        if size_bytes > self.reservation.get_size() + CHUNK_BYTES {
+            self.reservation.resize(size_bytes).map_err(flotilla_sqlite::Error::from)?;
+            self.runtime.yield_blocking();
+        }
+        Ok(())
+    }
+
+    fn create_size_error(&self) -> Error {
+        let message = format!("the response would exceed the limit of {} bytes", self.max_bytes);
+        Error::new("RESPONSE_TOO_LARGE", message)
+    }
+}

@@ -1,0 +1,165 @@
+//! Runs or describes one statement.
+
+use flotilla_hrana::{Error, Statement};
+use flotilla_sqlite::{Connection, Error as SqliteError, Preparation};
+
+use super::arguments::bind_arguments;
+use super::failure::Failure;
+use super::output::{self, Output};
+use super::{Execution, alter_column};
+use crate::sql::StatementKind;
+use crate::stream::Transaction;
+use crate::{SqlError, VolumeError};
+
+/// The length up to which a text is examined after the deadline, in case it is a ROLLBACK.
+pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
+/// Short statements never reach SQLite's progress handler.
+const STATEMENTS_PER_YIELD: usize = 16;
+
+impl Execution<'_> {
+    /// Runs `sql`, and writes its result if there is a `request`. A statement of a sequence has none.
+    pub(super) fn run_statement(
+        &mut self,
+        sql: &str,
+        request: Option<&Statement>,
+    ) -> Result<(), Failure> {
+        let kind = StatementKind::classify(sql);
+        if kind != StatementKind::Rollback {
+            self.check_progress()?;
+        }
+        if let Transaction::Aborted(error) = &self.stream.transaction {
+            if kind != StatementKind::Rollback {
+                return Err(error.clone().into());
+            }
+            self.stream.transaction = Transaction::None;
+            write_empty_result(&mut self.output, request);
+            return Ok(());
+        }
+        if kind.is_write() {
+            self.check_write_access()?;
+        }
+        let mut result = self.try_statement(sql, kind, request);
+        if matches!(result, Err(Failure::Sqlite(SqliteError::WriteLockRequired))) {
+            if request.is_some() {
+                self.output.writer.discard_statement();
+            }
+            result = self.upgrade_to_writer().and_then(|()| self.try_statement(sql, kind, request));
+        }
+        let result = result.map_err(|failure| self.explain_timeout(failure));
+        self.update_transaction(kind, result.as_ref().err());
+        result
+    }
+
+    pub(super) fn describe(&mut self, sql: &str) -> Result<(), Failure> {
+        self.check_progress()?;
+        let kind = StatementKind::classify(sql);
+        if kind == StatementKind::AlterColumn {
+            self.output.writer.write_description(&[], &[], false, false);
+            return Ok(());
+        }
+        self.with_connection(false, |connection, output| {
+            let statement = connection.prepare(kind.rewrite(sql), Preparation::Description)?;
+            let parameter_names: Vec<_> = (0..statement.get_parameter_count())
+                .map(|index| statement.get_parameter_name(index))
+                .collect();
+            let columns = output::get_columns(&statement);
+            output.reserve_columns(&columns)?;
+            let (is_explain, is_read_only) = (statement.is_explain(), statement.is_read_only());
+            output.writer.write_description(&parameter_names, &columns, is_explain, is_read_only);
+            Ok(())
+        })
+    }
+
+    pub(super) fn check_progress(&mut self) -> Result<(), Failure> {
+        let runtime = &self.database.runtime;
+        self.statement_count += 1;
+        if self.statement_count.is_multiple_of(STATEMENTS_PER_YIELD) {
+            runtime.yield_blocking();
+            if runtime.is_cancelled() {
+                return Err(SqlError::from(VolumeError::Closed).into());
+            }
+        }
+        if runtime.get_monotonic_time() >= self.deadline {
+            return Err(self.explain_timeout(SqliteError::Timeout.into()));
+        }
+        Ok(())
+    }
+
+    fn explain_timeout(&self, failure: Failure) -> Failure {
+        if !matches!(failure, Failure::Sqlite(SqliteError::Timeout)) {
+            return failure;
+        }
+        self.database.account.record_violation();
+        let timeout = self.engine.config.statement_timeout;
+        let message = format!("the request's statements exceeded the time limit of {timeout:?}");
+        Error::new("STATEMENT_TIMEOUT", message).into()
+    }
+
+    fn try_statement(
+        &mut self,
+        sql: &str,
+        kind: StatementKind,
+        request: Option<&Statement>,
+    ) -> Result<(), Failure> {
+        self.with_connection(kind.is_transaction_control(), |connection, output| match kind {
+            StatementKind::AlterColumn => {
+                alter_column::alter_column(connection, sql)?;
+                write_empty_result(output, request);
+                Ok(())
+            }
+            StatementKind::Rollback => connection
+                .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
+            _ => step_statement(connection, output, kind.rewrite(sql), kind, request),
+        })
+    }
+}
+
+fn step_statement(
+    connection: &Connection,
+    output: &mut Output,
+    sql: &str,
+    kind: StatementKind,
+    request: Option<&Statement>,
+) -> Result<(), Failure> {
+    let preparation = if kind.is_cacheable() { Preparation::Cached } else { Preparation::Uncached };
+    let mut statement = connection.prepare(sql, preparation)?;
+    if let Some(request) = request {
+        bind_arguments(&mut statement, &request.arguments, &request.named_arguments)?;
+    }
+    // The first step recompiles a cached statement after a schema change, which may change its columns.
+    let mut has_row = statement.step()?;
+    let mut write_result = || {
+        if request.is_some() {
+            let columns = output::get_columns(&statement);
+            // A write that has ended cannot fail any more. `check_total_size` bounds its columns.
+            if has_row || statement.is_read_only() {
+                output.reserve_columns(&columns)?;
+            }
+            output.writer.begin_statement(&columns);
+        }
+        while has_row {
+            if request.is_some_and(|request| request.returns_rows) {
+                output.write_row(&statement)?;
+            }
+            has_row = statement.step()?;
+        }
+        Ok(())
+    };
+    if let Err(failure) = write_result() {
+        statement.abort();
+        return Err(failure);
+    }
+    let affected_row_count = if kind.changes_rows() { connection.record_change() } else { 0 };
+    if request.is_some() {
+        let rowid = (kind == StatementKind::Insert).then(|| connection.get_last_insert_rowid());
+        output.writer.end_statement(affected_row_count, rowid);
+    }
+    Ok(())
+}
+
+fn write_empty_result(output: &mut Output, request: Option<&Statement>) {
+    if request.is_some() {
+        output.writer.begin_statement(&[]);
+        output.writer.end_statement(0, None);
+    }
+}

@@ -1,0 +1,87 @@
+//! A decoded request, and what it needs before it can run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest};
+
+use crate::stored_sql::StoredSql;
+use crate::{Endpoint, SqlError, sql};
+
+pub(crate) struct Plan {
+    pub pipeline: Pipeline,
+    /// An estimate of the memory of `pipeline`.
+    pub size_bytes: usize,
+    has_write: bool,
+    /// The ids that are executed before this request stores a text for them.
+    earlier_sql_ids: BTreeSet<i32>,
+}
+
+impl Plan {
+    pub fn decode(endpoint: Endpoint, body: &[u8]) -> Result<Self, SqlError> {
+        let pipeline = match endpoint {
+            Endpoint::Pipeline => Pipeline::decode(body),
+            Endpoint::Cursor => Pipeline::decode_cursor(body),
+        };
+        let pipeline = pipeline.map_err(|error| {
+            SqlError::refuse(400, "BAD_REQUEST", format!("invalid Hrana request: {error}"))
+        })?;
+        let mut analysis = Analysis::default();
+        for request in &pipeline.requests {
+            analysis.add_request(request);
+        }
+        let Analysis { has_write, earlier_sql_ids, element_bytes, .. } = analysis;
+        Ok(Self { pipeline, size_bytes: body.len() + element_bytes, has_write, earlier_sql_ids })
+    }
+
+    /// Returns whether any statement writes, judging by its text. Such a request takes the write lock
+    /// before its first statement, so its reads are never stale.
+    pub fn contains_write(&self, stored_sql: &StoredSql) -> bool {
+        self.has_write || self.earlier_sql_ids.iter().any(|&id| stored_sql.contains_write(id))
+    }
+}
+
+#[derive(Default)]
+struct Analysis {
+    has_write: bool,
+    earlier_sql_ids: BTreeSet<i32>,
+    /// Whether each text that this request has stored so far writes.
+    stored_writes: BTreeMap<i32, bool>,
+    element_bytes: usize,
+}
+
+impl Analysis {
+    fn add_request(&mut self, request: &StreamRequest) {
+        self.element_bytes += size_of::<StreamRequest>();
+        match request {
+            StreamRequest::Execute(statement) => self.add_statement(statement),
+            StreamRequest::Batch(steps) => {
+                steps.iter().for_each(|step| self.add_statement(&step.statement));
+            }
+            StreamRequest::Sequence(source) => self.add_source(source),
+            StreamRequest::StoreSql { sql_id, sql } => {
+                self.stored_writes.insert(*sql_id, sql::contains_write(sql));
+            }
+            StreamRequest::Close
+            | StreamRequest::Describe(_)
+            | StreamRequest::CloseSql { .. }
+            | StreamRequest::GetAutocommit => {}
+        }
+    }
+
+    fn add_statement(&mut self, statement: &Statement) {
+        let argument_count = statement.arguments.len() + statement.named_arguments.len();
+        self.element_bytes += size_of::<BatchStep>() + argument_count * size_of::<NamedArgument>();
+        self.add_source(&statement.sql);
+    }
+
+    fn add_source(&mut self, source: &SqlSource) {
+        match source {
+            _ if self.has_write => {}
+            SqlSource::Text(text) => self.has_write = sql::contains_write(text),
+            SqlSource::Stored(sql_id) => match self.stored_writes.get(sql_id) {
+                Some(&is_write) => self.has_write = is_write,
+                None => drop(self.earlier_sql_ids.insert(*sql_id)),
+            },
+        }
+    }
+}

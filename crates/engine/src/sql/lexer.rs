@@ -1,0 +1,145 @@
+//! Splits SQL text into tokens and statements, by the rules of SQLite's tokenizer.
+
+use std::borrow::Cow;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// A word, a quoted string or identifier, a parameter, or one other character.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Token<'a> {
+    pub text: &'a str,
+    pub start: usize,
+}
+
+impl<'a> Token<'a> {
+    /// Compares with a keyword or a punctuation character.
+    pub fn is(&self, text: &str) -> bool {
+        self.text.eq_ignore_ascii_case(text)
+    }
+
+    pub fn is_any(&self, texts: &[&str]) -> bool {
+        texts.iter().any(|text| self.is(text))
+    }
+
+    pub fn get_end(&self) -> usize {
+        self.start + self.text.len()
+    }
+
+    /// Returns the identifier without its quotes.
+    pub fn get_name(&self) -> Cow<'a, str> {
+        let strip = |open: &str, close: &str| self.text.strip_prefix(open)?.strip_suffix(close);
+        for quote in ["\"", "'", "`"] {
+            if let Some(name) = strip(quote, quote) {
+                return name.replace(&quote.repeat(2), quote).into();
+            }
+        }
+        strip("[", "]").unwrap_or(self.text).into()
+    }
+}
+
+/// The tokens of a text, without whitespace and comments.
+#[derive(Clone)]
+pub(super) struct Lexer<'a> {
+    sql: &'a str,
+    offset: usize,
+}
+
+impl<'a> Lexer<'a> {
+    pub fn new(sql: &'a str) -> Self {
+        Self { sql, offset: 0 }
+    }
+
+    /// Consumes the next token if it is one of `texts`.
+    pub fn accept(&mut self, texts: &[&str]) -> bool {
+        let mut lookahead = self.clone();
+        let is_match = lookahead.next().is_some_and(|token| token.is_any(texts));
+        if is_match {
+            *self = lookahead;
+        }
+        is_match
+    }
+
+    /// Consumes `name` or `schema.name`, and returns the schema and the name.
+    pub fn parse_qualified_name(&mut self) -> Option<(Option<Token<'a>>, Token<'a>)> {
+        let first = self.next()?;
+        if self.accept(&["."]) { Some((Some(first), self.next()?)) } else { Some((None, first)) }
+    }
+}
+
+impl<'a> Iterator for Lexer<'a> {
+    type Item = Token<'a>;
+
+    fn next(&mut self) -> Option<Token<'a>> {
+        loop {
+            let start = self.offset;
+            let (length, is_token) = scan(&self.sql.as_bytes()[start..])?;
+            self.offset += length;
+            if is_token {
+                return Some(Token { text: &self.sql[start..self.offset], start });
+            }
+        }
+    }
+}
+
+/// Returns the length of the element at the start of `input`, and whether it is a token. An unterminated
+/// element extends to the end.
+fn scan(input: &[u8]) -> Option<(usize, bool)> {
+    let find_end = |offset: usize, terminator: u8| {
+        memchr::memchr(terminator, &input[offset..]).map_or(input.len(), |index| offset + index + 1)
+    };
+    Some(match input {
+        [] => return None,
+        [b' ' | b'\t'..=b'\r', ..] => (1, false),
+        _ if input.starts_with(BYTE_ORDER_MARK) => (BYTE_ORDER_MARK.len(), false),
+        [b'-', b'-', ..] => (find_end(2, b'\n'), false),
+        [b'/', b'*', comment @ ..] if !comment.is_empty() => {
+            (memchr::memmem::find(comment, b"*/").map_or(input.len(), |index| index + 4), false)
+        }
+        [b'[', ..] => (find_end(1, b']'), true),
+        &[quote @ (b'\'' | b'"' | b'`'), ..] => {
+            let mut end = find_end(1, quote);
+            while input.get(end) == Some(&quote) {
+                end = find_end(end + 1, quote);
+            }
+            (end, true)
+        }
+        [first, rest @ ..] if is_word_byte(*first) || matches!(first, b':' | b'@' | b'#') => {
+            (1 + rest.iter().take_while(|&&byte| is_word_byte(byte)).count(), true)
+        }
+        _ => (1, true),
+    })
+}
+
+fn is_word_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
+}
+
+/// Returns each non-empty statement from its first token to its last, without the semicolon.
+pub(crate) fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
+    let mut lexer = Lexer::new(sql);
+    std::iter::from_fn(move || {
+        let first = lexer.find(|token| !token.is(";"))?;
+        // A trigger's body contains semicolons, and ends with `; END`.
+        let is_trigger =
+            first.is_any(&["CREATE", "EXPLAIN"]) && creates_trigger(&sql[first.start..]);
+        let (mut second_last, mut last) = (first, first);
+        for token in lexer.by_ref() {
+            if token.is(";") && (!is_trigger || (second_last.is(";") && last.is("END"))) {
+                break;
+            }
+            (second_last, last) = (last, token);
+        }
+        Some(&sql[first.start..last.get_end()])
+    })
+}
+
+fn creates_trigger(sql: &str) -> bool {
+    const PREFIX_WORDS: &[&str] = &["EXPLAIN", "QUERY", "PLAN", "CREATE", "TEMP", "TEMPORARY"];
+    Lexer::new(sql)
+        .find(|token| !token.is_any(PREFIX_WORDS))
+        .is_some_and(|token| token.is("TRIGGER"))
+}
+
+pub(crate) fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

@@ -1,0 +1,15 @@
+//! Lexical analysis of SQL text. It guides scheduling and the rewriting of libSQL's extensions; security
+//! depends on the authorizer and the VFS instead.
+
+mod column_definition;
+mod lexer;
+mod statement_kind;
+
+pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
+pub(crate) use lexer::{quote_identifier, split_statements};
+pub(crate) use statement_kind::StatementKind;
+
+/// Returns whether any statement of `sql` writes.
+pub(crate) fn contains_write(sql: &str) -> bool {
+    split_statements(sql).any(|statement| StatementKind::classify(statement).is_write())
+}

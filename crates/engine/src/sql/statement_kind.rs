@@ -1,0 +1,132 @@
+use super::ColumnAlteration;
+use super::lexer::Lexer;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StatementKind {
+    Query,
+    Insert,
+    UpdateOrDelete,
+    BeginDeferred,
+    /// `BEGIN IMMEDIATE` or `BEGIN EXCLUSIVE`.
+    BeginWrite,
+    /// libSQL's `BEGIN [DEFERRED] [TRANSACTION] READONLY`.
+    BeginReadOnly,
+    Commit,
+    Rollback,
+    /// `SAVEPOINT`, `RELEASE` or `ROLLBACK TO`.
+    Savepoint,
+    /// libSQL's `ALTER TABLE t ALTER COLUMN c TO c <definition>`.
+    AlterColumn,
+    /// `PRAGMA journal_mode`, with or without a value.
+    JournalMode,
+    /// A schema change, a maintenance statement, or a pragma that writes.
+    OtherWrite,
+    /// `EXPLAIN`, any other pragma, or a syntax error.
+    Other,
+}
+
+impl StatementKind {
+    pub fn classify(statement: &str) -> Self {
+        let mut lexer = Lexer::new(statement);
+        let Some(first) = lexer.next() else { return Self::Other };
+        if first.is("WITH") {
+            classify_after_with_clause(lexer)
+        } else if let Some(kind) = classify_data_statement(first.text) {
+            kind
+        } else if first.is("BEGIN") {
+            classify_begin(lexer)
+        } else if first.is_any(&["COMMIT", "END"]) {
+            Self::Commit
+        } else if first.is("ROLLBACK") && !lexer.clone().any(|token| token.is("TO")) {
+            Self::Rollback
+        } else if first.is_any(&["SAVEPOINT", "RELEASE", "ROLLBACK"]) {
+            Self::Savepoint
+        } else if first.is("PRAGMA") {
+            classify_pragma(lexer)
+        } else if first.is("ALTER") && ColumnAlteration::parse(statement).is_some() {
+            Self::AlterColumn
+        } else if first.is_any(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM"]) {
+            Self::OtherWrite
+        } else {
+            Self::Other
+        }
+    }
+
+    pub fn is_write(self) -> bool {
+        self.changes_rows()
+            || matches!(self, Self::BeginWrite | Self::AlterColumn | Self::OtherWrite)
+    }
+
+    pub fn changes_rows(self) -> bool {
+        matches!(self, Self::Insert | Self::UpdateOrDelete)
+    }
+
+    pub fn is_transaction_control(self) -> bool {
+        use StatementKind::*;
+        matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Commit | Rollback | Savepoint)
+    }
+
+    /// Returns whether a compiled statement of this kind may run again.
+    pub fn is_cacheable(self) -> bool {
+        self == Self::Query || self.changes_rows() || self.is_transaction_control()
+    }
+
+    /// Returns the text that SQLite compiles in place of `statement`.
+    pub fn rewrite(self, statement: &str) -> &str {
+        match self {
+            Self::BeginReadOnly => "BEGIN",
+            // Applications set WAL mode for its snapshot reads, which they have, and check the answer.
+            Self::JournalMode => "SELECT 'wal' AS journal_mode",
+            _ => statement,
+        }
+    }
+}
+
+fn classify_data_statement(keyword: &str) -> Option<StatementKind> {
+    const KINDS: [(&str, StatementKind); 6] = [
+        ("INSERT", StatementKind::Insert),
+        ("SELECT", StatementKind::Query),
+        ("UPDATE", StatementKind::UpdateOrDelete),
+        ("DELETE", StatementKind::UpdateOrDelete),
+        ("REPLACE", StatementKind::Insert),
+        ("VALUES", StatementKind::Query),
+    ];
+    KINDS.iter().find(|(name, _)| name.eq_ignore_ascii_case(keyword)).map(|&(_, kind)| kind)
+}
+
+/// The statement's own keyword follows the closing parenthesis of the last table expression.
+fn classify_after_with_clause(mut lexer: Lexer) -> StatementKind {
+    let mut depth = 0_i32;
+    let mut follows_parenthesis = false;
+    let kind = lexer.find_map(|token| {
+        let kind = follows_parenthesis.then(|| classify_data_statement(token.text)).flatten();
+        depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        follows_parenthesis = depth == 0 && token.is(")");
+        kind
+    });
+    kind.unwrap_or(StatementKind::Other)
+}
+
+fn classify_begin(mut lexer: Lexer) -> StatementKind {
+    if lexer.accept(&["IMMEDIATE", "EXCLUSIVE"]) {
+        return StatementKind::BeginWrite;
+    }
+    lexer.accept(&["DEFERRED"]);
+    lexer.accept(&["TRANSACTION"]);
+    if lexer.accept(&["READONLY"]) && lexer.next().is_none() {
+        return StatementKind::BeginReadOnly;
+    }
+    StatementKind::BeginDeferred
+}
+
+fn classify_pragma(mut lexer: Lexer) -> StatementKind {
+    let Some((_, name)) = lexer.parse_qualified_name() else { return StatementKind::Other };
+    match name.get_name().to_ascii_lowercase().as_str() {
+        "journal_mode" => StatementKind::JournalMode,
+        "incremental_vacuum" | "optimize" => StatementKind::OtherWrite,
+        "application_id" | "auto_vacuum" | "user_version" if lexer.next().is_some() => {
+            StatementKind::OtherWrite
+        }
+        _ => StatementKind::Other,
+    }
+}

@@ -1,0 +1,93 @@
+//! A Hrana stream: what a client sees as one SQLite connection.
+
+use std::time::Duration;
+
+use flotilla_hrana::Error;
+use flotilla_sqlite::{Connection, Session};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::EngineConfig;
+use crate::database::{CounterGuard, Database, WriteLock};
+use crate::stored_sql::StoredSql;
+
+pub(crate) enum Transaction {
+    None,
+    Open {
+        start_time: Duration,
+        is_read_only: bool,
+        _counter_guard: CounterGuard,
+    },
+    /// Rolled back by the server. Statements fail with this error until the client sends ROLLBACK, so
+    /// that the rest of the transaction does not run in autocommit mode.
+    Aborted(Error),
+}
+
+pub(crate) struct Stream {
+    pub session: Session,
+    pub stored_sql: StoredSql,
+    pub transaction: Transaction,
+    pub has_temporary_objects: bool,
+    /// Between requests, present only if the connection is not reusable.
+    pub connection: Option<Connection>,
+    /// Counts `connection` against the database's limit on streams.
+    pub permit: Option<OwnedSemaphorePermit>,
+    /// Between requests, present only in a write transaction.
+    pub write_lock: Option<WriteLock>,
+}
+
+impl Stream {
+    pub fn new(database: &Database, session: Session) -> Self {
+        Self {
+            session,
+            stored_sql: StoredSql::new(&database.account),
+            transaction: Transaction::None,
+            has_temporary_objects: false,
+            connection: None,
+            permit: None,
+            write_lock: None,
+        }
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        matches!(self.transaction, Transaction::None)
+    }
+
+    /// Returns whether the stream has state that its baton does not carry.
+    pub fn has_state(&self) -> bool {
+        self.connection.is_some() || !self.is_autocommit() || !self.stored_sql.is_empty()
+    }
+
+    pub fn abort_transaction(&mut self, code: &'static str, reason: &str) {
+        let message = format!("the transaction was rolled back ({reason}); end it with ROLLBACK");
+        self.transaction = Transaction::Aborted(Error::new(code, message));
+    }
+
+    /// Aborts a transaction that has passed a time limit. Returns its connection for the caller to drop.
+    /// A connection with temporary objects stays, and the stream's next request rolls it back.
+    pub fn enforce_timeouts(
+        &mut self,
+        database: &Database,
+        config: &EngineConfig,
+        now: Duration,
+    ) -> Option<Connection> {
+        let Transaction::Open { start_time, .. } = self.transaction else { return None };
+        let lock_timeout = config.contended_transaction_timeout;
+        let reason = if now >= start_time + config.transaction_timeout {
+            format!("it was open for {:?}", config.transaction_timeout)
+        } else if now >= self.write_lock.as_ref()?.acquisition_time + lock_timeout
+            && database.waiting_writer_count.get_value() > 0
+        {
+            format!("it held the write lock for {lock_timeout:?} and another writer was waiting")
+        } else {
+            return None;
+        };
+        self.abort_transaction("TRANSACTION_TIMEOUT", &reason);
+        database.account.record_violation();
+        self.write_lock = None;
+        if self.has_temporary_objects {
+            return None;
+        }
+        self.permit = None;
+        self.connection.take()
+    }
+}

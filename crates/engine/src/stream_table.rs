@@ -1,0 +1,114 @@
+//! A database's streams between their requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flotilla_hrana::Error;
+use flotilla_sqlite::Connection;
+
+use crate::baton::{Baton, StreamId};
+use crate::database::Database;
+use crate::stream::Stream;
+use crate::{Access, EngineConfig};
+
+/// Past this number of entries, the oldest that have no state are dropped before their timeout.
+const MAX_ENTRY_COUNT: usize = 16_384;
+
+struct Entry {
+    /// The one baton that may run next, or `None` while a request runs and after `close`.
+    expected_baton: Option<([u8; 8], Access)>,
+    /// `None` if the stream has no state beyond its baton. The entry then only detects consumed batons.
+    stream: Option<Box<Stream>>,
+    last_use_time: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct StreamTable {
+    entries: BTreeMap<StreamId, Entry>,
+}
+
+/// What `StreamTable::expire` removed, to be dropped outside the table's lock.
+#[derive(Default)]
+pub(crate) struct Garbage {
+    pub streams: Vec<Stream>,
+    pub connections: Vec<Connection>,
+}
+
+impl StreamTable {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Consumes `baton` and returns its stream. A stream that has expired or was on another node is
+    /// reopened, unless that would change the meaning of the statements that follow.
+    pub fn take(
+        &mut self,
+        baton: &Baton,
+        access: Access,
+        database: &Database,
+        now: Duration,
+    ) -> Result<Stream, Error> {
+        let entry = self.entries.get_mut(&baton.stream_id);
+        if entry.as_ref().is_some_and(|entry| entry.expected_baton != Some((baton.nonce, access))) {
+            let message =
+                "the baton was already used, so the request did not run; open a new stream";
+            return Err(Error::new("BATON_REUSED", message));
+        }
+        let stream = match entry.and_then(|entry| entry.stream.take()) {
+            Some(stream) => *stream,
+            None if baton.has_transaction => {
+                let message = "the stream expired or its database moved to another node, and its \
+                               transaction was rolled back";
+                return Err(Error::new("STREAM_EXPIRED", message));
+            }
+            None if baton.has_temporary_objects => {
+                let message = "the stream expired or its database moved to another node, and its \
+                               temporary objects were dropped";
+                return Err(Error::new("STREAM_EXPIRED", message));
+            }
+            None => Stream::new(database, baton.session),
+        };
+        let entry = Entry { expected_baton: None, stream: None, last_use_time: now };
+        self.entries.insert(baton.stream_id, entry);
+        Ok(stream)
+    }
+
+    /// Makes `baton` the one that continues its stream.
+    pub fn insert(&mut self, baton: &Baton, access: Access, stream: Option<Stream>, now: Duration) {
+        let stream = stream.filter(Stream::has_state).map(Box::new);
+        // A new stream without state has no consumed baton to detect.
+        if stream.is_some() || self.entries.contains_key(&baton.stream_id) {
+            let expected_baton = Some((baton.nonce, access));
+            self.entries
+                .insert(baton.stream_id, Entry { expected_baton, stream, last_use_time: now });
+        }
+    }
+
+    /// Drops idle streams and aborts transactions that have passed a time limit.
+    pub fn expire(
+        &mut self,
+        database: &Database,
+        config: &EngineConfig,
+        now: Duration,
+        garbage: &mut Garbage,
+    ) {
+        let eviction_time = self.get_eviction_time();
+        self.entries.retain(|_, entry| {
+            if now >= entry.last_use_time + config.idle_timeout {
+                garbage.streams.extend(entry.stream.take().map(|stream| *stream));
+                return false;
+            }
+            let Some(stream) = &mut entry.stream else {
+                return Some(entry.last_use_time) > eviction_time;
+            };
+            garbage.connections.extend(stream.enforce_timeouts(database, config, now));
+            true
+        });
+    }
+
+    fn get_eviction_time(&self) -> Option<Duration> {
+        let excess_count = self.entries.len().checked_sub(MAX_ENTRY_COUNT + 1)?;
+        let mut times: Vec<_> = self.entries.values().map(|entry| entry.last_use_time).collect();
+        Some(*times.select_nth_unstable(excess_count).1)
+    }
+}

@@ -1,0 +1,11 @@
+//! The JSON encoding of Hrana over HTTP, libSQL's client protocol, in versions 2 and 3.
+
+mod request;
+mod response;
+mod value;
+
+pub use request::{
+    BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
+};
+pub use response::{Column, Error, ResponseWriter};
+pub use value::{Value, ValueRef};

@@ -1,0 +1,214 @@
+//! SQLite values in requests and responses.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+use base64::Engine as _;
+use serde::Deserialize;
+use serde::de::{self, Deserializer, Visitor};
+
+static BASE64: LazyLock<base64::engine::Simd> = LazyLock::new(|| {
+    // JavaScript clients pad and Rust clients do not. Both read either form.
+    let config = base64::engine::GeneralPurposeConfig::new()
+        .with_decode_padding_mode(base64::engine::DecodePaddingMode::Indifferent);
+    base64::engine::Simd::standard(config)
+});
+
+/// An argument of a statement.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "ValueFields")]
+pub enum Value {
+    Null,
+    Integer(i64),
+    Float(f64),
+    Text(String),
+    Blob(Vec<u8>),
+}
+
+/// A column of a result row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ValueRef<'a> {
+    Null,
+    Integer(i64),
+    Float(f64),
+    /// SQLite does not validate text. Invalid UTF-8 is sent as replacement characters.
+    Text(&'a [u8]),
+    Blob(&'a [u8]),
+}
+
+impl Value {
+    pub fn as_ref(&self) -> ValueRef<'_> {
+        match self {
+            Self::Null => ValueRef::Null,
+            Self::Integer(integer) => ValueRef::Integer(*integer),
+            Self::Float(float) => ValueRef::Float(*float),
+            Self::Text(text) => ValueRef::Text(text.as_bytes()),
+            Self::Blob(blob) => ValueRef::Blob(blob),
+        }
+    }
+}
+
+impl ValueRef<'_> {
+    /// Returns an upper bound of the encoded size, so that a limit applies before the allocation.
+    pub fn get_max_encoded_size(self) -> usize {
+        const ENVELOPE_BYTES: usize = 56;
+        ENVELOPE_BYTES
+            + match self {
+                Self::Text(text) => {
+                    let bytes_per_non_ascii_byte = if str::from_utf8(text).is_ok() { 1 } else { 3 };
+                    let get_size = |&byte| match byte {
+                        b'"' | b'\\' | b'\n' => 2,
+                        0..0x20 => 6,
+                        0x20..0x80 => 1,
+                        _ => bytes_per_non_ascii_byte,
+                    };
+                    text.iter().map(get_size).sum()
+                }
+                Self::Blob(blob) => blob.len().div_ceil(3) * 4,
+                _ => 0,
+            }
+    }
+
+    pub(crate) fn encode(self, output: &mut Vec<u8>) {
+        match self {
+            Self::Null => output.extend_from_slice(br#"{"type":"null""#),
+            Self::Integer(integer) => {
+                output.extend_from_slice(br#"{"type":"integer","value":""#);
+                output.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
+                output.push(b'"');
+            }
+            Self::Float(float) => {
+                output.extend_from_slice(br#"{"type":"float","value":"#);
+                // JSON has no infinity. JavaScript parses an overflowing literal as one.
+                match float {
+                    f64::INFINITY => output.extend_from_slice(b"1e999"),
+                    f64::NEG_INFINITY => output.extend_from_slice(b"-1e999"),
+                    _ => encode_json(output, &float),
+                }
+            }
+            Self::Text(text) => {
+                output.extend_from_slice(br#"{"type":"text","value":"#);
+                match str::from_utf8(text) {
+                    Ok(text) => encode_json(output, text),
+                    Err(_) => encode_json(output, &String::from_utf8_lossy(text)),
+                }
+            }
+            Self::Blob(blob) => {
+                output.extend_from_slice(br#"{"type":"blob","base64":""#);
+                let start = output.len();
+                output.resize(start + blob.len().div_ceil(3) * 4, 0);
+                BASE64.encode_slice(blob, &mut output[start..]).expect("the size is exact");
+                output.push(b'"');
+            }
+        }
+        output.push(b'}');
+    }
+}
+
+pub(crate) fn encode_json(output: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("writing to a Vec cannot fail");
+}
+
+/// The union of all variants' fields. Serde's tagged enums would buffer and copy each value.
+#[derive(Deserialize)]
+struct ValueFields {
+    r#type: ValueType,
+    value: Option<Scalar>,
+    base64: Option<Blob>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ValueType {
+    Null,
+    Integer,
+    Float,
+    Text,
+    Blob,
+}
+
+impl TryFrom<ValueFields> for Value {
+    type Error = &'static str;
+
+    fn try_from(fields: ValueFields) -> Result<Self, Self::Error> {
+        const INVALID_INTEGER: &str = "an integer's `value` must be a 64-bit integer in a string";
+        match (fields.r#type, fields.value) {
+            (ValueType::Null, _) => Ok(Self::Null),
+            (ValueType::Integer, Some(Scalar::Text(text))) => {
+                text.parse().map(Self::Integer).map_err(|_| INVALID_INTEGER)
+            }
+            (ValueType::Integer, Some(Scalar::Integer(integer))) => Ok(Self::Integer(integer)),
+            (ValueType::Integer, _) => Err(INVALID_INTEGER),
+            (ValueType::Float, Some(Scalar::Float(float))) => Ok(Self::Float(float)),
+            (ValueType::Float, Some(Scalar::Integer(integer))) => Ok(Self::Float(integer as f64)),
+            (ValueType::Float, _) => Err("a float's `value` must be a number"),
+            (ValueType::Text, Some(Scalar::Text(text))) => Ok(Self::Text(text)),
+            (ValueType::Text, _) => Err("a text's `value` must be a string"),
+            (ValueType::Blob, _) => {
+                fields.base64.map(|blob| Self::Blob(blob.0)).ok_or("missing field `base64`")
+            }
+        }
+    }
+}
+
+enum Scalar {
+    Integer(i64),
+    Float(f64),
+    Text(String),
+}
+
+impl<'de> Deserialize<'de> for Scalar {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct ScalarVisitor;
+
+        impl Visitor<'_> for ScalarVisitor {
+            type Value = Scalar;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("a string or a number")
+            }
+
+            fn visit_i64<E>(self, integer: i64) -> Result<Scalar, E> {
+                Ok(Scalar::Integer(integer))
+            }
+
+            fn visit_u64<E>(self, integer: u64) -> Result<Scalar, E> {
+                Ok(i64::try_from(integer).map_or(Scalar::Float(integer as f64), Scalar::Integer))
+            }
+
+            fn visit_f64<E>(self, float: f64) -> Result<Scalar, E> {
+                Ok(Scalar::Float(float))
+            }
+
+            fn visit_str<E>(self, text: &str) -> Result<Scalar, E> {
+                Ok(Scalar::Text(text.to_owned()))
+            }
+        }
+
+        deserializer.deserialize_any(ScalarVisitor)
+    }
+}
+
+/// Decoded directly from the request body, without a copy of the base64 text.
+struct Blob(Vec<u8>);
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct BlobVisitor;
+
+        impl Visitor<'_> for BlobVisitor {
+            type Value = Blob;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("a base64 string")
+            }
+
+            fn visit_bytes<E: de::Error>(self, text: &[u8]) -> Result<Blob, E> {
+                let blob = BASE64.decode(text);
+                blob.map(Blob).map_err(|error| E::custom(format_args!("invalid base64: {error}")))
+            }
+        }
+
+        deserializer.deserialize_bytes(BlobVisitor)
+    }
+}

@@ -1,0 +1,403 @@
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_runtime::Runtime;
+use hashlink::LruCache;
+use rusqlite::config::DbConfig;
+use rusqlite::limits::Limit;
+use rusqlite::types::{Value, ValueRef};
+use rusqlite::{OpenFlags, ffi};
+
+use crate::authorizer::{Decision, Mode};
+use crate::context::Context;
+use crate::session::{ChangeCounters, DEFAULT_SETTINGS, SETTING_NAMES, build_setting_query};
+use crate::statement::{RawStatement, Statement};
+use crate::{Error, MemoryAccount, PageChanges, Session, Snapshot, functions, scope, vfs};
+
+/// The limit on a string, a blob or a row.
+pub const MAX_VALUE_BYTES: usize = 32 << 20;
+pub const MAX_SQL_BYTES: usize = 32 << 20;
+/// The limit on a LIKE, GLOB or REGEXP pattern.
+pub(crate) const MAX_PATTERN_BYTES: usize = 5000;
+
+const CACHED_STATEMENT_COUNT: usize = 32;
+const MAX_CACHED_SQL_BYTES: usize = 4096;
+const OPCODES_PER_PROGRESS_CHECK: c_int = 2000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Preparation {
+    /// For queries, data changes and transaction control, which SQLite recompiles when necessary.
+    Cached,
+    /// For statements that may change the schema, or that SQLite evaluates while it compiles them.
+    Uncached,
+    /// For a statement that will not run.
+    Description,
+}
+
+/// A SQLite connection to the snapshot that its user supplies. Commits stay private to the connection
+/// until `take_changes`.
+pub struct Connection {
+    // Fields drop in this order: statements before the handle, and the handle before its context.
+    pub(crate) statements: RefCell<LruCache<Box<str>, RawStatement>>,
+    handle: rusqlite::Connection,
+    pub(crate) context: Arc<Context>,
+    settings: Cell<u16>,
+    is_schema_verified: Cell<bool>,
+}
+
+// SAFETY: SQLite connections may move between threads. The statements and the context are reachable
+// only through this value, which is not `Sync`.
+unsafe impl Send for Connection {}
+
+impl Connection {
+    /// Opens a connection whose statements fail with `VolumeError::Closed` once `runtime` is cancelled.
+    pub fn open(
+        runtime: Runtime,
+        account: &Arc<MemoryAccount>,
+        page_size: u32,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Self, Error> {
+        vfs::register_vfs();
+        #[expect(
+            clippy::arc_with_non_send_sync,
+            reason = "a Box would invalidate SQLite's pointers"
+        )]
+        let context = Arc::new(Context::new(runtime, account, page_size));
+        context.file.borrow_mut().set_snapshot(Some(snapshot));
+        let handle = scope::enter(&context, || open_handle(&context, page_size));
+        context.check_volume()?;
+        let handle = handle.map_err(|error| context.take_cause().unwrap_or(error.into()))?;
+        let schema_cookie = context.file.borrow().read_schema_cookie()?;
+        context.file.borrow_mut().schema_cookie = Some(schema_cookie);
+        Ok(Self {
+            statements: RefCell::new(LruCache::new(CACHED_STATEMENT_COUNT)),
+            handle,
+            context,
+            settings: Cell::new(DEFAULT_SETTINGS),
+            is_schema_verified: Cell::new(true),
+        })
+    }
+
+    pub fn get_snapshot(&self) -> Option<Arc<dyn Snapshot>> {
+        self.context.file.borrow().get_snapshot().cloned()
+    }
+
+    /// Sets the state that the next transaction reads. While `is_pinned`, it must equal the current one.
+    pub fn set_snapshot(&self, snapshot: Option<Arc<dyn Snapshot>>) {
+        self.context.file.borrow_mut().set_snapshot(snapshot);
+        self.is_schema_verified.set(self.is_pinned());
+    }
+
+    /// Allows or refuses new write transactions. The caller must hold the database's write lock, and
+    /// the snapshot must be the latest.
+    pub fn set_writable(&self, is_writable: bool) {
+        self.context.file.borrow_mut().is_writable = is_writable;
+    }
+
+    pub fn set_max_size(&self, max_size_bytes: u64) {
+        self.context.file.borrow_mut().max_size_bytes = max_size_bytes;
+    }
+
+    /// Sets the monotonic time at which statements fail with `Error::Timeout`.
+    pub fn set_deadline(&self, deadline: Duration) {
+        self.context.deadline.set(deadline);
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        self.handle.is_autocommit()
+    }
+
+    /// Returns whether the open transaction has read or written the database.
+    pub fn is_pinned(&self) -> bool {
+        self.context.file.borrow().get_lock_level() >= ffi::SQLITE_LOCK_SHARED
+    }
+
+    /// Returns whether the open transaction is a write transaction.
+    pub fn is_writing(&self) -> bool {
+        self.context.file.borrow().get_lock_level() >= ffi::SQLITE_LOCK_RESERVED
+    }
+
+    pub fn has_unpublished_commits(&self) -> bool {
+        self.context.file.borrow().has_commits()
+    }
+
+    /// Returns the combined effect of the commits since `set_snapshot`. The caller then either publishes
+    /// it and sets the resulting snapshot, or drops the connection, whose caches hold that state.
+    pub fn take_changes(&self) -> Option<PageChanges> {
+        self.context.file.borrow_mut().take_changes()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.context.meter.get_reserved_bytes()
+    }
+
+    /// Compiles `sql`, which must be one statement.
+    pub fn prepare(&self, sql: &str, preparation: Preparation) -> Result<Statement<'_>, Error> {
+        self.verify_schema()?;
+        match preparation {
+            Preparation::Cached if sql.len() <= MAX_CACHED_SQL_BYTES => {
+                let entry = self.statements.borrow_mut().remove_entry(sql);
+                let (key, statement) = match entry {
+                    Some(entry) => entry,
+                    None => (sql.into(), RawStatement::prepare(self, sql)?),
+                };
+                return Ok(Statement::new(self, statement, Some(key)));
+            }
+            Preparation::Uncached => self.statements.borrow_mut().clear(),
+            Preparation::Cached | Preparation::Description => {}
+        }
+        let prepare = || RawStatement::prepare(self, sql);
+        let statement = match preparation {
+            Preparation::Description => self.run_in_mode(Mode::Description, prepare),
+            _ => prepare(),
+        };
+        Ok(Statement::new(self, statement?, None))
+    }
+
+    /// Runs one statement and returns its rows.
+    pub fn query(&self, sql: &str, arguments: &[ValueRef]) -> Result<Vec<Vec<Value>>, Error> {
+        self.verify_schema()?;
+        let mut statement = Statement::new(self, RawStatement::prepare(self, sql)?, None);
+        for (index, argument) in arguments.iter().enumerate() {
+            statement.bind(index, *argument)?;
+        }
+        let mut rows = Vec::new();
+        while statement.step()? {
+            let get_value = |index| {
+                Ok(match statement.get_value(index)? {
+                    ValueRef::Null => Value::Null,
+                    ValueRef::Integer(integer) => Value::Integer(integer),
+                    ValueRef::Real(float) => Value::Real(float),
+                    ValueRef::Text(text) => Value::Text(String::from_utf8_lossy(text).into()),
+                    ValueRef::Blob(blob) => Value::Blob(blob.into()),
+                })
+            };
+            rows.push(
+                (0..statement.get_column_count()).map(get_value).collect::<Result<_, Error>>()?,
+            );
+        }
+        Ok(rows)
+    }
+
+    /// Runs `function`, whose statements may edit `sqlite_master` and use every pragma.
+    pub fn run_with_writable_schema<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+        let configure = |is_writable: bool| {
+            self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
+            self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
+        };
+        configure(true)?;
+        let output = self.run_in_mode(Mode::Privileged, function);
+        configure(false)?;
+        Ok(output)
+    }
+
+    /// Runs `function`, whose statements fire only temporary triggers.
+    pub fn run_without_triggers<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+        self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        let output = function();
+        self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+        Ok(output)
+    }
+
+    /// Discards the cached schema and statements. The next statement reads the schema again.
+    pub fn reset_schema(&self) -> Result<(), Error> {
+        self.statements.borrow_mut().clear();
+        let prepare = || RawStatement::prepare(self, "PRAGMA writable_schema = RESET");
+        self.run_in_mode(Mode::Privileged, prepare).map(drop)
+    }
+
+    /// Runs `function`, whose statements are short or free memory, without the deadline and the memory
+    /// limit.
+    pub fn run_without_limits<T>(&self, function: impl FnOnce() -> T) -> T {
+        let deadline = self.context.deadline.replace(Duration::MAX);
+        self.context.meter.set_enforced(false);
+        let output = function();
+        self.context.meter.set_enforced(true);
+        self.context.deadline.set(deadline);
+        output
+    }
+
+    /// Rolls back the open transaction, if any.
+    pub fn roll_back(&self) -> Result<(), Error> {
+        if !self.is_autocommit() {
+            self.run_without_limits(|| self.query("ROLLBACK", &[]))?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the state of the connection's previous user.
+    pub fn load_session(&self, session: &Session) -> Result<(), Error> {
+        for (index, name) in SETTING_NAMES.iter().enumerate() {
+            let value = (session.settings >> index) & 1;
+            if value != (self.settings.get() >> index) & 1 {
+                self.query(&format!("PRAGMA {name} = {value}"), &[])?;
+            }
+        }
+        self.settings.set(session.settings);
+        self.context.authorizer.borrow_mut().has_changed_settings = false;
+        // SAFETY: The handle is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_handle(), session.last_insert_rowid) };
+        self.context.change_counters.set(ChangeCounters {
+            initial_change_count: session.change_count,
+            initial_total_change_count: session.total_change_count,
+            connection_total: self.handle.total_changes(),
+            has_run_change: false,
+        });
+        Ok(())
+    }
+
+    pub fn save_session(&self) -> Result<Session, Error> {
+        if std::mem::take(&mut self.context.authorizer.borrow_mut().has_changed_settings) {
+            let mut settings = 0;
+            for (index, name) in SETTING_NAMES.iter().enumerate() {
+                let rows =
+                    self.run_without_limits(|| self.query(&build_setting_query(name), &[]))?;
+                settings |= u16::from(rows == [[Value::Integer(1)]]) << index;
+            }
+            self.settings.set(settings);
+        }
+        let counters = self.context.change_counters.get();
+        let (change_count, total_change_count) =
+            counters.translate(self.handle.changes(), self.handle.total_changes());
+        let (settings, last_insert_rowid) = (self.settings.get(), self.get_last_insert_rowid());
+        Ok(Session { settings, last_insert_rowid, change_count, total_change_count })
+    }
+
+    pub fn get_last_insert_rowid(&self) -> i64 {
+        self.handle.last_insert_rowid()
+    }
+
+    /// Returns the number of rows that the last statement changed. Call it after each INSERT, UPDATE and
+    /// DELETE, since SQLite's counter belongs to the connection's previous user until then.
+    pub fn record_change(&self) -> u64 {
+        self.context.change_counters.update(|old| ChangeCounters { has_run_change: true, ..old });
+        self.handle.changes()
+    }
+
+    /// Returns whether the connection has no state that `load_session` would leave to its next user.
+    pub fn is_reusable(&self) -> bool {
+        let authorizer = self.context.authorizer.borrow();
+        self.is_autocommit()
+            && !authorizer.has_private_state
+            && !authorizer.has_used_temporary_schema
+    }
+
+    pub fn has_temporary_objects(&self) -> Result<bool, Error> {
+        const QUERY: &str = "SELECT 1 FROM temp.sqlite_master LIMIT 1";
+        Ok(self.context.authorizer.borrow().has_used_temporary_schema
+            && !self.run_without_limits(|| self.query(QUERY, &[]))?.is_empty())
+    }
+
+    pub(crate) fn get_handle(&self) -> *mut ffi::sqlite3 {
+        // SAFETY: The pointer is used only while `self` is borrowed.
+        unsafe { self.handle.handle() }
+    }
+
+    /// Runs `function`, which calls SQLite and returns its result code.
+    pub(crate) fn call(&self, function: impl FnOnce() -> c_int) -> Result<c_int, Error> {
+        let code = scope::enter(&self.context, function);
+        let cause = self.context.take_cause();
+        self.context.check_volume()?;
+        if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
+            return Ok(code);
+        }
+        // SAFETY: The handle is open. The message is a C string, valid until the next call.
+        let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.get_handle())) };
+        Err(cause.unwrap_or_else(|| Error::new(code, message.to_string_lossy())))
+    }
+
+    fn run_in_mode<T>(&self, mode: Mode, function: impl FnOnce() -> T) -> T {
+        let previous_mode = std::mem::replace(&mut self.context.authorizer.borrow_mut().mode, mode);
+        let output = function();
+        self.context.authorizer.borrow_mut().mode = previous_mode;
+        output
+    }
+
+    /// Reloads the cached schema if it belongs to another snapshot. SQLite checks that only when a
+    /// statement runs, so a description or a compile error could show an older or a newer schema.
+    fn verify_schema(&self) -> Result<(), Error> {
+        if self.is_schema_verified.get() {
+            return Ok(());
+        }
+        let cookie = Some(self.context.file.borrow().read_schema_cookie()?);
+        if cookie != self.context.file.borrow().schema_cookie {
+            self.reset_schema()?;
+            self.context.file.borrow_mut().schema_cookie = cookie;
+        }
+        self.is_schema_verified.set(true);
+        Ok(())
+    }
+}
+
+fn open_handle(context: &Context, page_size: u32) -> rusqlite::Result<rusqlite::Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let handle = rusqlite::Connection::open_with_flags_and_vfs("main", flags, vfs::VFS_NAME)?;
+    // The engine queues writers itself.
+    handle.busy_timeout(Duration::ZERO)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
+    functions::register_functions(&handle)?;
+    functions::register_context_functions(&handle)?;
+    // A page cache miss costs a copy from the node's cache, so a small cache suffices.
+    handle.execute_batch(&format!(
+        "PRAGMA page_size = {page_size}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF;
+         PRAGMA cache_size = 16; PRAGMA foreign_keys = ON"
+    ))?;
+    handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+    handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
+    let argument = std::ptr::from_ref(context).cast_mut().cast();
+    // SAFETY: The handle is open, and `context` outlives it.
+    unsafe {
+        let handle = handle.handle();
+        ffi::sqlite3_enable_load_extension(handle, 0);
+        ffi::sqlite3_set_authorizer(handle, Some(authorize), argument);
+        ffi::sqlite3_progress_handler(
+            handle,
+            OPCODES_PER_PROGRESS_CHECK,
+            Some(check_progress),
+            argument,
+        );
+    }
+    Ok(handle)
+}
+
+unsafe extern "C" fn authorize(
+    context: *mut c_void,
+    action: c_int,
+    first_argument: *const c_char,
+    second_argument: *const c_char,
+    schema_name: *const c_char,
+    _trigger_name: *const c_char,
+) -> c_int {
+    // SAFETY: `open_handle` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    let get_argument = |index: usize| {
+        let argument = [first_argument, second_argument, schema_name][index];
+        // SAFETY: Each argument is null or a C string.
+        (!argument.is_null()).then(|| unsafe { CStr::from_ptr(argument) }.to_bytes())
+    };
+    let is_nested = !context.running_statement.get().is_null();
+    match context.authorizer.borrow_mut().authorize(action, get_argument, is_nested) {
+        Decision::Allow => ffi::SQLITE_OK,
+        Decision::Ignore => ffi::SQLITE_IGNORE,
+        Decision::Deny(reason) => {
+            context.set_cause(Error::new(ffi::SQLITE_AUTH, format!("not authorized: {reason}")));
+            ffi::SQLITE_DENY
+        }
+    }
+}
+
+unsafe extern "C" fn check_progress(context: *mut c_void) -> c_int {
+    // SAFETY: `open_handle` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    let statement = context.running_statement.get();
+    // SQLite also calls this handler after a statement has committed, and would then report it as
+    // interrupted.
+    // SAFETY: A non-null statement is inside `sqlite3_step`.
+    let has_finished = !statement.is_null() && unsafe { ffi::sqlite3_stmt_busy(statement) } == 0;
+    c_int::from(!has_finished && !context.check_progress())
+}

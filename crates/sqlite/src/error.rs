@@ -1,0 +1,71 @@
+use rusqlite::ffi;
+
+use crate::{MemoryLimitError, VolumeError};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// `code` is a primary result code.
+    #[error("{message}")]
+    Sqlite { code: i32, message: String },
+    /// The statement had no effect, and can run again after `Connection::set_writable`.
+    #[error("the statement requires the write lock")]
+    WriteLockRequired,
+    #[error("the statement was interrupted at its deadline")]
+    Timeout,
+    #[error(transparent)]
+    MemoryLimit(#[from] MemoryLimitError),
+    /// The connection is unusable after this error.
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+}
+
+impl Error {
+    pub(crate) fn new(code: i32, message: impl Into<String>) -> Self {
+        Self::Sqlite { code: code & 0xff, message: message.into() }
+    }
+
+    /// Returns the name of the corresponding primary result code.
+    pub fn get_code_name(&self) -> &'static str {
+        let code = match self {
+            Self::Sqlite { code, .. } => *code,
+            Self::WriteLockRequired => ffi::SQLITE_BUSY,
+            Self::Timeout => ffi::SQLITE_INTERRUPT,
+            Self::MemoryLimit(_) => ffi::SQLITE_NOMEM,
+            Self::Volume(_) => ffi::SQLITE_IOERR,
+        };
+        match code {
+            ffi::SQLITE_ERROR => "SQLITE_ERROR",
+            ffi::SQLITE_ABORT => "SQLITE_ABORT",
+            ffi::SQLITE_BUSY => "SQLITE_BUSY",
+            ffi::SQLITE_LOCKED => "SQLITE_LOCKED",
+            ffi::SQLITE_NOMEM => "SQLITE_NOMEM",
+            ffi::SQLITE_READONLY => "SQLITE_READONLY",
+            ffi::SQLITE_INTERRUPT => "SQLITE_INTERRUPT",
+            ffi::SQLITE_IOERR => "SQLITE_IOERR",
+            ffi::SQLITE_CORRUPT => "SQLITE_CORRUPT",
+            ffi::SQLITE_FULL => "SQLITE_FULL",
+            ffi::SQLITE_CANTOPEN => "SQLITE_CANTOPEN",
+            ffi::SQLITE_SCHEMA => "SQLITE_SCHEMA",
+            ffi::SQLITE_TOOBIG => "SQLITE_TOOBIG",
+            ffi::SQLITE_CONSTRAINT => "SQLITE_CONSTRAINT",
+            ffi::SQLITE_MISMATCH => "SQLITE_MISMATCH",
+            ffi::SQLITE_AUTH => "SQLITE_AUTH",
+            ffi::SQLITE_RANGE => "SQLITE_RANGE",
+            ffi::SQLITE_NOTADB => "SQLITE_NOTADB",
+            _ => "SQLITE_UNKNOWN",
+        }
+    }
+
+    /// Returns whether a constraint failed. `ON CONFLICT ROLLBACK` then ends the transaction.
+    pub fn is_constraint_violation(&self) -> bool {
+        matches!(self, Self::Sqlite { code: ffi::SQLITE_CONSTRAINT, .. })
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        let code =
+            error.sqlite_error().map_or(ffi::SQLITE_ERROR, |error| error.extended_code.get());
+        Self::new(code, error.to_string())
+    }
+}

@@ -1,0 +1,186 @@
+//! Memory limits per database and per node (journal/tenant-isolation.md).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use parking_lot::Mutex;
+
+const MIB: usize = 1 << 20;
+
+/// A database's first `base_bytes_per_database` come from the base pool and the rest from the burst
+/// pool, so databases that exhaust the burst pool leave the base pool to ordinary requests.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryLimits {
+    pub max_bytes_per_database: usize,
+    pub base_bytes_per_database: usize,
+    pub base_pool_bytes: usize,
+    /// A throttled database gets nothing while more than half of this pool is in use.
+    pub burst_pool_bytes: usize,
+}
+
+impl Default for MemoryLimits {
+    fn default() -> Self {
+        Self {
+            max_bytes_per_database: 256 * MIB,
+            base_bytes_per_database: 2 * MIB,
+            base_pool_bytes: 768 * MIB,
+            burst_pool_bytes: 512 * MIB,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum MemoryLimitError {
+    #[error("out of memory: the database's requests need more than {limit_bytes} bytes")]
+    Database { limit_bytes: usize },
+    #[error("out of memory: the node's memory for SQL execution is in use; retry later")]
+    Node,
+}
+
+/// The memory of all databases of a node.
+pub struct MemoryBudget {
+    limits: MemoryLimits,
+    base_bytes: AtomicUsize,
+    burst_bytes: AtomicUsize,
+}
+
+impl MemoryBudget {
+    pub fn new(limits: MemoryLimits) -> Arc<Self> {
+        Arc::new(Self { limits, base_bytes: AtomicUsize::new(0), burst_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn create_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
+        Arc::new(MemoryAccount {
+            budget: self.clone(),
+            used_bytes: Mutex::new(0),
+            is_throttled: AtomicBool::new(false),
+            has_new_violation: AtomicBool::new(false),
+        })
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.base_bytes.load(Relaxed) + self.burst_bytes.load(Relaxed)
+    }
+
+    /// Returns the parts of `used_bytes` that belong to the base pool and to the burst pool.
+    fn split_usage(&self, used_bytes: usize) -> (usize, usize) {
+        let base_bytes = used_bytes.min(self.limits.base_bytes_per_database);
+        (base_bytes, used_bytes - base_bytes)
+    }
+}
+
+/// The memory of one database.
+pub struct MemoryAccount {
+    budget: Arc<MemoryBudget>,
+    used_bytes: Mutex<usize>,
+    is_throttled: AtomicBool,
+    has_new_violation: AtomicBool,
+}
+
+impl MemoryAccount {
+    pub fn create_reservation(self: &Arc<Self>) -> Reservation {
+        Reservation { account: self.clone(), size_bytes: 0 }
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        *self.used_bytes.lock()
+    }
+
+    /// Throttles the database, which has exceeded a limit.
+    pub fn record_violation(&self) {
+        self.is_throttled.store(true, Relaxed);
+        self.has_new_violation.store(true, Relaxed);
+    }
+
+    /// Ends the throttling unless there was a violation since the last call.
+    pub fn expire_violations(&self) {
+        self.is_throttled.store(self.has_new_violation.swap(false, Relaxed), Relaxed);
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.is_throttled.load(Relaxed)
+    }
+
+    fn acquire(&self, size_bytes: usize, is_enforced: bool) -> Result<(), MemoryLimitError> {
+        let budget = &self.budget;
+        let limits = &budget.limits;
+        let mut used_bytes = self.used_bytes.lock();
+        let new_used_bytes = used_bytes.saturating_add(size_bytes);
+        if is_enforced && new_used_bytes > limits.max_bytes_per_database {
+            return Err(MemoryLimitError::Database { limit_bytes: limits.max_bytes_per_database });
+        }
+        let (old_base, old_burst) = budget.split_usage(*used_bytes);
+        let (new_base, new_burst) = budget.split_usage(new_used_bytes);
+        let burst_limit = limits.burst_pool_bytes / if self.is_throttled() { 2 } else { 1 };
+        let try_add = |pool: &AtomicUsize, increase: usize, limit: usize| {
+            let add =
+                |used: usize| Some(used + increase).filter(|&sum| !is_enforced || sum <= limit);
+            increase == 0 || pool.try_update(Relaxed, Relaxed, add).is_ok()
+        };
+        if !try_add(&budget.base_bytes, new_base - old_base, limits.base_pool_bytes) {
+            return Err(MemoryLimitError::Node);
+        }
+        if !try_add(&budget.burst_bytes, new_burst - old_burst, burst_limit) {
+            budget.base_bytes.fetch_sub(new_base - old_base, Relaxed);
+            return Err(MemoryLimitError::Node);
+        }
+        *used_bytes = new_used_bytes;
+        Ok(())
+    }
+
+    fn release(&self, size_bytes: usize) {
+        let mut used_bytes = self.used_bytes.lock();
+        let (old_base, old_burst) = self.budget.split_usage(*used_bytes);
+        *used_bytes -= size_bytes;
+        let (new_base, new_burst) = self.budget.split_usage(*used_bytes);
+        self.budget.base_bytes.fetch_sub(old_base - new_base, Relaxed);
+        if old_burst > 0 {
+            self.budget.burst_bytes.fetch_sub(old_burst - new_burst, Relaxed);
+        }
+    }
+}
+
+/// Bytes that count against an account until this value is dropped.
+pub struct Reservation {
+    account: Arc<MemoryAccount>,
+    size_bytes: usize,
+}
+
+impl Reservation {
+    pub fn get_size(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Changes the size. Shrinking always succeeds.
+    pub fn resize(&mut self, size_bytes: usize) -> Result<(), MemoryLimitError> {
+        self.set_size(size_bytes, true)
+    }
+
+    pub fn shrink(&mut self, size_bytes: usize) {
+        if size_bytes < self.size_bytes {
+            self.account.release(self.size_bytes - size_bytes);
+            self.size_bytes = size_bytes;
+        }
+    }
+
+    pub(crate) fn set_size(
+        &mut self,
+        size_bytes: usize,
+        is_enforced: bool,
+    ) -> Result<(), MemoryLimitError> {
+        if size_bytes > self.size_bytes {
+            let result = self.account.acquire(size_bytes - self.size_bytes, is_enforced);
+            result.inspect_err(|_| self.account.record_violation())?;
+            self.size_bytes = size_bytes;
+        }
+        self.shrink(size_bytes);
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shrink(0);
+    }
+}

@@ -1,0 +1,232 @@
+//! A connection's database file: a snapshot, under the pages that the connection has committed but
+//! not published, under the pages of its open transaction (journal/page-capture.md).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rusqlite::ffi;
+
+use crate::meter::{Charge, Meter};
+use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
+
+const SCHEMA_COOKIE_RANGE: std::ops::Range<usize> = 40..44;
+
+#[derive(Default)]
+struct Overlay {
+    pages: BTreeMap<u32, Page>,
+    /// `None` until the first write or truncation.
+    page_count: Option<u32>,
+}
+
+impl Overlay {
+    fn set_page_count(&mut self, page_count: u32) {
+        self.pages.split_off(&(page_count + 1));
+        self.page_count = Some(page_count);
+    }
+}
+
+pub(crate) struct PageFile {
+    page_size: usize,
+    snapshot: Option<Arc<dyn Snapshot>>,
+    committed: Overlay,
+    pending: Overlay,
+    charge: Charge,
+    lock_level: i32,
+    pub is_writable: bool,
+    pub max_size_bytes: u64,
+    /// The cookie of the schema that SQLite has cached, if known.
+    pub schema_cookie: Option<[u8; 4]>,
+}
+
+impl PageFile {
+    pub fn new(page_size: u32, meter: Arc<Meter>) -> Self {
+        Self {
+            page_size: page_size as usize,
+            snapshot: None,
+            committed: Overlay::default(),
+            pending: Overlay::default(),
+            charge: Charge::new(meter),
+            lock_level: ffi::SQLITE_LOCK_NONE,
+            is_writable: false,
+            max_size_bytes: u64::MAX,
+            schema_cookie: None,
+        }
+    }
+
+    pub fn get_snapshot(&self) -> Option<&Arc<dyn Snapshot>> {
+        self.snapshot.as_ref()
+    }
+
+    pub fn set_snapshot(&mut self, snapshot: Option<Arc<dyn Snapshot>>) {
+        assert!(!self.has_commits(), "the snapshot must not change under unpublished commits");
+        self.snapshot = snapshot;
+    }
+
+    pub fn has_commits(&self) -> bool {
+        self.committed.page_count.is_some()
+    }
+
+    pub fn get_lock_level(&self) -> i32 {
+        self.lock_level
+    }
+
+    pub fn get_size(&self) -> u64 {
+        u64::from(self.get_page_count()) * self.page_size as u64
+    }
+
+    pub fn read_schema_cookie(&self) -> Result<[u8; 4], VolumeError> {
+        let mut cookie = [0; SCHEMA_COOKIE_RANGE.end - SCHEMA_COOKIE_RANGE.start];
+        self.read(SCHEMA_COOKIE_RANGE.start as u64, &mut cookie)?;
+        Ok(cookie)
+    }
+
+    /// Fills `buffer`, with zeros past the end of the file. Returns whether it lies within the file.
+    pub fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<bool, VolumeError> {
+        while !buffer.is_empty() {
+            if offset >= self.get_size() {
+                buffer.fill(0);
+                return Ok(false);
+            }
+            let page = self.read_page((offset / self.page_size as u64) as u32 + 1)?;
+            let source = &page[(offset % self.page_size as u64) as usize..];
+            let (target, remainder) = buffer.split_at_mut(source.len().min(buffer.len()));
+            target.copy_from_slice(&source[..target.len()]);
+            offset += target.len() as u64;
+            buffer = remainder;
+        }
+        Ok(true)
+    }
+
+    pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        if data.len() != self.page_size {
+            let message = format!("the page size is fixed at {} bytes", self.page_size);
+            return Err(Error::new(ffi::SQLITE_IOERR, message));
+        }
+        let page_number = self.convert_to_page_count(offset)? + 1;
+        self.extend(page_number - 1)?;
+        self.check_size_limit(page_number)?;
+        self.insert_page(page_number, Page::from(data))
+    }
+
+    pub fn truncate(&mut self, size_bytes: u64) -> Result<(), Error> {
+        let page_count = self.convert_to_page_count(size_bytes)?;
+        self.extend(page_count)?;
+        self.pending.set_page_count(page_count);
+        self.shrink_charge();
+        Ok(())
+    }
+
+    pub fn lock(&mut self, level: i32) -> Result<(), Error> {
+        if level >= ffi::SQLITE_LOCK_RESERVED && !self.is_writable {
+            return Err(Error::WriteLockRequired);
+        }
+        self.lock_level = level;
+        Ok(())
+    }
+
+    /// Discards the writes that were not committed.
+    pub fn unlock(&mut self, level: i32) {
+        self.lock_level = level;
+        self.pending = Overlay::default();
+        self.shrink_charge();
+    }
+
+    pub fn commit(&mut self) {
+        let Overlay { pages, page_count: Some(page_count) } = std::mem::take(&mut self.pending)
+        else {
+            return;
+        };
+        if let Some(first_page) = pages.get(&1) {
+            self.schema_cookie = first_page[SCHEMA_COOKIE_RANGE].try_into().ok();
+        }
+        if self.committed.pages.is_empty() {
+            self.committed.pages = pages;
+        } else {
+            self.committed.pages.extend(pages);
+        }
+        self.committed.set_page_count(page_count);
+        self.shrink_charge();
+    }
+
+    pub fn take_changes(&mut self) -> Option<PageChanges> {
+        let page_count = self.committed.page_count.take()?;
+        let pages = std::mem::take(&mut self.committed.pages);
+        self.shrink_charge();
+        let base_transaction_id = self.snapshot.take()?.get_transaction_id();
+        Some(PageChanges { base_transaction_id, page_count, pages })
+    }
+
+    fn get_committed_page_count(&self) -> u32 {
+        let get_base_count = || self.snapshot.as_ref().map_or(0, |base| base.get_page_count());
+        self.committed.page_count.unwrap_or_else(get_base_count)
+    }
+
+    fn get_page_count(&self) -> u32 {
+        self.pending.page_count.unwrap_or_else(|| self.get_committed_page_count())
+    }
+
+    fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
+        let overlays = [&self.pending, &self.committed];
+        if let Some(page) = overlays.iter().find_map(|overlay| overlay.pages.get(&page_number)) {
+            return Ok(page.clone());
+        }
+        let snapshot = self.snapshot.as_ref().ok_or(VolumeError::Closed)?;
+        let page = scope::leave(|| snapshot.read_page(page_number))?;
+        if page.len() != self.page_size {
+            let (actual, expected) = (page.len(), self.page_size);
+            let message = format!("page {page_number} has {actual} bytes, expected {expected}");
+            return Err(VolumeError::Failed(message));
+        }
+        Ok(page)
+    }
+
+    fn convert_to_page_count(&self, size_bytes: u64) -> Result<u32, Error> {
+        let page_size = self.page_size as u64;
+        let page_count = u32::try_from(size_bytes / page_size).ok();
+        page_count
+            .filter(|&count| count < u32::MAX && size_bytes.is_multiple_of(page_size))
+            .ok_or_else(|| {
+                Error::new(ffi::SQLITE_IOERR, format!("offset {size_bytes} is not a page boundary"))
+            })
+    }
+
+    /// A database that is already over its limit can still be changed, but cannot grow.
+    fn check_size_limit(&self, page_count: u32) -> Result<(), Error> {
+        let limit = self.max_size_bytes;
+        if u64::from(page_count) * self.page_size as u64 > limit
+            && page_count > self.get_committed_page_count()
+        {
+            let message = format!("database or disk is full: the size limit is {limit} bytes");
+            return Err(Error::new(ffi::SQLITE_FULL, message));
+        }
+        Ok(())
+    }
+
+    /// Appends zeroed pages. SQLite never writes the lock-byte page, nor pages that it allocates and
+    /// frees in one transaction, but a snapshot has no holes.
+    fn extend(&mut self, page_count: u32) -> Result<(), Error> {
+        if page_count > self.get_page_count() {
+            self.check_size_limit(page_count)?;
+            let zero_page = Page::from(vec![0; self.page_size]);
+            for page_number in self.get_page_count() + 1..=page_count {
+                self.insert_page(page_number, zero_page.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn insert_page(&mut self, page_number: u32, page: Page) -> Result<(), Error> {
+        self.charge.grow(self.get_overlay_bytes() + self.page_size)?;
+        self.pending.page_count = Some(self.get_page_count().max(page_number));
+        self.pending.pages.insert(page_number, page);
+        Ok(())
+    }
+
+    fn get_overlay_bytes(&self) -> usize {
+        (self.committed.pages.len() + self.pending.pages.len()) * self.page_size
+    }
+
+    fn shrink_charge(&mut self) {
+        self.charge.shrink(self.get_overlay_bytes());
+    }
+}

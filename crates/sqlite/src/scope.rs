@@ -1,0 +1,67 @@
+//! Tells SQLite's global callbacks, which have no user pointer, which connection is running.
+
+use std::cell::Cell;
+use std::ptr;
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::meter::Meter;
+use crate::{MemoryBudget, MemoryLimits};
+
+#[derive(Clone, Copy)]
+struct Scope {
+    context: *const Context,
+    meter: *const Arc<Meter>,
+}
+
+const EMPTY_SCOPE: Scope = Scope { context: ptr::null(), meter: ptr::null() };
+
+thread_local! {
+    static CURRENT_SCOPE: Cell<Scope> = const { Cell::new(EMPTY_SCOPE) };
+}
+
+fn run_in_scope<T>(scope: Scope, function: impl FnOnce() -> T) -> T {
+    struct Guard(Scope);
+
+    impl Drop for Guard {
+        fn drop(&mut self) {
+            CURRENT_SCOPE.set(self.0);
+        }
+    }
+
+    let _guard = Guard(CURRENT_SCOPE.replace(scope));
+    function()
+}
+
+/// Runs `function`, which calls SQLite on the connection of `context`.
+pub(crate) fn enter<T>(context: &Context, function: impl FnOnce() -> T) -> T {
+    run_in_scope(Scope { context, meter: &context.meter }, function)
+}
+
+/// Runs `function`, which may block. The simulator then runs other jobs on this thread.
+pub(crate) fn leave<T>(function: impl FnOnce() -> T) -> T {
+    run_in_scope(EMPTY_SCOPE, function)
+}
+
+pub(crate) fn with_context<T>(function: impl FnOnce(&Context) -> T) -> Option<T> {
+    // SAFETY: A non-null pointer is borrowed by a call of `enter` further up this stack.
+    unsafe { CURRENT_SCOPE.get().context.as_ref() }.map(function)
+}
+
+pub(crate) fn get_meter() -> Option<Arc<Meter>> {
+    // SAFETY: A non-null pointer is borrowed by a caller of `run_in_scope` further up this stack.
+    unsafe { CURRENT_SCOPE.get().meter.as_ref() }.cloned()
+}
+
+/// Runs `function`, in which plain `rusqlite` connections get `SQLITE_NOMEM` once SQLite has allocated
+/// `limit_bytes` on this thread.
+pub fn run_with_memory_limit<T>(limit_bytes: usize, function: impl FnOnce() -> T) -> T {
+    let budget = MemoryBudget::new(MemoryLimits {
+        max_bytes_per_database: limit_bytes,
+        base_bytes_per_database: limit_bytes,
+        base_pool_bytes: limit_bytes,
+        burst_pool_bytes: 0,
+    });
+    let meter = Meter::new(&budget.create_account());
+    run_in_scope(Scope { context: ptr::null(), meter: &meter }, function)
+}

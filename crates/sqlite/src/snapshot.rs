@@ -1,0 +1,37 @@
+//! The pages that a connection reads and writes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub type Page = Arc<[u8]>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum VolumeError {
+    /// The node no longer serves the volume. The node sends the request to the next owner.
+    #[error("the database was moved or deleted")]
+    Closed,
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// An immutable state of a database.
+pub trait Snapshot: Send + Sync {
+    /// Returns the number of commits that this state includes.
+    fn get_transaction_id(&self) -> u64;
+
+    /// Returns 0 for a database that has never been written.
+    fn get_page_count(&self) -> u32;
+
+    /// Returns page `page_number`, counted from 1. Call it from a blocking job: a cache miss waits
+    /// for the object store.
+    fn read_page(&self, page_number: u32) -> Result<Page, VolumeError>;
+}
+
+/// The combined effect of the SQLite transactions that one request committed.
+pub struct PageChanges {
+    /// The latest snapshot's transaction id when the write lock was taken.
+    pub base_transaction_id: u64,
+    pub page_count: u32,
+    /// The pages that were written, all numbered from 1 to `page_count`.
+    pub pages: BTreeMap<u32, Page>,
+}

@@ -1,0 +1,207 @@
+use std::borrow::Cow;
+use std::ffi::{CStr, c_char, c_int};
+use std::{ptr, slice};
+
+use rusqlite::ffi;
+use rusqlite::types::ValueRef;
+
+use crate::{Connection, Error, scope};
+
+/// Owns a compiled statement. It must be dropped before its connection.
+pub(crate) struct RawStatement(*mut ffi::sqlite3_stmt);
+
+impl RawStatement {
+    pub fn prepare(connection: &Connection, sql: &str) -> Result<Self, Error> {
+        let size = c_int::try_from(sql.len())
+            .map_err(|_| Error::new(ffi::SQLITE_TOOBIG, "statement too long"))?;
+        let mut statement = Self(ptr::null_mut());
+        let (start, mut tail) = (sql.as_ptr().cast::<c_char>(), ptr::null());
+        // SAFETY: The handle is open, and `start` has `size` bytes.
+        connection.call(|| unsafe {
+            ffi::sqlite3_prepare_v2(
+                connection.get_handle(),
+                start,
+                size,
+                &mut statement.0,
+                &mut tail,
+            )
+        })?;
+        if statement.0.is_null() || tail.addr() != start.addr() + sql.len() {
+            let message = "the SQL text must be exactly one statement, without NUL characters";
+            return Err(Error::new(ffi::SQLITE_ERROR, message));
+        }
+        Ok(statement)
+    }
+}
+
+impl Drop for RawStatement {
+    fn drop(&mut self) {
+        // SAFETY: The pointer is null or a statement of an open connection.
+        unsafe { ffi::sqlite3_finalize(self.0) };
+    }
+}
+
+/// A statement in use. Parameters and columns are indexed from 0, and bound values live for `'a`.
+///
+/// A statement that is dropped before its last row keeps its changes. `abort` undoes them.
+pub struct Statement<'a> {
+    connection: &'a Connection,
+    raw: RawStatement,
+    /// The key under which the statement returns to the connection's cache.
+    cache_key: Option<Box<str>>,
+    /// Makes `'a` invariant, so that `bind` accepts no shorter lifetime.
+    bindings: std::marker::PhantomData<&'a mut &'a [u8]>,
+}
+
+impl<'a> Statement<'a> {
+    pub(crate) fn new(
+        connection: &'a Connection,
+        raw: RawStatement,
+        cache_key: Option<Box<str>>,
+    ) -> Self {
+        Self { connection, raw, cache_key, bindings: std::marker::PhantomData }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        // SAFETY: The statement is valid.
+        unsafe { ffi::sqlite3_stmt_readonly(self.raw.0) != 0 }
+    }
+
+    pub fn is_explain(&self) -> bool {
+        // SAFETY: The statement is valid.
+        unsafe { ffi::sqlite3_stmt_isexplain(self.raw.0) != 0 }
+    }
+
+    pub fn get_parameter_count(&self) -> usize {
+        // SAFETY: The statement is valid.
+        unsafe { ffi::sqlite3_bind_parameter_count(self.raw.0) as usize }
+    }
+
+    pub fn get_parameter_name(&self, index: usize) -> Option<Cow<'_, str>> {
+        // SAFETY: SQLite checks the index. The name is valid until the next step.
+        unsafe { convert_text(ffi::sqlite3_bind_parameter_name(self.raw.0, index as c_int + 1)) }
+    }
+
+    pub fn get_column_count(&self) -> usize {
+        // SAFETY: The statement is valid.
+        unsafe { ffi::sqlite3_column_count(self.raw.0) as usize }
+    }
+
+    pub fn get_column_name(&self, index: usize) -> Option<Cow<'_, str>> {
+        // SAFETY: SQLite checks the index. The name is valid until the next step.
+        unsafe { convert_text(ffi::sqlite3_column_name(self.raw.0, index as c_int)) }
+    }
+
+    pub fn get_declared_type(&self, index: usize) -> Option<Cow<'_, str>> {
+        // SAFETY: SQLite checks the index. The type is valid until the next step.
+        unsafe { convert_text(ffi::sqlite3_column_decltype(self.raw.0, index as c_int)) }
+    }
+
+    pub fn bind(&mut self, index: usize, value: ValueRef<'a>) -> Result<(), Error> {
+        let (statement, number) = (self.raw.0, index as c_int + 1);
+        // SAFETY: SQLite checks the index. The bytes outlive `self`, whose `drop` unbinds them. The
+        // pointer of an empty slice is not null, so it does not bind NULL.
+        let bind = || unsafe {
+            match value {
+                ValueRef::Null => ffi::sqlite3_bind_null(statement, number),
+                ValueRef::Integer(integer) => ffi::sqlite3_bind_int64(statement, number, integer),
+                ValueRef::Real(float) => ffi::sqlite3_bind_double(statement, number, float),
+                ValueRef::Text(text) => {
+                    let text = if text.is_empty() { &b"\0"[..0] } else { text };
+                    let (start, size) = (text.as_ptr().cast(), text.len() as u64);
+                    let encoding = ffi::SQLITE_UTF8 as u8;
+                    ffi::sqlite3_bind_text64(statement, number, start, size, None, encoding)
+                }
+                ValueRef::Blob([]) => ffi::sqlite3_bind_zeroblob(statement, number, 0),
+                ValueRef::Blob(blob) => {
+                    let (start, size) = (blob.as_ptr().cast(), blob.len() as u64);
+                    ffi::sqlite3_bind_blob64(statement, number, start, size, None)
+                }
+            }
+        };
+        self.connection.call(bind).map(drop)
+    }
+
+    /// Runs the statement up to its next row, and returns false at its end.
+    pub fn step(&mut self) -> Result<bool, Error> {
+        let running_statement = &self.connection.context.running_statement;
+        running_statement.set(self.raw.0);
+        // SAFETY: The statement is valid.
+        let code = self.connection.call(|| unsafe { ffi::sqlite3_step(self.raw.0) });
+        running_statement.set(ptr::null_mut());
+        Ok(code? == ffi::SQLITE_ROW)
+    }
+
+    /// Ends the statement. If it writes and is unfinished, SQLite rolls back the whole transaction.
+    pub fn abort(mut self) {
+        // SAFETY: The statement is valid.
+        if !self.is_read_only() && unsafe { ffi::sqlite3_stmt_busy(self.raw.0) } != 0 {
+            // SAFETY: The handle is open. SQLite clears the flag when it starts the next statement.
+            unsafe { ffi::sqlite3_interrupt(self.connection.get_handle()) };
+            let result = self.step();
+            assert!(result.is_err(), "an interrupted statement must fail");
+        }
+    }
+
+    /// Returns a column of the current row.
+    pub fn get_value(&self, index: usize) -> Result<ValueRef<'_>, Error> {
+        let (statement, index) = (self.raw.0, index as c_int);
+        let mut value = ValueRef::Null;
+        // SAFETY: SQLite checks the index. Each value is read as its own type, so the bytes stay valid
+        // until the next step. Expanding a zeroblob or converting UTF-16 can fail to allocate.
+        self.connection.call(|| unsafe {
+            let get_bytes = |start: *const u8| match start.is_null() {
+                true => &[][..],
+                false => slice::from_raw_parts(
+                    start,
+                    ffi::sqlite3_column_bytes(statement, index) as usize,
+                ),
+            };
+            value = match ffi::sqlite3_column_type(statement, index) {
+                ffi::SQLITE_INTEGER => {
+                    ValueRef::Integer(ffi::sqlite3_column_int64(statement, index))
+                }
+                ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_column_double(statement, index)),
+                ffi::SQLITE_TEXT => {
+                    ValueRef::Text(get_bytes(ffi::sqlite3_column_text(statement, index)))
+                }
+                ffi::SQLITE_BLOB => {
+                    ValueRef::Blob(get_bytes(ffi::sqlite3_column_blob(statement, index).cast()))
+                }
+                _ => ValueRef::Null,
+            };
+            match value {
+                ValueRef::Text([]) | ValueRef::Blob([])
+                    if ffi::sqlite3_errcode(self.connection.get_handle()) == ffi::SQLITE_NOMEM =>
+                {
+                    ffi::SQLITE_NOMEM
+                }
+                _ => ffi::SQLITE_OK,
+            }
+        })?;
+        Ok(value)
+    }
+}
+
+impl Drop for Statement<'_> {
+    fn drop(&mut self) {
+        let context = &self.connection.context;
+        // SAFETY: The statement is valid. The result code repeats that of the last step.
+        scope::enter(context, || unsafe {
+            ffi::sqlite3_reset(self.raw.0);
+            ffi::sqlite3_clear_bindings(self.raw.0);
+        });
+        context.take_cause();
+        if let Some(key) = self.cache_key.take() {
+            let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
+            self.connection.statements.borrow_mut().insert(key, raw);
+        }
+    }
+}
+
+/// # Safety
+/// `text` is null or a C string that is valid for `'a`.
+unsafe fn convert_text<'a>(text: *const c_char) -> Option<Cow<'a, str>> {
+    // SAFETY: The caller guarantees it.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
+}
