@@ -116,6 +116,21 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().request_timeout.into())]
     request_timeout: DurationText,
 
+    /// Limit on the execution time of one request's statements
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().engine.statement_timeout.into())]
+    statement_timeout: DurationText,
+
+    /// Limit on the duration of an interactive transaction
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().engine.transaction_timeout.into())]
+    transaction_timeout: DurationText,
+
+    /// Time after which an idle stream loses its transaction and its temporary tables
+    #[arg(long, value_name = "DURATION", value_parser = parse_period)]
+    #[arg(default_value_t = get_defaults().engine.idle_timeout.into())]
+    stream_idle_timeout: DurationText,
+
     /// Limit on commits that are not yet in snapshots; writers wait at the limit
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().max_backlog_bytes))]
     max_backlog: ByteSize,
@@ -132,6 +147,10 @@ pub struct TuningArguments {
 impl TuningArguments {
     pub fn build_config(&self, peer_address: String) -> Result<NodeConfig> {
         ensure!(self.max_backlog.as_u64() > 0, "--max-backlog must be greater than 0");
+        let mut defaults = NodeConfig::new(peer_address);
+        defaults.engine.statement_timeout = self.statement_timeout.into();
+        defaults.engine.transaction_timeout = self.transaction_timeout.into();
+        defaults.engine.idle_timeout = self.stream_idle_timeout.into();
         Ok(NodeConfig {
             batch_interval: self.batch_interval.into(),
             read_lease: self.read_lease.into(),
@@ -141,7 +160,7 @@ impl TuningArguments {
             max_backlog_bytes: self.max_backlog.as_u64(),
             memory_cache_bytes: self.memory_cache.as_u64(),
             disk_cache_bytes: self.disk_cache.as_u64(),
-            ..NodeConfig::new(peer_address)
+            ..defaults
         })
     }
 }
