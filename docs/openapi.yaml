@@ -104,6 +104,47 @@ paths:
       tags: [Admin]
       summary: Invalidate all tokens that have been issued for the database
       responses: *namespace
+  /v1/namespaces/{name}/import:
+    parameters: *name
+    post:
+      operationId: importDatabase
+      tags: [Admin]
+      summary: Create a database, atomically, from a SQLite file or a SQL dump
+      parameters:
+        - { name: max_size_bytes, in: query, schema: { type: integer, minimum: 1 } }
+        - name: checkpointed
+          in: query
+          description: Confirms that a file in WAL mode has no commits in a -wal file.
+          schema: { type: boolean, default: false }
+      requestBody:
+        required: true
+        content: &database_content
+          application/vnd.sqlite3: {}
+          application/sql: {}
+      responses: *namespace
+  /v1/namespaces/{name}/export:
+    parameters: *name
+    get:
+      operationId: exportDatabase
+      tags: [Admin]
+      summary: Download a consistent state of the database
+      security: [{ adminToken: [] }, { databaseToken: [] }]
+      parameters:
+        - { name: format, in: query, schema: { enum: [sqlite, sql], default: sqlite } }
+      responses:
+        "200":
+          description: The database. A later failure closes the connection before the body's end.
+          content: *database_content
+        default: *error
+  /v1/namespaces/{name}/fork/{target}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: target, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+    post:
+      operationId: forkDatabase
+      tags: [Admin]
+      summary: Create the database target as an independent copy
+      responses: *namespace
   /v1/status:
     get:
       operationId: getStatus
