@@ -1,17 +1,25 @@
-//! The formats of all stored objects.
+//! The formats of all stored objects. `docs/storage-format.md` describes them.
 
+mod diff;
+mod envelope;
 mod ids;
+pub mod keys;
+mod layer;
+mod log;
+mod metadata;
+mod record;
+mod segment;
 
+pub use diff::{PageDiff, hash_page};
+pub use envelope::{FORMAT_VERSION, FormatError, StoredFormat};
 pub use ids::*;
+pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
+pub use log::{BlobPart, BlobRef, LogEntry, Payload, SlotContent};
+pub use metadata::*;
+pub use record::{Change, Receipt, ReceiptKey, Record};
+pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
 
 /// A database file is stored, imported and exported in regions of this size.
 pub const REGION_BYTES: u32 = 8 << 20;
 pub const DEFAULT_SHARD_COUNT: u32 = 1024;
-
-/// The `cluster` object, which is written once.
-#[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct ClusterRecord {
-    pub shard_count: u32,
-    /// The keys for peer connections and for tokens are derived from this value.
-    pub secret: [u8; 32],
-}
+pub const DEFAULT_PAGE_SIZE: u32 = 4096;

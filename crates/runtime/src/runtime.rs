@@ -69,6 +69,17 @@ impl Runtime {
         receive_output(receiver)
     }
 
+    /// Like `run_on`, but dropping the returned future cancels `task`.
+    pub async fn run_until_dropped<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let child = self.create_child();
+        let _guard = child.cancellation.drop_guard_ref();
+        child.run_on(pool, task).await
+    }
+
     /// Runs `job` on a thread that may block, and returns its output.
     pub async fn run_blocking<T: Send + 'static>(
         &self,

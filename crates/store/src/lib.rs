@@ -1,9 +1,17 @@
 //! Access to the object store.
 
 mod backend;
+mod client;
+mod latency;
+mod objects;
+mod probe;
 mod s3;
 
 pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
+pub use client::{PutOutcome, Store, try_put_if};
+use latency::LatencyTracker;
+pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
+pub use probe::check_store_semantics;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};

@@ -1,0 +1,63 @@
+//! Object keys, relative to the cluster's prefix.
+
+use crate::{BlobRef, IncarnationId, PackId, ShardId, Slot};
+
+pub const CLUSTER_KEY: &str = "cluster";
+pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
+pub const MANIFEST_PREFIX: &str = "shards/";
+pub const NODE_PREFIX: &str = "nodes/";
+
+pub fn format_node_key(incarnation: IncarnationId) -> String {
+    format!("{NODE_PREFIX}{incarnation}")
+}
+
+pub fn format_heartbeat_key(incarnation: IncarnationId) -> String {
+    format!("{HEARTBEAT_PREFIX}{incarnation}")
+}
+
+pub fn format_manifest_key(shard: ShardId) -> String {
+    format!("{MANIFEST_PREFIX}{shard}")
+}
+
+pub fn format_log_prefix(incarnation: IncarnationId) -> String {
+    format!("log/{incarnation}/")
+}
+
+pub fn format_slot_key(incarnation: IncarnationId, slot: Slot) -> String {
+    format!("{}{slot:016x}", format_log_prefix(incarnation))
+}
+
+pub fn format_segment_prefix(incarnation: IncarnationId) -> String {
+    format!("segments/{incarnation}/")
+}
+
+pub fn format_segment_key(incarnation: IncarnationId, segment_id: u64) -> String {
+    format!("{}{segment_id:016x}", format_segment_prefix(incarnation))
+}
+
+pub fn format_blob_prefix(incarnation: IncarnationId) -> String {
+    format!("blobs/{incarnation}/")
+}
+
+pub fn format_blob_keys(blob: BlobRef) -> impl Iterator<Item = String> {
+    let prefix = format_blob_prefix(blob.incarnation);
+    (0..blob.part_count).map(move |part| format!("{prefix}{:016x}-{part}", blob.id))
+}
+
+pub fn format_pack_prefix(shard: ShardId) -> String {
+    format!("layers/{shard}/")
+}
+
+pub fn format_pack_key(shard: ShardId, pack: PackId) -> String {
+    format!("{}{}/{:016x}", format_pack_prefix(shard), pack.epoch, pack.id)
+}
+
+/// Returns the slot, segment id, blob id, pack id or incarnation that `key` ends with.
+pub fn parse_key_id(key: &str) -> Option<u64> {
+    let name = key.rsplit('/').next()?;
+    u64::from_str_radix(name.split('-').next()?, 16).ok()
+}
+
+pub fn parse_pack_key(key: &str) -> Option<PackId> {
+    Some(PackId { epoch: key.rsplit('/').nth(1)?.parse().ok()?, id: parse_key_id(key)? })
+}

@@ -1,0 +1,126 @@
+//! A layer: an index, followed by page images from one region of one database.
+//!
+//! Each page is compressed by itself, so a read decompresses one page and a merge only copies bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{FormatError, report_corruption};
+use crate::{Epoch, StoredFormat, hash_page};
+
+/// Names a pack: an object that holds layers of any databases of one shard, one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    /// The epoch of the writer. An owner deletes no pack of a later epoch than its own.
+    pub epoch: Epoch,
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerRef {
+    pub region: u32,
+    pub pack: PackId,
+    pub offset: u32,
+    pub length: u32,
+    pub index_length: u32,
+    pub page_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerPage {
+    pub page_number: u32,
+    /// Counted from the end of the index.
+    offset: u32,
+    /// Equal to the page size if the page is not compressed.
+    length: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub hash: u64,
+}
+
+impl LayerPage {
+    /// Returns the page's position in `layer`.
+    pub fn get_range(&self, layer: &LayerRef) -> Range<usize> {
+        let start = layer.index_length as usize + self.offset as usize;
+        start..start + self.length as usize
+    }
+
+    pub fn decode(&self, bytes: &[u8], page_size: u32) -> Result<Arc<[u8]>, FormatError> {
+        let page: Arc<[u8]> = if bytes.len() == page_size as usize {
+            bytes.into()
+        } else {
+            let mut page = vec![0; page_size as usize];
+            lz4_flex::block::decompress_into(bytes, &mut page).map_err(report_corruption)?;
+            page.into()
+        };
+        if hash_page(&page) != self.hash {
+            let page_number = self.page_number;
+            return Err(report_corruption(format!(
+                "the hash of page {page_number} does not match"
+            )));
+        }
+        Ok(page)
+    }
+}
+
+/// Sorted by page number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerIndex(pub Vec<LayerPage>);
+
+impl StoredFormat for LayerIndex {
+    const KIND: [u8; 4] = *b"LAYR";
+}
+
+impl LayerIndex {
+    pub fn find_page(&self, page_number: u32) -> Option<LayerPage> {
+        let index = self.0.binary_search_by_key(&page_number, |page| page.page_number).ok()?;
+        Some(self.0[index])
+    }
+}
+
+/// Takes pages in ascending order.
+#[derive(Default)]
+pub struct LayerBuilder {
+    index: LayerIndex,
+    pages: Vec<u8>,
+    compression_buffer: Vec<u8>,
+}
+
+impl LayerBuilder {
+    pub fn add_page(&mut self, page_number: u32, page: &[u8]) {
+        let mut buffer = std::mem::take(&mut self.compression_buffer);
+        buffer.resize(lz4_flex::block::get_maximum_output_size(page.len()), 0);
+        let bytes = match lz4_flex::block::compress_into(page, &mut buffer) {
+            Ok(length) if length < page.len() => &buffer[..length],
+            _ => page,
+        };
+        self.add_encoded_page(page_number, hash_page(page), bytes);
+        self.compression_buffer = buffer;
+    }
+
+    /// Adds a page as another layer stores it.
+    pub fn add_encoded_page(&mut self, page_number: u32, hash: u64, bytes: &[u8]) {
+        let previous = self.index.0.last().map_or(0, |page| page.page_number);
+        assert!(page_number > previous, "page {page_number} must be above page {previous}");
+        let (offset, length) = (self.pages.len() as u32, bytes.len() as u32);
+        self.index.0.push(LayerPage { page_number, offset, length, hash });
+        self.pages.extend_from_slice(bytes);
+    }
+
+    /// Appends the layer to `pack_bytes`.
+    pub fn finish(self, region: u32, pack: PackId, pack_bytes: &mut Vec<u8>) -> LayerRef {
+        let (offset, index) = (pack_bytes.len(), self.index.encode());
+        pack_bytes.extend_from_slice(&index);
+        pack_bytes.extend_from_slice(&self.pages);
+        LayerRef {
+            region,
+            pack,
+            offset: offset as u32,
+            length: (pack_bytes.len() - offset) as u32,
+            index_length: index.len() as u32,
+            page_count: self.index.0.len() as u32,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The objects that say who owns what, and where the data is.
+//!
+//! An object that is replaced by compare-and-swap has a `version` and a `writer`, because equal bytes
+//! may have equal ETags, and a writer must recognize its own write after a rejected retry.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DatabaseId, DatabaseName, Epoch, IncarnationId, LayerRef, Lsn, PackId, Receipt, SectionRef,
+    SegmentRef, Sequence, Slot, StoredFormat,
+};
+
+/// The `cluster` object, which is written once.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    pub shard_count: u32,
+    /// The keys for peer connections and for tokens are derived from this value.
+    pub secret: [u8; 32],
+}
+
+impl StoredFormat for ClusterRecord {
+    const KIND: [u8; 4] = *b"CLUS";
+}
+
+/// A counter that advances while an incarnation works. It affects liveness only, never safety.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat(pub u64);
+
+impl StoredFormat for Heartbeat {
+    const KIND: [u8; 4] = *b"BEAT";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeStatus {
+    Live,
+    /// The incarnation can confirm no more reads and publish no more segments.
+    Sealing,
+    /// `segments` holds all of the incarnation's records that are not in snapshots.
+    Sealed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub version: u64,
+    pub writer: IncarnationId,
+    pub status: NodeStatus,
+    pub peer_address: String,
+    pub read_lease_ms: u64,
+    /// The incarnation sends no slot that is more than this above its highest successful slot.
+    pub slot_window: u64,
+    /// The lowest slot that was sent with a record above `segmented_lsn`.
+    pub first_slot: Slot,
+    /// Records up to this one are in `segments` or in snapshots.
+    pub segmented_lsn: Lsn,
+    pub segments: Vec<SegmentRef>,
+}
+
+impl StoredFormat for NodeRecord {
+    const KIND: [u8; 4] = *b"NODE";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseSettings {
+    pub max_size_bytes: u64,
+    /// Tokens that the cluster issued for an earlier generation are revoked.
+    pub token_generation: u32,
+    /// Tokens that were issued elsewhere before this time are revoked.
+    pub tokens_valid_from_ms: u64,
+}
+
+/// What a manifest records of a database, apart from its pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseMetadata {
+    pub id: DatabaseId,
+    pub settings: DatabaseSettings,
+    pub created_at_ms: u64,
+    pub last_commit_at_ms: u64,
+    pub written_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseEntry {
+    pub name: DatabaseName,
+    pub metadata: DatabaseMetadata,
+    pub transaction_id: u64,
+    pub page_size: u32,
+    pub page_count: u32,
+    /// Sorted by region, and newest first within a region.
+    pub layers: Vec<LayerRef>,
+}
+
+/// The owner of a shard, and the shard's state after record `checkpoint`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u64,
+    pub writer: Option<IncarnationId>,
+    /// `None` if the shard is released.
+    pub owner: Option<IncarnationId>,
+    pub epoch: Epoch,
+    pub checkpoint: Sequence,
+    /// The records after `checkpoint` that earlier owners wrote.
+    pub inherited: Vec<SectionRef>,
+    pub databases: Vec<DatabaseEntry>,
+    /// The size of every pack that `databases` refer to.
+    pub pack_sizes: Vec<(PackId, u32)>,
+    pub receipts: Vec<Receipt>,
+}
+
+impl StoredFormat for Manifest {
+    const KIND: [u8; 4] = *b"SHRD";
+}

@@ -1,0 +1,78 @@
+//! One change to one database.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::{FormatError, report_corruption, serialize_after};
+use crate::{DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff};
+
+/// LZ4 cannot expand its input by more than this factor.
+const MAX_EXPANSION: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub name: DatabaseName,
+    pub database_id: DatabaseId,
+    pub unix_time_ms: u64,
+    pub change: Change,
+    pub receipt: Option<Receipt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// An import has `layers`; a new database has no pages.
+    Create {
+        settings: DatabaseSettings,
+        page_size: u32,
+        page_count: u32,
+        layers: Vec<LayerRef>,
+    },
+    Configure {
+        settings: DatabaseSettings,
+    },
+    Delete,
+    Commit {
+        transaction_id: u64,
+        page_count: u32,
+        diffs: Vec<PageDiff>,
+    },
+}
+
+/// The response to the request that made a change, which a repetition of that request gets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub key: ReceiptKey,
+    /// The hash of the request body, which exposes the reuse of a client's key.
+    pub request_hash: u64,
+    pub unix_time_ms: u64,
+    pub response: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReceiptKey {
+    /// A request that the node `sender` forwarded.
+    Forwarded { sender: IncarnationId, request_id: u64 },
+    /// A request with an `Idempotency-Key` header.
+    Client { database_id: DatabaseId, key: String },
+}
+
+/// A record has no envelope of its own: the batch, section or blob part that contains it has one.
+impl Record {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = lz4_flex::block::compress_prepend_size(&serialize_after(&[], self));
+        bytes.shrink_to_fit();
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (length, compressed) = bytes
+            .split_first_chunk()
+            .map(|(length, compressed)| (u32::from_le_bytes(*length) as usize, compressed))
+            .filter(|(length, compressed)| *length <= compressed.len() * MAX_EXPANSION)
+            .ok_or_else(|| report_corruption("the length of a record is invalid"))?;
+        let mut serialized = vec![0; length];
+        let length = lz4_flex::block::decompress_into(compressed, &mut serialized)
+            .map_err(report_corruption)?;
+        postcard::from_bytes_exact(&serialized[..length]).map_err(report_corruption)
+    }
+}

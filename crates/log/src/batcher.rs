@@ -1,0 +1,174 @@
+//! Group commit as a state machine: which entries go into which slot and when, and what is durable.
+//!
+//! Batches overlap. An entry is repeated in the batch after its first one, and again whenever it is
+//! overdue, so a stalled upload costs one interval. `journal/group-commit.md` has the alternatives.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flotilla_format::{LogEntry, Lsn, Slot};
+
+/// See `NodeRecord::slot_window`.
+pub const SLOT_WINDOW: u64 = 64;
+/// A batch is sent before its interval ends once it has this size, because its transfer then takes
+/// longer than the wait that it saves.
+const FULL_BATCH_BYTES: usize = 128 << 10;
+const MAX_BATCH_BYTES: usize = 512 << 10;
+
+struct PendingEntry {
+    entry: LogEntry,
+    first_slot: Slot,
+    send_count: u32,
+    overdue_count: u32,
+    overdue_time: Duration,
+    is_stored: bool,
+}
+
+pub struct Batch {
+    pub slot: Slot,
+    pub entries: Vec<(Lsn, LogEntry)>,
+}
+
+pub enum Step {
+    Send(Batch),
+    WaitUntil(Duration),
+    /// No new slot may be sent until an upload succeeds.
+    WaitForWindow,
+    WaitForEntry,
+}
+
+pub struct Batcher {
+    interval: Duration,
+    eager_repeat_count: u32,
+    durable_lsn: Lsn,
+    /// The entries after `durable_lsn` that have been sent.
+    sent: VecDeque<PendingEntry>,
+    /// The entries after those of `sent`.
+    unsent: VecDeque<LogEntry>,
+    unsent_bytes: usize,
+    next_slot: Slot,
+    /// The first slot outside the window.
+    slot_limit: Slot,
+    next_send_time: Duration,
+}
+
+impl Batcher {
+    pub fn new(interval: Duration, eager_repeat_count: u32) -> Self {
+        Self {
+            interval,
+            eager_repeat_count,
+            durable_lsn: 0,
+            sent: VecDeque::new(),
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            next_slot: 0,
+            slot_limit: SLOT_WINDOW,
+            next_send_time: Duration::ZERO,
+        }
+    }
+
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.durable_lsn
+    }
+
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.durable_lsn + (self.sent.len() + self.unsent.len()) as u64
+    }
+
+    /// Returns the lowest slot that holds, or will hold, an entry that is not durable yet.
+    pub fn get_first_pending_slot(&self) -> Slot {
+        self.sent.front().map_or(self.next_slot, |pending| pending.first_slot)
+    }
+
+    pub fn is_window_closed(&self) -> bool {
+        self.next_slot >= self.slot_limit
+    }
+
+    /// Adds `entry` as `get_last_lsn() + 1`. Returns whether the next step may have become earlier.
+    pub fn append(&mut self, entry: LogEntry) -> bool {
+        let previous_bytes = self.unsent_bytes;
+        self.unsent_bytes += entry.get_size();
+        self.unsent.push_back(entry);
+        previous_bytes == 0 || (previous_bytes..self.unsent_bytes).contains(&(FULL_BATCH_BYTES - 1))
+    }
+
+    /// `overdue_delay` is the time after which an upload is considered stalled.
+    pub fn take_step(&mut self, now: Duration, overdue_delay: Duration) -> Step {
+        let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
+            now
+        } else if !self.unsent.is_empty() {
+            self.next_send_time
+        } else {
+            let unstored = self.sent.iter().filter(|pending| !pending.is_stored);
+            match unstored.map(|pending| pending.overdue_time).min() {
+                Some(overdue_time) => overdue_time.max(self.next_send_time),
+                None => return Step::WaitForEntry,
+            }
+        };
+        if self.is_window_closed() {
+            Step::WaitForWindow
+        } else if send_time > now {
+            Step::WaitUntil(send_time)
+        } else {
+            Step::Send(self.build_batch(now, overdue_delay))
+        }
+    }
+
+    fn build_batch(&mut self, now: Duration, overdue_delay: Duration) -> Batch {
+        let slot = self.next_slot;
+        self.next_slot += 1;
+        self.next_send_time = now + self.interval;
+        let mut entries = Vec::new();
+        let mut size = 0;
+        for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
+            let is_overdue = pending.overdue_time <= now && size < MAX_BATCH_BYTES;
+            let is_eager = pending.send_count <= self.eager_repeat_count
+                && size + self.unsent_bytes < FULL_BATCH_BYTES;
+            if pending.is_stored || !(is_overdue || is_eager) {
+                continue;
+            }
+            if is_overdue {
+                // Back off, so that repeats do not add to the load of a store that is slow.
+                pending.overdue_time = now + overdue_delay * (1 << pending.overdue_count.min(3));
+                pending.overdue_count += 1;
+            }
+            pending.send_count += 1;
+            size += pending.entry.get_size();
+            entries.push((lsn, pending.entry.clone()));
+        }
+        while size < MAX_BATCH_BYTES
+            && let Some(entry) = self.unsent.pop_front()
+        {
+            size += entry.get_size();
+            self.unsent_bytes -= entry.get_size();
+            entries.push((self.durable_lsn + self.sent.len() as u64 + 1, entry.clone()));
+            self.sent.push_back(PendingEntry {
+                entry,
+                first_slot: slot,
+                send_count: 1,
+                overdue_count: 0,
+                overdue_time: now + overdue_delay,
+                is_stored: false,
+            });
+        }
+        Batch { slot, entries }
+    }
+
+    /// Records that `slot` holds `lsns`, and returns the entries that have become durable, in order.
+    /// An entry is durable only when every earlier entry is stored as well.
+    pub fn record_upload(&mut self, slot: Slot, lsns: &[Lsn]) -> Vec<LogEntry> {
+        assert!(slot < self.next_slot, "slot {slot} must be below next_slot {}", self.next_slot);
+        self.slot_limit = self.slot_limit.max(slot + SLOT_WINDOW + 1);
+        for lsn in lsns {
+            if let Some(index) = lsn.checked_sub(self.durable_lsn + 1) {
+                self.sent[index as usize].is_stored = true;
+            }
+        }
+        let durable_count = self.sent.iter().take_while(|pending| pending.is_stored).count();
+        self.durable_lsn += durable_count as u64;
+        self.sent.drain(..durable_count).map(|pending| pending.entry).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,85 @@
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use flotilla_format::{Payload, ShardId};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+
+const INTERVAL: Duration = Duration::from_millis(3);
+const OVERDUE_DELAY: Duration = Duration::from_millis(11);
+
+fn append_entry(batcher: &mut Batcher, size: usize) {
+    let payload = Payload::Inline(Bytes::from(vec![0; size]));
+    batcher.append(LogEntry { shard: ShardId(0), sequence: batcher.get_last_lsn() + 1, payload });
+}
+
+fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
+    match batcher.take_step(Duration::from_millis(now_ms), OVERDUE_DELAY) {
+        Step::Send(batch) => Some((batch.slot, batch.entries.iter().map(|pair| pair.0).collect())),
+        _ => None,
+    }
+}
+
+#[test]
+fn next_batch_makes_a_stalled_batch_durable() {
+    let mut batcher = Batcher::new(INTERVAL, 1);
+    append_entry(&mut batcher, 100);
+    assert_eq!(take_batch(&mut batcher, 0), Some((0, vec![1])));
+    append_entry(&mut batcher, 100);
+    assert_eq!(take_batch(&mut batcher, 2), None);
+    assert_eq!(take_batch(&mut batcher, 3), Some((1, vec![1, 2])));
+    assert_eq!(batcher.record_upload(1, &[1, 2]).len(), 2);
+    assert!(batcher.record_upload(0, &[1]).is_empty());
+}
+
+#[test]
+fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
+    let mut batcher = Batcher::new(INTERVAL, 0);
+    for (now_ms, slot) in [(0, 0), (3, 1)] {
+        append_entry(&mut batcher, 100);
+        assert_eq!(take_batch(&mut batcher, now_ms), Some((slot, vec![slot + 1])));
+    }
+    assert!(batcher.record_upload(1, &[2]).is_empty());
+    assert_eq!(take_batch(&mut batcher, 10), None);
+    assert_eq!(take_batch(&mut batcher, 11), Some((2, vec![1])));
+    assert_eq!(batcher.get_first_pending_slot(), 0);
+    assert_eq!(batcher.record_upload(2, &[1]).len(), 2);
+}
+
+#[test]
+fn window_closes_without_a_successful_upload() {
+    let mut batcher = Batcher::new(INTERVAL, 1);
+    append_entry(&mut batcher, 100);
+    let sent_count = (0..1000).filter_map(|second| take_batch(&mut batcher, second * 1000)).count();
+    assert_eq!(sent_count as u64, SLOT_WINDOW);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn durable_lsn_is_the_gap_free_prefix_of_stored_entries(
+        events in prop::collection::vec((0..3u8, 0..60_000usize), 1..400),
+        eager_repeat_count in 0..3u32,
+    ) {
+        let mut batcher = Batcher::new(INTERVAL, eager_repeat_count);
+        let (mut uploads, mut stored_lsns) = (Vec::new(), BTreeSet::new());
+        for (now_ms, (event, number)) in (0..).zip(events) {
+            match event {
+                0 => append_entry(&mut batcher, number),
+                1 => uploads.extend(take_batch(&mut batcher, now_ms)),
+                _ if uploads.is_empty() => {}
+                _ => {
+                    let (slot, lsns) = uploads.swap_remove(number % uploads.len());
+                    prop_assert!(!lsns.is_empty());
+                    batcher.record_upload(slot, &lsns);
+                    stored_lsns.extend(lsns);
+                }
+            }
+            let prefix_length = (1..).take_while(|lsn| stored_lsns.contains(lsn)).count();
+            prop_assert_eq!(batcher.get_durable_lsn(), prefix_length as u64);
+        }
+    }
+}

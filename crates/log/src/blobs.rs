@@ -1,0 +1,57 @@
+//! Large records, which are uploaded beside the log so that they do not delay its batches.
+
+use bytes::Bytes;
+use flotilla_format::keys::format_blob_keys;
+use flotilla_format::{BlobPart, BlobRef, Payload, StoredFormat};
+use flotilla_store::{ObjectError, Store};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+
+use crate::Log;
+
+const MAX_INLINE_BYTES: usize = 64 << 10;
+const PART_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_PARTS: usize = 6;
+
+impl Log {
+    /// Returns the payload for an encoded record. If it is a blob, the caller must upload it before
+    /// appending it, and discard it if it is not appended.
+    pub fn create_payload(&self, record_bytes: &Bytes) -> Payload {
+        if record_bytes.len() <= MAX_INLINE_BYTES {
+            return Payload::Inline(record_bytes.clone());
+        }
+        let id = self.runtime.generate_random_u64();
+        self.state.lock().live_blob_ids.insert(id);
+        let part_count = record_bytes.len().div_ceil(PART_BYTES) as u32;
+        Payload::Blob(BlobRef { incarnation: self.incarnation, id, part_count })
+    }
+
+    /// Call it on `Pool::Background`.
+    pub async fn upload_blob(&self, blob: BlobRef, record_bytes: Bytes) {
+        stream::iter(format_blob_keys(blob).enumerate())
+            .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
+                let end = record_bytes.len().min((index + 1) * PART_BYTES);
+                let part = BlobPart(record_bytes.slice(index * PART_BYTES..end));
+                async move { self.bulk_store.put(&key, part.encode()).await }
+            })
+            .await;
+    }
+
+    /// Leaves `blob` to the sweep for orphans.
+    pub fn discard_blob(&self, blob: BlobRef) {
+        self.state.lock().live_blob_ids.remove(&blob.id);
+    }
+}
+
+/// Returns the encoded record that `payload` holds or refers to.
+pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes, ObjectError> {
+    match payload {
+        Payload::Inline(bytes) => Ok(bytes.clone()),
+        Payload::Blob(blob) => {
+            let parts = format_blob_keys(*blob).map(|key| async move {
+                store.read_value::<BlobPart>(&key).await.map(|part| part.value.0)
+            });
+            Ok(try_join_all(parts).await?.concat().into())
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Proof that no successor existed when a read began.
+//!
+//! A replaced owner may not know it, and its clock may have stopped. So a read waits for a store
+//! request that was first sent after the read began: a GET that shows the node record live, or a
+//! successful upload of a new slot, which a complete seal would have prevented.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::keys::format_node_key;
+use flotilla_format::{NodeRecord, NodeStatus, StoredFormat};
+use flotilla_runtime::Pool;
+use futures::future::select;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::Log;
+
+/// Reads that arrive within this time share a GET.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(500);
+/// An idle node also checks its record this often, to learn that it is fenced.
+const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A point in the order of this incarnation's store requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConfirmationTicket(u64);
+
+#[derive(Default)]
+struct ConfirmationState {
+    /// The ticket of the next request.
+    next_ticket: ConfirmationTicket,
+    /// All tickets below this one are confirmed.
+    first_unconfirmed: ConfirmationTicket,
+    lease_end_time: Duration,
+    waiters: Vec<(ConfirmationTicket, oneshot::Sender<()>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    state: Mutex<ConfirmationState>,
+    request_signal: Notify,
+}
+
+impl Confirmations {
+    /// Returns the ticket of a request that is about to be sent.
+    pub fn take_request_ticket(&self) -> ConfirmationTicket {
+        let mut state = self.state.lock();
+        let next_ticket = ConfirmationTicket(state.next_ticket.0 + 1);
+        std::mem::replace(&mut state.next_ticket, next_ticket)
+    }
+
+    pub fn record_success(&self, ticket: ConfirmationTicket) {
+        let mut state = self.state.lock();
+        state.first_unconfirmed = state.first_unconfirmed.max(ConfirmationTicket(ticket.0 + 1));
+        for (_, waiter) in state.waiters.extract_if(.., |(waiting, _)| *waiting <= ticket) {
+            waiter.send(()).unwrap_or_default();
+        }
+    }
+}
+
+impl Log {
+    /// Marks the start of a read.
+    pub fn begin_read(&self) -> ConfirmationTicket {
+        self.confirmations.state.lock().next_ticket
+    }
+
+    /// Waits for proof that this incarnation was not sealed when `ticket` was taken.
+    pub async fn confirm_read(&self, ticket: ConfirmationTicket) {
+        loop {
+            let (sender, receiver) = oneshot::channel();
+            {
+                let mut state = self.confirmations.state.lock();
+                if ticket < state.first_unconfirmed
+                    || self.runtime.get_monotonic_time() < state.lease_end_time
+                {
+                    return;
+                }
+                state.waiters.push((ticket, sender));
+            }
+            self.confirmations.request_signal.notify_one();
+            receiver.await.unwrap_or_default();
+        }
+    }
+
+    pub(crate) async fn request_confirmations(self: Arc<Self>) {
+        let idle_interval = match self.config.read_lease {
+            Duration::ZERO => IDLE_REQUEST_INTERVAL,
+            lease => (lease / 4).clamp(Duration::from_millis(2), IDLE_REQUEST_INTERVAL),
+        };
+        let mut oldest_waiting_time = None;
+        loop {
+            let ticket = self.confirmations.take_request_ticket();
+            let send_time = self.runtime.get_monotonic_time();
+            self.runtime.spawn(Pool::Log, self.clone().read_own_record(ticket, send_time));
+            // While no request succeeds, new reads must not add requests without limit.
+            let is_failing = oldest_waiting_time.is_some_and(|(waiting_ticket, time)| {
+                self.confirmations.state.lock().first_unconfirmed <= waiting_ticket
+                    && send_time > time + 8 * self.get_overdue_delay()
+            });
+            let min_interval = if is_failing { MAX_RETRY_DELAY } else { MIN_REQUEST_INTERVAL };
+            self.runtime.sleep_precisely(min_interval).await;
+            self.wait_until_request_is_due(ticket, send_time, idle_interval).await;
+            let first_unconfirmed = self.confirmations.state.lock().first_unconfirmed;
+            oldest_waiting_time = oldest_waiting_time
+                .filter(|(waiting_ticket, _)| first_unconfirmed <= *waiting_ticket)
+                .or(Some((ticket, send_time)));
+        }
+    }
+
+    /// Waits until a read needs a newer request than `last_ticket`, or that request is overdue.
+    async fn wait_until_request_is_due(
+        &self,
+        last_ticket: ConfirmationTicket,
+        send_time: Duration,
+        idle_interval: Duration,
+    ) {
+        loop {
+            let newest_waiter = {
+                let state = self.confirmations.state.lock();
+                state.waiters.iter().map(|(ticket, _)| *ticket).max()
+            };
+            let delay = match newest_waiter {
+                Some(ticket) if ticket > last_ticket => return,
+                Some(_) => self.get_overdue_delay(),
+                None => idle_interval,
+            };
+            let remaining = delay.saturating_sub(self.runtime.get_elapsed_time(send_time));
+            if remaining.is_zero() {
+                return;
+            }
+            let signal = pin!(self.confirmations.request_signal.notified());
+            select(signal, self.runtime.sleep(remaining)).await;
+        }
+    }
+
+    async fn read_own_record(self: Arc<Self>, ticket: ConfirmationTicket, send_time: Duration) {
+        let key = format_node_key(self.incarnation);
+        let Ok(object) = self.log_store.get_backend().get(&key, None).await else { return };
+        self.log_store.record_latency(self.runtime.get_elapsed_time(send_time));
+        match NodeRecord::decode(&object.bytes).map(|record| record.status) {
+            Ok(NodeStatus::Live) => {
+                let mut state = self.confirmations.state.lock();
+                if !self.config.read_lease.is_zero() {
+                    state.lease_end_time =
+                        state.lease_end_time.max(send_time + self.config.read_lease);
+                }
+                drop(state);
+                self.confirmations.record_success(ticket);
+            }
+            Ok(_) => self.stop_as_fenced("the node record is frozen"),
+            Err(error) => tracing::error!(key, %error, "the node record is unreadable"),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use flotilla_format::keys::format_node_key;
+use flotilla_format::{IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus};
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::{Store, SwapOutcome};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::batcher::{Batcher, SLOT_WINDOW};
+use crate::confirmation::Confirmations;
+
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    pub peer_address: String,
+    pub batch_interval: Duration,
+    /// How many later batches repeat an entry before it is overdue.
+    pub eager_repeat_count: u32,
+    pub read_lease: Duration,
+    pub segment_period: Duration,
+    /// The limit on entries that are not in segments, all of which a sealer must read.
+    pub max_unsegmented_bytes: u64,
+}
+
+pub(crate) struct LogState {
+    pub batcher: Batcher,
+    pub waiters: BTreeMap<Lsn, Vec<oneshot::Sender<()>>>,
+    /// The durable entries that no segment holds yet.
+    pub unsegmented: Vec<LogEntry>,
+    /// When the oldest pending entry became the oldest.
+    pub progress_time: Duration,
+    /// The blobs that an upload, an entry or a segment still needs.
+    pub live_blob_ids: BTreeSet<u64>,
+}
+
+/// The writing side of this incarnation's log. When it learns that it is fenced, it cancels the
+/// runtime, which ends the incarnation.
+pub struct Log {
+    pub(crate) runtime: Runtime,
+    pub(crate) incarnation: IncarnationId,
+    pub(crate) config: LogConfig,
+    /// On `Pool::Log`.
+    pub(crate) log_store: Store,
+    /// On `Pool::Background`.
+    pub(crate) bulk_store: Store,
+    pub(crate) state: Mutex<LogState>,
+    pub(crate) confirmations: Confirmations,
+    pub(crate) durable_lsn: AtomicU64,
+    pub(crate) checkpointed_lsn: AtomicU64,
+    /// The size of all entries, durable or not, that no published segment holds.
+    pub(crate) unsegmented_bytes: AtomicU64,
+    pub(crate) upload_signal: Notify,
+    pub(crate) segment_signal: Notify,
+}
+
+impl Log {
+    /// Registers a new incarnation and starts its tasks.
+    pub async fn start(log_store: Store, bulk_store: Store, config: LogConfig) -> Arc<Self> {
+        let runtime = log_store.get_runtime().clone();
+        let (incarnation, record) = loop {
+            let incarnation = IncarnationId(runtime.generate_random_u64());
+            let record = NodeRecord {
+                version: 0,
+                writer: incarnation,
+                status: NodeStatus::Live,
+                peer_address: config.peer_address.clone(),
+                read_lease_ms: config.read_lease.as_micros().div_ceil(1000) as u64,
+                slot_window: SLOT_WINDOW,
+                first_slot: 0,
+                segmented_lsn: 0,
+                segments: Vec::new(),
+            };
+            let outcome = log_store.swap_value(&format_node_key(incarnation), None, record).await;
+            if let Ok(SwapOutcome::Stored(record)) = outcome {
+                break (incarnation, record);
+            }
+        };
+        let log = Arc::new(Self {
+            state: Mutex::new(LogState {
+                batcher: Batcher::new(config.batch_interval, config.eager_repeat_count),
+                waiters: BTreeMap::new(),
+                unsegmented: Vec::new(),
+                progress_time: Duration::ZERO,
+                live_blob_ids: BTreeSet::new(),
+            }),
+            runtime: runtime.clone(),
+            incarnation,
+            config,
+            log_store,
+            bulk_store,
+            confirmations: Confirmations::default(),
+            durable_lsn: AtomicU64::new(0),
+            checkpointed_lsn: AtomicU64::new(0),
+            unsegmented_bytes: AtomicU64::new(0),
+            upload_signal: Notify::new(),
+            segment_signal: Notify::new(),
+        });
+        runtime.spawn(Pool::Log, log.clone().upload_batches());
+        runtime.spawn(Pool::Log, log.clone().request_confirmations());
+        runtime.spawn(Pool::Background, log.clone().maintain_segments(record));
+        log
+    }
+
+    pub fn get_incarnation(&self) -> IncarnationId {
+        self.incarnation
+    }
+
+    /// Adds `entry`, which will become durable unless the incarnation is fenced.
+    pub fn append(&self, entry: LogEntry) -> Lsn {
+        let size = entry.get_size() as u64;
+        let previous_bytes = self.unsegmented_bytes.fetch_add(size, Ordering::Relaxed);
+        if (previous_bytes..previous_bytes + size).contains(&self.get_early_segment_bytes()) {
+            self.segment_signal.notify_one();
+        }
+        let mut state = self.state.lock();
+        if state.batcher.get_last_lsn() == state.batcher.get_durable_lsn() {
+            state.progress_time = self.runtime.get_monotonic_time();
+        }
+        let is_step_earlier = state.batcher.append(entry);
+        let lsn = state.batcher.get_last_lsn();
+        drop(state);
+        if is_step_earlier {
+            self.upload_signal.notify_one();
+        }
+        lsn
+    }
+
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.state.lock().batcher.get_last_lsn()
+    }
+
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.durable_lsn.load(Ordering::Acquire)
+    }
+
+    /// Waits until `lsn` and every earlier entry are in the store.
+    pub async fn wait_until_durable(&self, lsn: Lsn) {
+        while self.get_durable_lsn() < lsn {
+            let (sender, receiver) = oneshot::channel();
+            {
+                let mut state = self.state.lock();
+                if state.batcher.get_durable_lsn() >= lsn {
+                    return;
+                }
+                state.waiters.entry(lsn).or_default().push(sender);
+            }
+            receiver.await.unwrap_or_default();
+        }
+    }
+
+    /// Returns how long entries have been waiting without any becoming durable.
+    pub fn get_stalled_time(&self) -> Duration {
+        let state = self.state.lock();
+        if state.batcher.get_last_lsn() == state.batcher.get_durable_lsn() {
+            return Duration::ZERO;
+        }
+        self.runtime.get_elapsed_time(state.progress_time)
+    }
+
+    /// Returns how many more bytes may be appended before segments are too far behind.
+    pub fn get_free_bytes(&self) -> u64 {
+        let used_bytes = self.unsegmented_bytes.load(Ordering::Relaxed);
+        self.config.max_unsegmented_bytes.saturating_sub(used_bytes)
+    }
+
+    /// Declares that snapshots cover all entries up to `lsn`, so that their segments may be deleted.
+    pub fn set_checkpointed_lsn(&self, lsn: Lsn) {
+        self.checkpointed_lsn.fetch_max(lsn, Ordering::AcqRel);
+    }
+
+    pub(crate) fn get_early_segment_bytes(&self) -> u64 {
+        self.config.max_unsegmented_bytes / 6
+    }
+
+    /// Returns the time after which a small request is considered stalled.
+    pub(crate) fn get_overdue_delay(&self) -> Duration {
+        (self.log_store.get_typical_latency() * 9 / 8).max(Duration::from_millis(2))
+    }
+
+    /// Ends the incarnation, because another node has started to seal it.
+    pub fn stop_as_fenced(&self, evidence: &str) {
+        if !self.runtime.is_cancelled() {
+            tracing::warn!(incarnation = %self.incarnation, evidence, "this incarnation is fenced");
+            metrics::counter!("flotilla_fenced_total").increment(1);
+            self.runtime.cancel();
+        }
+    }
+}

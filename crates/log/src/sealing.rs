@@ -1,0 +1,117 @@
+//! Fences another incarnation's log and recovers its last records. Any node may do so at any time,
+//! and several at once: the final compare-and-swap picks one result.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flotilla_format::keys::{format_node_key, format_slot_key};
+use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat};
+use flotilla_runtime::Pool;
+use flotilla_store::{
+    ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned, decode_object,
+};
+use futures::future::try_join_all;
+
+use crate::sealed::{list_slots, take_gap_free_entries};
+use crate::segments::write_segments;
+
+pub enum FreezeOutcome {
+    /// This call changed the record from live to sealing.
+    Frozen(Versioned<NodeRecord>),
+    /// Another node is sealing the log, or has sealed it.
+    AlreadyFrozen(Versioned<NodeRecord>),
+}
+
+/// Stops `target` from confirming reads and from publishing segments, and so from deleting slots.
+pub async fn freeze_log(
+    store: &Store,
+    writer: IncarnationId,
+    target: IncarnationId,
+) -> Result<FreezeOutcome, ObjectError> {
+    let key = format_node_key(target);
+    let mut record = store.read_value::<NodeRecord>(&key).await?;
+    while record.value.status == NodeStatus::Live {
+        let version = record.value.version + 1;
+        let frozen = NodeRecord { version, writer, status: NodeStatus::Sealing, ..record.value };
+        match store.swap_value(&key, Some(&record.version), frozen).await? {
+            SwapOutcome::Stored(frozen) => return Ok(FreezeOutcome::Frozen(frozen)),
+            SwapOutcome::Superseded(current) => record = current,
+        }
+    }
+    Ok(FreezeOutcome::AlreadyFrozen(record))
+}
+
+/// Seals the log of `target`, whose record is `frozen`. Call it on `Pool::Background`.
+pub async fn seal_log(
+    store: &Store,
+    writer: IncarnationId,
+    target: IncarnationId,
+    frozen: Versioned<NodeRecord>,
+) -> Result<(), ObjectError> {
+    let record = frozen.value;
+    if record.status == NodeStatus::Sealed {
+        return Ok(());
+    }
+    // A lease may have been granted just before the freeze. The margin covers clock rate errors.
+    let lease_timer =
+        store.get_runtime().sleep(Duration::from_millis(record.read_lease_ms) * 9 / 8);
+    let slots = resolve_slots(store, target, &record).await?;
+    let entries = take_gap_free_entries(slots, record.segmented_lsn);
+    let segmented_lsn = record.segmented_lsn + entries.len() as u64;
+    let segments = [record.segments, write_segments(store, target, entries).await].concat();
+    if record.read_lease_ms > 0 {
+        lease_timer.await;
+    }
+    let (version, status) = (record.version + 1, NodeStatus::Sealed);
+    let sealed = NodeRecord { version, writer, status, segmented_lsn, segments, ..record };
+    // A frozen record is replaced only by a sealed one, so losing this race is a success too.
+    store.swap_value(&format_node_key(target), Some(&frozen.version), sealed).await?;
+    Ok(())
+}
+
+/// Makes every slot from `first_slot` on hold a batch or a seal, up to `slot_window` consecutive
+/// seals, which the owner can never pass. Returns the contents of those slots.
+async fn resolve_slots(
+    store: &Store,
+    target: IncarnationId,
+    record: &NodeRecord,
+) -> Result<Vec<SlotContent>, ObjectError> {
+    // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
+    let listed_slots: BTreeMap<Slot, bool> = list_slots(store, target).await;
+    let mut last_batch_slot = listed_slots.iter().rfind(|(_, is_batch)| **is_batch).map(|s| *s.0);
+    let mut contents = Vec::new();
+    loop {
+        let next_slot = record.first_slot + contents.len() as u64;
+        let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
+        let slots = next_slot..first_seal_slot + record.slot_window;
+        if slots.is_empty() {
+            return Ok(contents);
+        }
+        let resolutions = slots.clone().map(|slot| {
+            let is_listed = listed_slots.contains_key(&slot);
+            let resolution = resolve_slot(store.clone(), format_slot_key(target, slot), is_listed);
+            store.get_runtime().run_on(Pool::Background, resolution)
+        });
+        for (slot, content) in slots.zip(try_join_all(resolutions).await?) {
+            if content != SlotContent::Seal {
+                last_batch_slot = last_batch_slot.max(Some(slot));
+            }
+            contents.push(content);
+        }
+    }
+}
+
+async fn resolve_slot(
+    store: Store,
+    key: String,
+    is_listed: bool,
+) -> Result<SlotContent, ObjectError> {
+    if is_listed && let Some(object) = store.get(&key, None).await {
+        return decode_object(&key, &object.bytes);
+    }
+    match store.put_if(&key, SlotContent::Seal.encode(), PutCondition::Absent).await {
+        PutOutcome::Stored(_) => Ok(SlotContent::Seal),
+        PutOutcome::Superseded(Some(object)) => decode_object(&key, &object.bytes),
+        PutOutcome::Superseded(None) => Err(ObjectError::Missing(key)),
+    }
+}

@@ -1,0 +1,110 @@
+//! Performs the batcher's steps on the store.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::keys::format_slot_key;
+use flotilla_format::{Lsn, Slot, SlotContent, StoredFormat};
+use flotilla_runtime::Pool;
+use flotilla_store::{PutCondition, PutOutcome, try_put_if};
+use futures::future::select;
+
+use crate::batcher::{Batch, Step};
+use crate::{ConfirmationTicket, Log};
+
+const WINDOW_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A slot's bytes never change, so an upload can be repeated.
+struct Upload {
+    slot: Slot,
+    lsns: Vec<Lsn>,
+    bytes: Bytes,
+    /// Taken before the first attempt. Only reads that began earlier are confirmed by a success.
+    ticket: ConfirmationTicket,
+}
+
+impl Log {
+    pub(crate) async fn upload_batches(self: Arc<Self>) {
+        let mut last_upload = None;
+        let mut retry_time = Duration::ZERO;
+        loop {
+            let now = self.runtime.get_monotonic_time();
+            let overdue_delay = self.get_overdue_delay();
+            let step = self.state.lock().batcher.take_step(now, overdue_delay);
+            let wake_time = match step {
+                Step::WaitForEntry => {
+                    self.upload_signal.notified().await;
+                    continue;
+                }
+                Step::WaitUntil(time) => time,
+                Step::WaitForWindow if now < retry_time => retry_time,
+                Step::WaitForWindow | Step::Send(_) => {
+                    if let Step::Send(batch) = step {
+                        last_upload = Some(Arc::new(self.prepare_upload(batch)));
+                    }
+                    let upload = last_upload.clone().expect("a closed window has a last slot");
+                    self.runtime.spawn(Pool::Log, self.clone().upload_slot(upload));
+                    retry_time = now + WINDOW_RETRY_DELAY.max(overdue_delay);
+                    continue;
+                }
+            };
+            let timer = self.runtime.sleep_precisely(wake_time - now);
+            select(pin!(self.upload_signal.notified()), timer).await;
+        }
+    }
+
+    fn prepare_upload(&self, Batch { slot, entries }: Batch) -> Upload {
+        let lsns = entries.iter().map(|(lsn, _)| *lsn).collect();
+        let bytes = SlotContent::Batch(entries).encode();
+        metrics::counter!("flotilla_log_batches_total").increment(1);
+        metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
+        Upload { slot, lsns, bytes, ticket: self.confirmations.take_request_ticket() }
+    }
+
+    /// Makes one attempt. After a failure, the batcher repeats the entries in a later slot.
+    async fn upload_slot(self: Arc<Self>, upload: Arc<Upload>) {
+        let key = format_slot_key(self.incarnation, upload.slot);
+        let start_time = self.runtime.get_monotonic_time();
+        let backend = &**self.log_store.get_backend();
+        match try_put_if(backend, &key, upload.bytes.clone(), PutCondition::Absent).await {
+            Ok(PutOutcome::Stored(_)) => {}
+            Ok(PutOutcome::Superseded(_)) => return self.stop_as_fenced("a log slot is sealed"),
+            Err(error) => {
+                metrics::counter!("flotilla_store_errors_total").increment(1);
+                return tracing::debug!(key, %error, "a log upload failed");
+            }
+        }
+        self.record_upload(&upload);
+        let latency = self.runtime.get_elapsed_time(start_time);
+        metrics::histogram!("flotilla_log_upload_seconds").record(latency);
+        if latency > 4 * self.get_overdue_delay() {
+            metrics::counter!("flotilla_log_stalls_total").increment(1);
+        }
+        self.log_store.record_latency(latency);
+    }
+
+    fn record_upload(&self, upload: &Upload) {
+        let mut state = self.state.lock();
+        let was_window_closed = state.batcher.is_window_closed();
+        let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
+        if !durable_entries.is_empty() {
+            state.progress_time = self.runtime.get_monotonic_time();
+            state.unsegmented.extend(durable_entries);
+        }
+        let durable_lsn = state.batcher.get_durable_lsn();
+        self.durable_lsn.store(durable_lsn, Ordering::Release);
+        let remaining_waiters = state.waiters.split_off(&(durable_lsn + 1));
+        let ready_waiters = std::mem::replace(&mut state.waiters, remaining_waiters);
+        drop(state);
+        for waiter in ready_waiters.into_values().flatten() {
+            waiter.send(()).unwrap_or_default();
+        }
+        self.confirmations.record_success(upload.ticket);
+        if was_window_closed {
+            self.upload_signal.notify_one();
+        }
+    }
+}

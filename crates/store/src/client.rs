@@ -1,0 +1,254 @@
+//! Store operations that hedge and retry until their outcome is known.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_runtime::{Pool, Runtime};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::{
+    LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
+    StoreError, StoredObject,
+};
+
+const MAX_CONCURRENT_OPERATIONS: usize = 384;
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Larger transfers say little about the store's latency.
+const MAX_SAMPLED_BYTES: u64 = 64 << 10;
+/// A transfer is expected to take at most this long for each byte (50 MB/s).
+const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
+
+/// The result of a conditional write.
+pub enum PutOutcome {
+    Stored(ObjectVersion),
+    /// The key holds something else, so the write cannot take effect any more. It may have taken
+    /// effect and been replaced since.
+    Superseded(Option<StoredObject>),
+}
+
+/// A client that runs its requests on one pool. Operations never give up; dropping one cancels it.
+#[derive(Clone)]
+pub struct Store {
+    runtime: Runtime,
+    pool: Pool,
+    backend: Arc<dyn StoreBackend>,
+    latency: Arc<Mutex<LatencyTracker>>,
+    permits: Arc<Semaphore>,
+    min_hedge_delay: Duration,
+}
+
+impl Store {
+    pub fn new(runtime: Runtime, backends: &StoreBackends, pool: Pool) -> Self {
+        let backend = match pool {
+            Pool::Foreground => &backends.foreground,
+            Pool::Log => &backends.log,
+            Pool::Background => &backends.background,
+        };
+        Self {
+            runtime,
+            pool,
+            backend: backend.clone(),
+            latency: Arc::default(),
+            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            min_hedge_delay: Duration::from_millis(5),
+        }
+    }
+
+    /// Returns a client for work that nobody waits for: it hedges late, and has its own concurrency limit.
+    pub fn create_low_priority_client(&self) -> Self {
+        Self {
+            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            min_hedge_delay: Duration::from_secs(2),
+            ..self.clone()
+        }
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
+    /// Returns the backend, for single requests from a task on this client's pool.
+    pub fn get_backend(&self) -> &Arc<dyn StoreBackend> {
+        &self.backend
+    }
+
+    /// Returns a time that 90% of small requests stay within.
+    pub fn get_typical_latency(&self) -> Duration {
+        self.latency.lock().get_percentile()
+    }
+
+    pub fn record_latency(&self, latency: Duration) {
+        self.latency.lock().record_latency(latency);
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub async fn get(&self, key: &str, range: Option<Range<u64>>) -> Option<StoredObject> {
+        let size = range.as_ref().map_or(0, |range| range.end - range.start);
+        self.run_hedged("get", key, size, |backend, key| {
+            let range = range.clone();
+            async move { get_if_present(&*backend, &key, range).await }
+        })
+        .await
+    }
+
+    /// Writes an object whose key is unique to the caller.
+    pub async fn put(&self, key: &str, bytes: Bytes) {
+        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
+            let bytes = bytes.clone();
+            async move { backend.put(&key, bytes, PutCondition::None).await }
+        })
+        .await;
+    }
+
+    pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {
+        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
+            let (bytes, condition) = (bytes.clone(), condition.clone());
+            async move { try_put_if(&*backend, &key, bytes, condition).await }
+        })
+        .await
+    }
+
+    pub async fn list(&self, prefix: &str) -> Vec<ObjectEntry> {
+        // A listing may take several requests.
+        let size = 16 * MAX_SAMPLED_BYTES;
+        let mut entries = self
+            .run_hedged("list", prefix, size, |backend, prefix| async move {
+                backend.list(&prefix).await
+            })
+            .await;
+        entries.sort_by(|left, right| left.key.cmp(&right.key));
+        entries
+    }
+
+    pub async fn delete(&self, keys: Vec<String>) {
+        let keys: Arc<[String]> = keys.into();
+        let Some(first_key) = keys.first() else { return };
+        self.run_hedged("delete", first_key, 16 * MAX_SAMPLED_BYTES, |backend, _| {
+            let keys = keys.clone();
+            async move { backend.delete(&keys).await }
+        })
+        .await;
+    }
+
+    /// Starts attempts at growing intervals until one succeeds.
+    async fn run_hedged<T, F>(
+        &self,
+        operation: &'static str,
+        key: &str,
+        size: u64,
+        create_attempt: impl Fn(Arc<dyn StoreBackend>, String) -> F,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let _permit = self.permits.acquire().await;
+        let transfer_time = Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE);
+        let latency = self.get_typical_latency();
+        let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
+        let mut attempt_count = 0u32;
+        loop {
+            if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
+                // The oldest attempt stays, because a slow store may be about to complete it.
+                attempts.remove(1);
+            }
+            let attempt = create_attempt(self.backend.clone(), key.to_owned());
+            attempts.push_back(self.run_attempt(operation, size, attempt).boxed());
+            let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
+            let hedge_delay = backoff.max(self.min_hedge_delay) + transfer_time;
+            attempt_count += 1;
+            let result = {
+                let first_result = pin!(take_first_result(&mut attempts));
+                match select(first_result, self.runtime.sleep(hedge_delay)).await {
+                    Either::Left((result, _)) => Some(result),
+                    Either::Right(_) => None,
+                }
+            };
+            match result {
+                Some(Ok(output)) => return output,
+                Some(Err(error)) if attempt_count > 1 => {
+                    if attempt_count % 64 == 8 {
+                        tracing::warn!(operation, key, attempt_count, %error, "retrying a store request");
+                    }
+                    self.runtime.sleep_with_jitter(backoff.max(Duration::from_millis(5))).await;
+                }
+                Some(Err(_)) => {}
+                None => metrics::counter!("flotilla_store_hedges_total").increment(1),
+            }
+        }
+    }
+
+    async fn run_attempt<T: Send + 'static>(
+        &self,
+        operation: &'static str,
+        size: u64,
+        attempt: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let start_time = self.runtime.get_monotonic_time();
+        metrics::counter!("flotilla_store_requests_total", "operation" => operation).increment(1);
+        let result = self.runtime.run_until_dropped(self.pool, attempt).await;
+        if result.is_err() {
+            metrics::counter!("flotilla_store_errors_total").increment(1);
+        } else if size <= MAX_SAMPLED_BYTES {
+            self.record_latency(self.runtime.get_elapsed_time(start_time));
+        }
+        result
+    }
+}
+
+async fn take_first_result<T>(attempts: &mut VecDeque<BoxFuture<'_, T>>) -> T {
+    poll_fn(|context| {
+        for index in 0..attempts.len() {
+            if let Poll::Ready(result) = attempts[index].poll_unpin(context) {
+                attempts.remove(index);
+                return Poll::Ready(result);
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+async fn get_if_present(
+    backend: &dyn StoreBackend,
+    key: &str,
+    range: Option<Range<u64>>,
+) -> Result<Option<StoredObject>, StoreError> {
+    match backend.get(key, range).await {
+        Err(StoreError::NotFound) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Sends one conditional write, and settles a rejection by reading the key. An error means that the
+/// outcome is still unknown.
+pub async fn try_put_if(
+    backend: &dyn StoreBackend,
+    key: &str,
+    bytes: Bytes,
+    condition: PutCondition,
+) -> Result<PutOutcome, StoreError> {
+    match backend.put(key, bytes.clone(), condition.clone()).await {
+        Err(StoreError::Rejected) => {}
+        result => return result.map(PutOutcome::Stored),
+    }
+    match (get_if_present(backend, key, None).await?, condition) {
+        (Some(object), _) if object.bytes == bytes => Ok(PutOutcome::Stored(object.version)),
+        // In these two cases the condition still holds, so the store reported a race (409).
+        (None, PutCondition::Absent) => Err(StoreError::Rejected),
+        (Some(object), PutCondition::Matches(version)) if object.version == version => {
+            Err(StoreError::Rejected)
+        }
+        (object, _) => Ok(PutOutcome::Superseded(object)),
+    }
+}
