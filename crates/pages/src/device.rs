@@ -18,3 +18,16 @@ impl CacheDevice for File {
         self.write_all_at(bytes, offset)
     }
 }
+
+/// For readers that have no cache directory.
+pub struct NoCacheDevice;
+
+impl CacheDevice for NoCacheDevice {
+    fn read_at(&self, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_at(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}

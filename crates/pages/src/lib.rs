@@ -1,5 +1,21 @@
 //! Multi-version page storage on layers in the object store.
+//!
+//! A `Version` of a database is its changed pages in memory over a stack of layers for each region.
+//! Layers are read in blocks through the memory and disk caches.
 
+mod blocks;
+mod cache;
 mod device;
+mod disk;
+mod layer;
+mod merge;
+mod pack_writer;
+mod reader;
+mod version;
 
-pub use device::CacheDevice;
+pub use cache::{CacheConfig, PageError, PageStore};
+pub use device::{CacheDevice, NoCacheDevice};
+pub use layer::{Layer, Layers, Pack, PackSet};
+pub use merge::LayerUpdate;
+pub use pack_writer::PackWriter;
+pub use version::{Page, Version};

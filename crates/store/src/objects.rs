@@ -28,6 +28,13 @@ pub enum SwapOutcome<T> {
     Superseded(Versioned<T>),
 }
 
+impl<T> SwapOutcome<T> {
+    pub fn into_current(self) -> Versioned<T> {
+        let (Self::Stored(current) | Self::Superseded(current)) = self;
+        current
+    }
+}
+
 pub fn decode_object<T: StoredFormat>(key: &str, bytes: &[u8]) -> Result<T, ObjectError> {
     T::decode(bytes).map_err(|error| ObjectError::Unreadable(key.to_owned(), error))
 }

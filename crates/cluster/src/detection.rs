@@ -1,0 +1,169 @@
+//! Failure detection. Failed pings start a suspicion, and a heartbeat that stands still in the store
+//! confirms it. `journal/failure-detection.md` explains the timings.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use flotilla_format::{IncarnationId, NodeStatus};
+use flotilla_runtime::{Pool, Runtime};
+use futures::future::{Either, join, select};
+
+use crate::heartbeat::HEARTBEAT_INTERVAL;
+use crate::protocol::ControlRequest;
+use crate::{CallError, Cluster, Member};
+
+/// Each node watches this many responsive members that follow it on the ring.
+const WATCHED_MEMBER_COUNT: usize = 3;
+const PING_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// After an outage of the store, nodes recover at different times.
+const SILENCE_AFTER_OUTAGE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum PingResult {
+    Healthy,
+    /// The member answers, but does not reach the store.
+    Unhealthy,
+    Unreachable,
+    Refused,
+    /// The member's process runs another incarnation.
+    Gone,
+}
+
+struct Watch {
+    is_suspected: Arc<AtomicBool>,
+    runtime: Runtime,
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.runtime.cancel();
+    }
+}
+
+impl Cluster {
+    /// Keeps a watch on the next members of the ring. Each suspected one widens the set, so that
+    /// many simultaneous failures are found in a few steps.
+    pub(crate) async fn watch_successors(self: Arc<Self>) {
+        let mut watches: BTreeMap<IncarnationId, Watch> = BTreeMap::new();
+        loop {
+            let change = self.wait_for_change(PING_INTERVAL);
+            let mut previous_watches = std::mem::take(&mut watches);
+            let mut limit = WATCHED_MEMBER_COUNT;
+            for member in self.get_view().get_successors(self.own.incarnation) {
+                let watch = previous_watches.remove(&member.incarnation);
+                let watch = watch.unwrap_or_else(|| self.start_watch(member.clone()));
+                if watch.is_suspected.load(Ordering::Relaxed) {
+                    limit += 2;
+                }
+                watches.insert(member.incarnation, watch);
+                if watches.len() == limit {
+                    break;
+                }
+            }
+            // A suspicion runs to its end, even if the member has dropped out of the set.
+            previous_watches.retain(|incarnation, watch| {
+                watch.is_suspected.load(Ordering::Relaxed)
+                    && !self.get_view().is_sealed(*incarnation)
+            });
+            watches.extend(previous_watches);
+            change.await;
+        }
+    }
+
+    fn start_watch(self: &Arc<Self>, member: Arc<Member>) -> Watch {
+        let watch = Watch { is_suspected: Arc::default(), runtime: self.runtime.create_child() };
+        let task = self.clone().watch_member(member, watch.is_suspected.clone());
+        watch.runtime.spawn(Pool::Foreground, task);
+        watch
+    }
+
+    async fn watch_member(self: Arc<Self>, member: Arc<Member>, is_suspected: Arc<AtomicBool>) {
+        loop {
+            let first_result = self.ping(&member).await;
+            is_suspected.store(first_result != PingResult::Healthy, Ordering::Relaxed);
+            if first_result != PingResult::Healthy && self.investigate(&member, first_result).await
+            {
+                tracing::warn!(address = member.address, symptom = ?first_result, "a member has failed");
+                self.take_over(member.incarnation).await;
+            }
+            self.runtime.sleep(PING_INTERVAL).await;
+        }
+    }
+
+    pub(crate) async fn ping(&self, member: &Member) -> PingResult {
+        let call = self.call_control(member, ControlRequest::Ping);
+        match self.runtime.run_with_timeout(PING_TIMEOUT, call).await {
+            Some(Ok(true)) => PingResult::Healthy,
+            Some(Ok(false)) => PingResult::Unhealthy,
+            Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
+            Some(Err(CallError::Refused)) => PingResult::Refused,
+            Some(Err(CallError::Unknown)) | None => PingResult::Unreachable,
+        }
+    }
+
+    /// Returns whether the member has failed, or else has answered a ping in good health.
+    async fn investigate(&self, member: &Member, first_result: PingResult) -> bool {
+        let keep_pinging = async {
+            let mut result = first_result;
+            while !matches!(result, PingResult::Healthy | PingResult::Gone) {
+                self.runtime.sleep(PING_INTERVAL).await;
+                result = self.ping(member).await;
+            }
+            result == PingResult::Gone
+        };
+        match select(pin!(keep_pinging), pin!(self.wait_for_silence(member, first_result))).await {
+            Either::Left((has_failed, _)) => has_failed,
+            Either::Right(_) => true,
+        }
+    }
+
+    /// Waits until the member's heartbeat has stood still for long enough, or its log is frozen.
+    ///
+    /// Only time counts in which this node's own requests are answered promptly. So an outage of the
+    /// store, or a pause of this node, fences nobody.
+    async fn wait_for_silence(&self, member: &Member, symptom: PingResult) {
+        let mut last_change = None;
+        loop {
+            let send_time = self.runtime.get_monotonic_time();
+            let (heartbeat, status) =
+                join(self.read_heartbeat(member.incarnation), self.read_member(member.incarnation))
+                    .await;
+            if status.is_some_and(|status| status != NodeStatus::Live) {
+                return;
+            }
+            let receive_time = self.runtime.get_monotonic_time();
+            let mut required_silence = match symptom {
+                PingResult::Refused => 2 * HEARTBEAT_INTERVAL,
+                _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
+                _ => 3 * HEARTBEAT_INTERVAL,
+            };
+            required_silence += self.scale_store_latency(2);
+            match &last_change {
+                Some((previous, change_time)) if *previous == heartbeat && self.is_healthy() => {
+                    if send_time >= *change_time + required_silence {
+                        return;
+                    }
+                }
+                _ => {
+                    let has_advanced =
+                        last_change.is_some_and(|(previous, _)| previous != heartbeat);
+                    if has_advanced && symptom != PingResult::Unhealthy {
+                        // The member lives, so the fault is in the network, perhaps on this side.
+                        self.isolation_signal.notify_one();
+                    }
+                    last_change = Some((heartbeat, receive_time));
+                }
+            }
+            self.runtime.sleep(POLL_INTERVAL).await;
+            let max_poll_time = HEARTBEAT_INTERVAL + self.scale_store_latency(5);
+            if self.runtime.get_elapsed_time(send_time) > max_poll_time {
+                last_change = None;
+            }
+        }
+    }
+}

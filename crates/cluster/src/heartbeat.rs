@@ -1,0 +1,73 @@
+//! Shows in the store that this incarnation works. The heartbeat keys are also the member list.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::keys::format_heartbeat_key;
+use flotilla_format::{Heartbeat, IncarnationId, StoredFormat};
+use flotilla_runtime::Pool;
+use flotilla_store::PutCondition;
+
+use crate::Cluster;
+
+/// Each heartbeat is a separate request, so one that stalls doubles a gap at most.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A log that makes no progress for this long, on a store that otherwise works, ends the heartbeats.
+const MAX_LOG_STALL: Duration = Duration::from_secs(2);
+/// How long after a failure of its own a node suspects that the store failed for others too.
+const OUTAGE_MEMORY: Duration = Duration::from_secs(5);
+
+pub(crate) struct StoreHealth {
+    last_success_time: Duration,
+    last_recovery_time: Option<Duration>,
+}
+
+impl StoreHealth {
+    pub fn new(now: Duration) -> Self {
+        Self { last_success_time: now, last_recovery_time: None }
+    }
+}
+
+impl Cluster {
+    pub(crate) async fn write_heartbeats(self: Arc<Self>) {
+        for counter in 0.. {
+            if self.services.log.get_stalled_time() < MAX_LOG_STALL + self.scale_store_latency(8) {
+                self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));
+            }
+            self.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    async fn write_heartbeat(self: Arc<Self>, counter: u64) {
+        let (store, key) =
+            (&self.services.control_store, format_heartbeat_key(self.own.incarnation));
+        let start_time = self.runtime.get_monotonic_time();
+        let put = store.get_backend().put(&key, Heartbeat(counter).encode(), PutCondition::None);
+        if put.await.is_ok() {
+            let (was_healthy, now) = (self.is_healthy(), self.runtime.get_monotonic_time());
+            store.record_latency(now.saturating_sub(start_time));
+            let mut health = self.health.lock();
+            health.last_success_time = now;
+            if !was_healthy {
+                health.last_recovery_time = Some(now);
+            }
+        }
+    }
+
+    /// Returns whether this node's heartbeats reach the store.
+    pub fn is_healthy(&self) -> bool {
+        let silence = self.runtime.get_elapsed_time(self.health.lock().last_success_time);
+        silence < 2 * HEARTBEAT_INTERVAL + self.scale_store_latency(5)
+    }
+
+    pub(crate) fn has_recent_outage(&self) -> bool {
+        let recovery_time = self.health.lock().last_recovery_time;
+        recovery_time.is_some_and(|time| self.runtime.get_elapsed_time(time) < OUTAGE_MEMORY)
+    }
+
+    /// Returns `None` if the heartbeat is missing or unreadable.
+    pub(crate) async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
+        let key = format_heartbeat_key(incarnation);
+        Some(self.services.control_store.read_value(&key).await.ok()?.value)
+    }
+}

@@ -1,0 +1,17 @@
+//! Membership, failure detection and the routing table.
+//!
+//! Everything here affects liveness only. A wrong suspicion or a stale route costs time, because the
+//! log's seal and the manifests' compare-and-swap decide who owns what.
+
+mod cluster;
+mod detection;
+mod heartbeat;
+mod isolation;
+mod membership;
+mod protocol;
+mod takeover;
+mod view;
+
+pub use cluster::{Cluster, ClusterServices};
+pub use protocol::{CallError, Received, encode_reply};
+pub use view::{Member, Route, View};

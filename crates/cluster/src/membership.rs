@@ -1,0 +1,204 @@
+//! Joining, and the exchange of members' states and shards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::keys::{HEARTBEAT_PREFIX, format_node_key, parse_key_id};
+use flotilla_format::{Epoch, IncarnationId, NodeRecord, NodeStatus, ShardId};
+use flotilla_runtime::Pool;
+use futures::future::join_all;
+
+use crate::protocol::{Announcement, ControlRequest};
+use crate::{Cluster, Member, Route};
+
+const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Every interval, a node exchanges announcements with one member, which repairs lost broadcasts.
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+const LISTING_INTERVAL: Duration = Duration::from_secs(5);
+const MIN_RECORD_READ_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Phase {
+    Joining,
+    Accepting,
+    Draining,
+}
+
+impl Cluster {
+    pub(crate) async fn join(self: Arc<Self>) {
+        // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
+        while self.read_heartbeat(self.own.incarnation).await.is_none() {
+            self.runtime.sleep(Duration::from_millis(10)).await;
+        }
+        loop {
+            self.list_members().await;
+            let peers = self.get_peers();
+            join_all(peers.iter().map(|peer| self.exchange_announcements(peer))).await;
+            if self.check_isolation().await == Some(false) {
+                break;
+            }
+            tracing::warn!("this node cannot reach most of its peers, and takes no shards");
+            self.runtime.sleep_with_jitter(Duration::from_millis(250)).await;
+        }
+        self.advance_phase(Phase::Accepting);
+        tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
+        self.runtime.spawn(Pool::Foreground, self.clone().watch_for_isolation());
+        self.runtime.spawn(Pool::Foreground, self.clone().gossip());
+        loop {
+            self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
+            self.list_members().await;
+        }
+    }
+
+    /// Stops accepting shards for good.
+    pub fn begin_drain(self: &Arc<Self>) {
+        self.advance_phase(Phase::Draining);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        *self.phase.lock() == Phase::Draining
+    }
+
+    fn advance_phase(self: &Arc<Self>, next_phase: Phase) {
+        {
+            let mut phase = self.phase.lock();
+            if *phase >= next_phase {
+                return;
+            }
+            *phase = next_phase;
+            let mut state = self.own.state.lock();
+            state.is_accepting = next_phase == Phase::Accepting;
+            state.counter += 1;
+        }
+        self.announce_shards(Vec::new());
+    }
+
+    pub fn set_load(&self, load: u32) {
+        let mut state = self.own.state.lock();
+        state.load = load;
+        state.counter += 1;
+    }
+
+    /// Tells this node's view and all members that this node has claimed `shards`.
+    pub fn announce_shards(self: &Arc<Self>, shards: Vec<(ShardId, Epoch)>) {
+        let announcement = self.create_announcement(shards);
+        self.record_announcement(self.own.incarnation, announcement.clone());
+        self.signal_change();
+        let cluster = self.clone();
+        let request = ControlRequest::Announce(announcement);
+        self.runtime.spawn(Pool::Foreground, async move { cluster.broadcast(request).await });
+    }
+
+    pub(crate) async fn broadcast(&self, request: ControlRequest) {
+        let peers = self.get_peers();
+        let calls = peers.iter().map(|peer| self.call_control::<()>(peer, request.clone()));
+        self.runtime.run_with_timeout(4 * EXCHANGE_TIMEOUT, join_all(calls)).await;
+    }
+
+    /// Brings this node's and `peer`'s view of each other up to date. Returns whether it succeeded.
+    pub async fn exchange_announcements(&self, peer: &Member) -> bool {
+        let call =
+            self.call_control(peer, ControlRequest::Exchange(self.create_full_announcement()));
+        let Some(Ok(announcement)) = self.runtime.run_with_timeout(EXCHANGE_TIMEOUT, call).await
+        else {
+            return false;
+        };
+        self.record_announcement(peer.incarnation, announcement);
+        true
+    }
+
+    fn create_announcement(&self, shards: Vec<(ShardId, Epoch)>) -> Announcement {
+        Announcement { address: self.own.address.clone(), state: *self.own.state.lock(), shards }
+    }
+
+    pub(crate) fn create_full_announcement(&self) -> Announcement {
+        let shards = self.get_view().list_owned_shards(self.own.incarnation);
+        self.create_announcement(shards)
+    }
+
+    pub(crate) fn record_announcement(&self, sender: IncarnationId, announcement: Announcement) {
+        let now = self.runtime.get_monotonic_time();
+        let mut view = self.view.write();
+        let mut is_news = false;
+        if let Some(member) = view.add_member(sender, &announcement.address) {
+            let mut state = member.state.lock();
+            if announcement.state.counter > state.counter {
+                is_news = announcement.state.is_accepting != state.is_accepting;
+                *state = announcement.state;
+            }
+        }
+        for (shard, epoch) in announcement.shards {
+            is_news |= view.record_route(shard, Route { epoch, owner: Some(sender) }, now);
+        }
+        drop(view);
+        if is_news {
+            self.signal_change();
+        }
+    }
+
+    async fn gossip(self: Arc<Self>) {
+        let mut cursor = self.own.incarnation;
+        loop {
+            self.runtime.sleep_with_jitter(GOSSIP_INTERVAL).await;
+            let is_peer = |member: &&Arc<Member>| member.incarnation != self.own.incarnation;
+            let peer = self.get_view().get_successors(cursor).find(is_peer).cloned();
+            cursor = peer.as_ref().map_or(self.own.incarnation, |peer| peer.incarnation);
+            if let Some(peer) = peer
+                && !self.exchange_announcements(&peer).await
+            {
+                self.refresh_member(peer.incarnation).await;
+            }
+        }
+    }
+
+    async fn list_members(&self) {
+        let entries = self.services.sealing_store.list(HEARTBEAT_PREFIX).await;
+        let mut listed: Vec<_> = entries
+            .iter()
+            .filter_map(|entry| parse_key_id(&entry.key))
+            .map(IncarnationId)
+            .collect();
+        let unknown: Vec<_> = {
+            let view = self.get_view();
+            let is_unknown = |id: &_| view.get_member(*id).is_none() && !view.is_sealed(*id);
+            listed.iter().copied().filter(is_unknown).collect()
+        };
+        join_all(unknown.into_iter().map(|incarnation| self.read_member(incarnation))).await;
+        listed.retain(|incarnation| self.get_view().is_sealed(*incarnation));
+        *self.uncollected.lock() = listed;
+    }
+
+    /// Returns the sealed incarnations whose garbage this node should collect. Deleting the heartbeat
+    /// marks one as collected.
+    pub fn get_collection_duties(&self) -> Vec<IncarnationId> {
+        let mut duties = self.uncollected.lock().clone();
+        duties.retain(|target| self.get_view().is_within_rank(self.own.incarnation, target.0, 0));
+        duties
+    }
+
+    /// Learns from the store whether `incarnation` is a member or sealed, unless it was just checked.
+    pub async fn refresh_member(&self, incarnation: IncarnationId) {
+        if let Some(member) = self.get_view().get_member(incarnation) {
+            let now = self.runtime.get_monotonic_time();
+            let last_read = &mut member.contact_times.lock().last_record_read;
+            if last_read.is_some_and(|time| now < time + MIN_RECORD_READ_INTERVAL) {
+                return;
+            }
+            *last_read = Some(now);
+        }
+        self.read_member(incarnation).await;
+    }
+
+    pub(crate) async fn read_member(&self, incarnation: IncarnationId) -> Option<NodeStatus> {
+        let key = format_node_key(incarnation);
+        let record = self.services.control_store.read_value::<NodeRecord>(&key).await;
+        let record =
+            record.inspect_err(|error| tracing::error!(%error, "cannot read a member")).ok()?;
+        if record.value.status == NodeStatus::Sealed {
+            self.record_seal(incarnation);
+        } else {
+            self.view.write().add_member(incarnation, &record.value.peer_address);
+        }
+        Some(record.value.status)
+    }
+}

@@ -1,0 +1,73 @@
+//! Seals a failed member's log and tells the cluster, whose nodes then claim its shards.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::{IncarnationId, NodeStatus};
+use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
+use flotilla_runtime::Pool;
+use flotilla_store::ObjectError;
+
+use crate::Cluster;
+use crate::protocol::ControlRequest;
+
+/// How long a node leaves the sealing to the node that froze the log, which may have died since.
+const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
+const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    pub(crate) async fn take_over(self: &Arc<Self>, target: IncarnationId) {
+        let cluster = self.clone();
+        let takeover = async move {
+            if let Err(error) = cluster.seal_member(target).await {
+                tracing::error!(%target, %error, "cannot seal a failed member");
+                return cluster.runtime.sleep(RETRY_DELAY).await;
+            }
+            cluster.record_seal(target);
+            cluster.broadcast(ControlRequest::Sealed(target)).await;
+        };
+        self.runtime.run_on(Pool::Background, takeover).await;
+    }
+
+    /// Ends this incarnation and seals its log, which spares the peers the wait for its heartbeat.
+    pub fn seal_own_log(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let cluster = self.clone();
+        self.services.sealing_store.get_runtime().run_on(Pool::Background, async move {
+            cluster.runtime.cancel();
+            let (store, own) = (&cluster.services.sealing_store, cluster.own.incarnation);
+            if let Ok(FreezeOutcome::Frozen(record)) = freeze_log(store, own, own).await
+                && seal_log(store, own, own, record).await.is_ok()
+            {
+                cluster.broadcast(ControlRequest::Sealed(own)).await;
+            }
+        })
+    }
+
+    async fn seal_member(&self, target: IncarnationId) -> Result<(), ObjectError> {
+        let (store, own) = (&self.services.sealing_store, self.own.incarnation);
+        let start_time = self.runtime.get_monotonic_time();
+        let record = match freeze_log(store, own, target).await? {
+            FreezeOutcome::Frozen(record) => record,
+            FreezeOutcome::AlreadyFrozen(record) => {
+                let lease = Duration::from_millis(record.value.read_lease_ms);
+                let timeout = SEALER_TIMEOUT + lease + self.scale_store_latency(10);
+                let wait_for_sealer = async {
+                    while self.read_member(target).await != Some(NodeStatus::Sealed) {
+                        self.runtime.sleep(SEALER_POLL_INTERVAL).await;
+                    }
+                };
+                match self.runtime.run_with_timeout(timeout, wait_for_sealer).await {
+                    Some(()) => return Ok(()),
+                    None => record,
+                }
+            }
+        };
+        seal_log(store, own, target, record).await?;
+        let seal_time = self.runtime.get_elapsed_time(start_time);
+        metrics::counter!("flotilla_takeovers_total").increment(1);
+        metrics::gauge!("flotilla_last_takeover_phase_seconds", "phase" => "seal").set(seal_time);
+        tracing::info!(%target, ?seal_time, "sealed a failed member");
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! What one node believes about the members and the owner of each shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::{Epoch, IncarnationId, ShardId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A manifest's ownership fields, as last heard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub epoch: Epoch,
+    pub owner: Option<IncarnationId>,
+}
+
+impl Route {
+    /// Within an epoch, a release follows the claim.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.epoch, self.owner.is_none()) > (other.epoch, other.owner.is_none())
+    }
+}
+
+/// What a member says of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MemberState {
+    /// Orders the states of one member, which may arrive in any order.
+    pub counter: u64,
+    pub is_accepting: bool,
+    /// Requests executed per second.
+    pub load: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct ContactTimes {
+    pub last_request: Duration,
+    pub last_reply: Duration,
+    pub last_record_read: Option<Duration>,
+}
+
+/// An incarnation that is not known to be sealed.
+pub struct Member {
+    pub incarnation: IncarnationId,
+    pub address: String,
+    pub(crate) state: Mutex<MemberState>,
+    pub(crate) contact_times: Mutex<ContactTimes>,
+    pub(crate) sealed: CancellationToken,
+}
+
+impl Member {
+    /// Returns whether the member takes shards: it has joined, and is not draining.
+    pub fn is_accepting(&self) -> bool {
+        self.state.lock().is_accepting
+    }
+
+    pub fn get_load(&self) -> u32 {
+        self.state.lock().load
+    }
+}
+
+pub struct View {
+    members: BTreeMap<IncarnationId, Arc<Member>>,
+    sealed: BTreeSet<IncarnationId>,
+    routes: Vec<Route>,
+    owned_shards: BTreeMap<IncarnationId, BTreeSet<ShardId>>,
+    /// The shards without a known live owner, and since when.
+    orphans: BTreeMap<ShardId, Duration>,
+}
+
+impl View {
+    pub(crate) fn new(shard_count: u32, now: Duration) -> Self {
+        Self {
+            members: BTreeMap::new(),
+            sealed: BTreeSet::new(),
+            routes: vec![Route::default(); shard_count as usize],
+            owned_shards: BTreeMap::new(),
+            orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
+        }
+    }
+
+    pub fn get_member(&self, incarnation: IncarnationId) -> Option<&Arc<Member>> {
+        self.members.get(&incarnation)
+    }
+
+    /// Includes this node.
+    pub fn get_members(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.members.values()
+    }
+
+    /// Returns the other members in ring order, starting after `incarnation`.
+    pub(crate) fn get_successors(
+        &self,
+        incarnation: IncarnationId,
+    ) -> impl Iterator<Item = &Arc<Member>> {
+        let later = self.members.range((Excluded(incarnation), Unbounded));
+        later.chain(self.members.range(..incarnation)).map(|(_, member)| member)
+    }
+
+    pub fn is_sealed(&self, incarnation: IncarnationId) -> bool {
+        self.sealed.contains(&incarnation)
+    }
+
+    pub fn get_route(&self, shard: ShardId) -> Route {
+        self.routes[shard.0 as usize]
+    }
+
+    pub fn get_shard_count(&self, owner: IncarnationId) -> u32 {
+        self.owned_shards.get(&owner).map_or(0, |shards| shards.len() as u32)
+    }
+
+    pub fn get_orphans(&self) -> &BTreeMap<ShardId, Duration> {
+        &self.orphans
+    }
+
+    /// Returns the accepting member that ranks first for `key`, by rendezvous hashing.
+    pub fn find_preferred_member(&self, key: u64) -> Option<&Arc<Member>> {
+        let members = self.get_members().filter(|member| member.is_accepting());
+        members.max_by_key(|member| compute_score(member.incarnation, key))
+    }
+
+    /// Returns whether at most `rank` accepting members rank before `incarnation` for `key`.
+    pub fn is_within_rank(&self, incarnation: IncarnationId, key: u64, rank: usize) -> bool {
+        let score = compute_score(incarnation, key);
+        let mut preceding = self.get_members().filter(|member| {
+            compute_score(member.incarnation, key) > score && member.is_accepting()
+        });
+        preceding.nth(rank).is_none()
+    }
+
+    /// Returns `None` if the incarnation is sealed.
+    pub(crate) fn add_member(
+        &mut self,
+        incarnation: IncarnationId,
+        address: &str,
+    ) -> Option<Arc<Member>> {
+        let create_member = || Member {
+            incarnation,
+            address: address.to_owned(),
+            state: Mutex::default(),
+            contact_times: Mutex::default(),
+            sealed: CancellationToken::new(),
+        };
+        (!self.is_sealed(incarnation)).then(|| {
+            self.members.entry(incarnation).or_insert_with(|| create_member().into()).clone()
+        })
+    }
+
+    /// Returns whether this is news.
+    pub(crate) fn record_seal(&mut self, incarnation: IncarnationId, now: Duration) -> bool {
+        if let Some(member) = self.members.remove(&incarnation) {
+            member.sealed.cancel();
+        }
+        let shards = self.owned_shards.remove(&incarnation).unwrap_or_default();
+        self.orphans.extend(shards.into_iter().map(|shard| (shard, now)));
+        self.sealed.insert(incarnation)
+    }
+
+    /// Returns whether `route` is news.
+    pub(crate) fn record_route(&mut self, shard: ShardId, route: Route, now: Duration) -> bool {
+        let Some(known) = self.routes.get_mut(shard.0 as usize) else { return false };
+        if !route.is_newer_than(known) {
+            return false;
+        }
+        let previous_owner = std::mem::replace(known, route).owner;
+        if let Some(shards) = previous_owner.and_then(|owner| self.owned_shards.get_mut(&owner)) {
+            shards.remove(&shard);
+        }
+        match route.owner.filter(|owner| !self.is_sealed(*owner)) {
+            Some(owner) => {
+                self.owned_shards.entry(owner).or_default().insert(shard);
+                self.orphans.remove(&shard);
+            }
+            None => drop(self.orphans.insert(shard, now)),
+        }
+        true
+    }
+
+    pub(crate) fn list_owned_shards(&self, owner: IncarnationId) -> Vec<(ShardId, Epoch)> {
+        let shards = self.owned_shards.get(&owner).into_iter().flatten();
+        shards.map(|&shard| (shard, self.get_route(shard).epoch)).collect()
+    }
+}
+
+fn compute_score(incarnation: IncarnationId, key: u64) -> u64 {
+    xxh3_64_with_seed(&key.to_le_bytes(), incarnation.0)
+}

@@ -1,0 +1,109 @@
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::{DatabaseId, FormatError, LayerIndex, LayerPage, PackId};
+use flotilla_store::{ObjectError, Store};
+use foldhash::fast::FixedState;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::disk::{Disk, DiskBlock};
+use crate::{CacheDevice, Page};
+
+/// The memory that a cache needs for an entry, apart from its value.
+const ENTRY_OVERHEAD_BYTES: u64 = 96;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PageError {
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("page {0} is in no layer of the database")]
+    Missing(u32),
+    #[error("the object store did not deliver a page within {0:?}")]
+    Timeout(Duration),
+    #[error("the page is not cached")]
+    NotCached,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheConfig {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+/// Includes the page's hash, so that an entry is valid for every version that has that content.
+pub(crate) type PageKey = (DatabaseId, u32, u64);
+/// A pack, and the offset of a layer or block in it.
+pub(crate) type PackPosition = (PackId, u32);
+
+pub(crate) type Cache<K, V> = quick_cache::sync::Cache<K, V, Weigher<V>, FixedState>;
+
+#[derive(Clone)]
+pub(crate) struct Weigher<V>(fn(&V) -> u64);
+
+impl<K, V> Weighter<K, V> for Weigher<V> {
+    fn weight(&self, _key: &K, value: &V) -> u64 {
+        self.0(value) + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The caches of one incarnation, and the store behind them.
+pub struct PageStore {
+    /// On `Pool::Background`.
+    pub(crate) store: Store,
+    pub(crate) pages: Cache<PageKey, Page>,
+    pub(crate) indexes: Cache<PackPosition, Arc<LayerIndex>>,
+    /// Blocks just fetched. It merges concurrent fetches, and stands in for a failing disk.
+    pub(crate) fetched_blocks: Cache<PackPosition, Bytes>,
+    pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
+    pub(crate) disk: Arc<Disk>,
+}
+
+impl PageStore {
+    pub fn new(store: Store, device: Arc<dyn CacheDevice>, config: CacheConfig) -> Arc<Self> {
+        let get_index_size =
+            |index: &Arc<LayerIndex>| (index.0.len() * size_of::<LayerPage>()) as u64;
+        Arc::new(Self {
+            store,
+            pages: create_cache(config.memory_bytes / 8 * 5, 4096, |page| page.len() as u64),
+            indexes: create_cache(config.memory_bytes / 4, 2048, get_index_size),
+            fetched_blocks: create_cache(config.memory_bytes / 8, 64 << 10, |b| b.len() as u64),
+            disk_blocks: create_cache(config.disk_bytes, 128 << 10, |block| block.get_size()),
+            disk: Disk::new(device),
+        })
+    }
+
+    /// Returns the bytes in use in memory and on disk.
+    pub fn get_usage(&self) -> CacheConfig {
+        CacheConfig {
+            memory_bytes: self.pages.weight()
+                + self.indexes.weight()
+                + self.fetched_blocks.weight(),
+            disk_bytes: self.disk_blocks.weight(),
+        }
+    }
+}
+
+fn create_cache<K: Eq + Hash, V: Clone>(
+    capacity_bytes: u64,
+    typical_entry_bytes: u64,
+    get_size: fn(&V) -> u64,
+) -> Cache<K, V> {
+    // The shard count is explicit so that eviction does not depend on the machine.
+    let options = OptionsBuilder::new()
+        .shards((capacity_bytes >> 22).clamp(1, 32) as usize)
+        .weight_capacity(capacity_bytes)
+        .estimated_items_capacity((capacity_bytes / typical_entry_bytes).max(1) as usize)
+        .build()
+        .expect("all required cache options are set");
+    Cache::with_options(
+        options,
+        Weigher(get_size),
+        FixedState::default(),
+        DefaultLifecycle::default(),
+    )
+}

@@ -1,0 +1,91 @@
+//! Allocates space in the cache file. The file is never synced, and its content is never trusted.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::CacheDevice;
+
+const SLOT_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+struct Slots {
+    free: Vec<u32>,
+    allocated_count: u32,
+}
+
+pub(crate) struct Disk {
+    device: Arc<dyn CacheDevice>,
+    slots: Mutex<Slots>,
+}
+
+/// Bytes on the disk, whose slots are freed on drop.
+pub(crate) struct DiskBlock {
+    disk: Arc<Disk>,
+    slots: Box<[u32]>,
+}
+
+impl Disk {
+    pub fn new(device: Arc<dyn CacheDevice>) -> Arc<Self> {
+        Arc::new(Self { device, slots: Mutex::default() })
+    }
+
+    pub fn write_block(self: &Arc<Self>, bytes: &[u8]) -> io::Result<DiskBlock> {
+        let slots = bytes.chunks(SLOT_BYTES).map(|_| self.allocate_slot()).collect();
+        let block = DiskBlock { disk: self.clone(), slots };
+        for (chunk, &slot) in bytes.chunks(SLOT_BYTES).zip(&block.slots) {
+            self.device.write_at(chunk, get_slot_offset(slot))?;
+        }
+        Ok(block)
+    }
+
+    /// The most recently freed slot is used first, since it is likely still in the kernel's cache.
+    fn allocate_slot(&self) -> u32 {
+        let mut slots = self.slots.lock();
+        slots.free.pop().unwrap_or_else(|| {
+            slots.allocated_count += 1;
+            slots.allocated_count - 1
+        })
+    }
+}
+
+fn get_slot_offset(slot: u32) -> u64 {
+    u64::from(slot) * SLOT_BYTES as u64
+}
+
+impl DiskBlock {
+    pub fn get_size(&self) -> u64 {
+        (self.slots.len() * SLOT_BYTES) as u64
+    }
+
+    /// Fills `buffer` with the bytes at `offset` in the block.
+    pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        for (index, within_slot, within_buffer) in split_range(offset, buffer.len(), SLOT_BYTES) {
+            let position = get_slot_offset(self.slots[index]) + within_slot.start as u64;
+            self.disk.device.read_at(&mut buffer[within_buffer], position)?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for DiskBlock {
+    fn drop(&mut self) {
+        self.disk.slots.lock().free.extend(self.slots.iter().rev());
+    }
+}
+
+/// Splits `length` bytes at `offset` into units of `unit_bytes`. Returns each unit's index, the
+/// range within that unit, and the range within the `length` bytes.
+pub(crate) fn split_range(
+    offset: usize,
+    length: usize,
+    unit_bytes: usize,
+) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
+    (offset / unit_bytes..(offset + length).div_ceil(unit_bytes)).map(move |index| {
+        let unit_start = index * unit_bytes;
+        let (start, end) = (offset.max(unit_start), (offset + length).min(unit_start + unit_bytes));
+        (index, start - unit_start..end - unit_start, start - offset..end - offset)
+    })
+}

@@ -1,0 +1,141 @@
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use flotilla_format::{DatabaseId, FormatError, PageDiff, REGION_BYTES};
+use imbl::OrdMap;
+
+use crate::Layers;
+
+pub type Page = Arc<[u8]>;
+
+#[derive(Clone)]
+pub(crate) enum PageContent {
+    Image(Page),
+    /// Replayed changes to the page in the layers. They are applied on the first read, so that a
+    /// takeover fetches no page.
+    Diffs(Arc<Vec<PageDiff>>),
+}
+
+#[derive(Clone)]
+pub(crate) struct ChangedPage {
+    pub transaction_id: u64,
+    pub content: PageContent,
+}
+
+/// One state of a database. A clone is cheap, and is not affected by changes to the original.
+///
+/// Every page up to `page_count` is in `changed_pages`, or else in the newest layer that has it.
+#[derive(Clone)]
+pub struct Version {
+    pub database_id: DatabaseId,
+    pub transaction_id: u64,
+    pub page_size: u32,
+    pub page_count: u32,
+    pub layers: Layers,
+    pub(crate) changed_pages: OrdMap<u32, ChangedPage>,
+}
+
+impl Version {
+    pub fn new(
+        database_id: DatabaseId,
+        transaction_id: u64,
+        page_size: u32,
+        page_count: u32,
+        layers: Layers,
+    ) -> Self {
+        let changed_pages = OrdMap::new();
+        Self { database_id, transaction_id, page_size, page_count, layers, changed_pages }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        u64::from(self.page_count) * u64::from(self.page_size)
+    }
+
+    /// Returns the memory that pages which are not in layers take at most.
+    pub fn get_changed_bytes(&self) -> u64 {
+        self.changed_pages.len() as u64 * u64::from(self.page_size)
+    }
+
+    pub fn get_region_count(&self) -> u32 {
+        self.page_count.div_ceil(REGION_BYTES / self.page_size)
+    }
+
+    pub(crate) fn get_region(&self, page_number: u32) -> u32 {
+        (page_number - 1) / (REGION_BYTES / self.page_size)
+    }
+
+    /// `region` must be below the region count.
+    pub(crate) fn get_region_pages(&self, region: u32) -> RangeInclusive<u32> {
+        let region_page_count = REGION_BYTES / self.page_size;
+        let first = region * region_page_count + 1;
+        first..=self.page_count.min(first.saturating_add(region_page_count - 1))
+    }
+
+    /// Adds zeros to `pages` for every new page that SQLite has not written, such as a free page.
+    /// Otherwise a layer could show what that page held before a truncation.
+    pub fn fill_unwritten_pages(&self, page_count: u32, pages: &mut BTreeMap<u32, Page>) {
+        for page_number in self.page_count + 1..=page_count {
+            pages.entry(page_number).or_insert_with(|| self.create_zero_page());
+        }
+    }
+
+    /// Applies the next transaction, whose `pages` include all new pages.
+    pub fn apply_pages(&mut self, page_count: u32, pages: BTreeMap<u32, Page>) {
+        self.begin_transaction(page_count);
+        for (page_number, page) in pages {
+            self.set_page(page_number, PageContent::Image(page));
+        }
+    }
+
+    /// Applies the next transaction from its log record.
+    pub fn apply_diffs(
+        &mut self,
+        page_count: u32,
+        diffs: Vec<PageDiff>,
+    ) -> Result<(), FormatError> {
+        self.begin_transaction(page_count);
+        for diff in diffs {
+            let page_number = diff.page_number;
+            let previous = self.changed_pages.remove(&page_number).map(|page| page.content);
+            let mut content = match previous {
+                _ if !diff.has_base => PageContent::Image(self.create_zero_page()),
+                Some(content) => content,
+                None => PageContent::Diffs(Arc::default()),
+            };
+            match &mut content {
+                PageContent::Image(page) => diff.apply(Arc::make_mut(page))?,
+                PageContent::Diffs(diffs) => Arc::make_mut(diffs).push(diff),
+            }
+            self.set_page(page_number, content);
+        }
+        Ok(())
+    }
+
+    /// Returns the same state on `layers`, which hold all changes up to `transaction_id`.
+    pub fn rebase(&self, transaction_id: u64, layers: Layers) -> Self {
+        let mut rebased = Self { layers, changed_pages: OrdMap::new(), ..*self };
+        if self.transaction_id > transaction_id {
+            let later = self.changed_pages.iter().filter(|p| p.1.transaction_id > transaction_id);
+            rebased.changed_pages.extend(later.map(|(number, page)| (*number, page.clone())));
+        }
+        rebased
+    }
+
+    fn begin_transaction(&mut self, page_count: u32) {
+        self.transaction_id += 1;
+        if page_count < self.page_count {
+            self.changed_pages = self.changed_pages.split(&(page_count + 1)).0;
+        }
+        self.page_count = page_count;
+    }
+
+    fn set_page(&mut self, page_number: u32, content: PageContent) {
+        let transaction_id = self.transaction_id;
+        self.changed_pages.insert(page_number, ChangedPage { transaction_id, content });
+    }
+
+    fn create_zero_page(&self) -> Page {
+        std::iter::repeat_n(0, self.page_size as usize).collect()
+    }
+}

@@ -1,0 +1,173 @@
+//! The commit path: from changed pages to a log entry, and the wait for its durability.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_format::{
+    BlobRef, Change, DatabaseId, DatabaseName, Lsn, PageDiff, Payload, Receipt, ReceiptKey, Record,
+};
+use flotilla_pages::{Page, Version};
+use flotilla_runtime::Pool;
+use tokio::sync::oneshot;
+
+use crate::database::{Database, UnloggedCommit};
+use crate::shard::ShardState;
+use crate::{Shard, ShardError};
+
+/// The number of pages that take about 100 µs to compare.
+const PAGES_PER_YIELD: usize = 64;
+
+pub struct Commit {
+    pub base_transaction_id: u64,
+    pub page_count: u32,
+    pub pages: BTreeMap<u32, Page>,
+    pub receipt: Option<Receipt>,
+}
+
+/// Resolves when the commit enters the log, from where it is never withdrawn.
+pub struct CommitTicket(oneshot::Receiver<Lsn>);
+
+impl Shard {
+    /// Makes `commit` the latest version of the database. Call it from a blocking job that holds the
+    /// database's write lock.
+    pub fn commit(
+        self: &Arc<Self>,
+        name: &DatabaseName,
+        database_id: DatabaseId,
+        Commit { base_transaction_id, page_count, mut pages, receipt }: Commit,
+    ) -> Result<CommitTicket, ShardError> {
+        let base = self.get_latest_version(name, database_id)?;
+        assert_eq!(base.transaction_id, base_transaction_id, "{name} had two writers");
+        base.fill_unwritten_pages(page_count, &mut pages);
+        let unix_time_ms = self.context.get_unix_time_ms();
+        let diffs = self.compute_diffs(&base, &pages);
+        let change = Change::Commit { transaction_id: base_transaction_id + 1, page_count, diffs };
+        let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
+        let bytes = record.encode();
+        let mut version = Version::clone(&base);
+        version.apply_pages(page_count, pages);
+        let page_bytes = version.get_changed_bytes().saturating_sub(base.get_changed_bytes());
+        let backlog_bytes = bytes.len() as u64 + page_bytes;
+
+        let mut state = self.lock_if_serving()?;
+        let database = state.get_database(name, database_id)?;
+        let latest = database.get_latest_version();
+        if !Arc::ptr_eq(latest, &base) {
+            // A snapshot has finished in the meantime.
+            version = version.rebase(database.layers_transaction_id, latest.layers.clone());
+        }
+        let payload = self.context.log.create_payload(&bytes);
+        let (lsn_sender, lsn_receiver) = oneshot::channel();
+        self.context.backlog.add(backlog_bytes);
+        database.unlogged.push_back(UnloggedCommit {
+            version: Arc::new(version),
+            is_uploading: matches!(payload, Payload::Blob(_)),
+            payload: payload.clone(),
+            receipt: record.receipt,
+            unix_time_ms,
+            record_bytes: bytes.len() as u64,
+            backlog_bytes,
+            lsn_sender,
+        });
+        self.log_ready_commits(&mut state, name);
+        drop(state);
+        if let Payload::Blob(blob) = payload {
+            let upload = self.clone().upload_commit(record.name, database_id, blob, bytes);
+            self.context.runtime.spawn(Pool::Background, upload);
+        }
+        Ok(CommitTicket(lsn_receiver))
+    }
+
+    /// Waits until the commit is durable. After an error, the commit has had no effect.
+    pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<(), ShardError> {
+        let lsn = ticket.0.await.map_err(|_| ShardError::Stopped)?;
+        self.context.log.wait_until_durable(lsn).await;
+        Ok(())
+    }
+
+    /// Waits until a transaction that a request has read is durable.
+    pub async fn wait_for_transaction(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        transaction_id: u64,
+    ) -> Result<(), ShardError> {
+        loop {
+            let signal = self.unlogged_signal.notified();
+            let lsn = self.lock_if_serving()?.get_database(name, id)?.find_lsn(transaction_id);
+            match lsn {
+                Some(lsn) => {
+                    self.context.log.wait_until_durable(lsn).await;
+                    return Ok(());
+                }
+                None => signal.await,
+            }
+        }
+    }
+
+    /// A page whose base is not cached is logged whole, since a fetch would cost a round trip.
+    fn compute_diffs(&self, base: &Version, pages: &BTreeMap<u32, Page>) -> Vec<PageDiff> {
+        let diffs = pages.iter().enumerate().map(|(index, (&page_number, page))| {
+            if (index + 1).is_multiple_of(PAGES_PER_YIELD) {
+                self.context.runtime.yield_blocking();
+            }
+            let base_page = self.context.page_store.read_cached_page(base, page_number);
+            PageDiff::compute(page_number, base_page.as_deref(), page)
+        });
+        diffs.collect()
+    }
+
+    async fn upload_commit(
+        self: Arc<Self>,
+        name: DatabaseName,
+        id: DatabaseId,
+        blob: BlobRef,
+        record_bytes: Bytes,
+    ) {
+        self.context.log.upload_blob(blob, record_bytes).await;
+        let mut state = self.state.lock();
+        let Ok(database) = state.get_database(&name, id) else { return };
+        for commit in &mut database.unlogged {
+            commit.is_uploading &= commit.payload != Payload::Blob(blob);
+        }
+        self.log_ready_commits(&mut state, &name);
+        self.unlogged_signal.notify_waiters();
+    }
+
+    /// Appends the database's commits to the log, in order, up to the first that is still uploading.
+    fn log_ready_commits(&self, state: &mut ShardState, name: &DatabaseName) {
+        let ShardState { contents, positions, .. } = state;
+        let Some(database) = contents.databases.get_mut(name) else { return };
+        database.get_durable_version(self.context.log.get_durable_lsn());
+        while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
+            contents.sequence += 1;
+            let lsn = self.append_entry(positions, contents.sequence, commit.payload);
+            contents.backlog_bytes += commit.backlog_bytes;
+            database.backlog_bytes += commit.backlog_bytes;
+            database.metadata.last_commit_at_ms = commit.unix_time_ms;
+            database.metadata.written_bytes += commit.record_bytes;
+            database.add_logged_version(lsn, commit.version);
+            if let Some(receipt) = commit.receipt {
+                if let ReceiptKey::Forwarded { sender, .. } = receipt.key {
+                    let first_open_id = self.context.senders.get_first_open_id(sender);
+                    contents.receipts.remove_completed(sender, first_open_id);
+                }
+                contents.receipts.insert(receipt);
+            }
+            commit.lsn_sender.send(lsn).unwrap_or_default();
+            metrics::counter!("flotilla_commits_total").increment(1);
+        }
+    }
+
+    /// Withdraws the commits that are not in the log. Their requests fail with `ShardError::Stopped`.
+    pub(crate) fn drop_unlogged_commits(&self, database: &mut Database) {
+        for commit in database.unlogged.drain(..) {
+            self.context.backlog.subtract(commit.backlog_bytes);
+            if let Payload::Blob(blob) = commit.payload {
+                self.context.log.discard_blob(blob);
+            }
+        }
+        self.unlogged_signal.notify_waiters();
+    }
+}

@@ -1,0 +1,134 @@
+//! The databases of a shard, and how a manifest and log records produce them.
+
+use std::collections::BTreeMap;
+
+use flotilla_format::{
+    Change, DatabaseMetadata, DatabaseName, FormatError, LogEntry, Manifest, Payload, Record,
+    Sequence,
+};
+use flotilla_log::read_record_bytes;
+use flotilla_pages::{PackSet, PageError, Version};
+use flotilla_store::Store;
+use futures::{StreamExt, stream};
+
+use crate::database::Database;
+use crate::receipts::Receipts;
+
+const MAX_CONCURRENT_BLOB_READS: usize = 32;
+
+pub(crate) struct ShardContents {
+    /// The last record applied.
+    pub sequence: Sequence,
+    pub databases: BTreeMap<DatabaseName, Database>,
+    pub receipts: Receipts,
+    /// The share of the node's backlog from logged records, those of deleted databases included.
+    pub backlog_bytes: u64,
+}
+
+impl ShardContents {
+    /// Loads the snapshot in `manifest` and replays `entries`, which may come in any order and may
+    /// start before the checkpoint. It fetches no page. Call it on `Pool::Background`.
+    pub async fn load(
+        store: &Store,
+        packs: &PackSet,
+        manifest: &Manifest,
+        mut entries: Vec<LogEntry>,
+    ) -> Result<Self, PageError> {
+        let mut contents = Self::load_snapshot(packs, manifest);
+        entries.retain(|entry| entry.sequence > manifest.checkpoint);
+        entries.sort_by_key(|entry| entry.sequence);
+        let blobs: Vec<_> = (entries.iter().map(|entry| entry.payload.clone()))
+            .filter(|payload| matches!(payload, Payload::Blob(_)))
+            .collect();
+        let mut blobs = stream::iter(blobs)
+            .map(|payload| async move { read_record_bytes(store, &payload).await })
+            .buffered(MAX_CONCURRENT_BLOB_READS);
+        for entry in entries {
+            let expected = contents.sequence + 1;
+            if entry.sequence != expected {
+                let cause = format!("the log has record {}, expected {expected}", entry.sequence);
+                return Err(FormatError::Corrupt(cause).into());
+            }
+            let bytes = match entry.payload {
+                Payload::Inline(bytes) => bytes,
+                Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
+            };
+            contents.apply_record(packs, Record::decode(&bytes)?, bytes.len() as u64)?;
+        }
+        Ok(contents)
+    }
+
+    fn load_snapshot(packs: &PackSet, manifest: &Manifest) -> Self {
+        for &(id, size) in &manifest.pack_sizes {
+            packs.register_pack(id, size);
+        }
+        let databases = manifest.databases.iter().map(|entry| {
+            let layers = entry.layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+            let (id, transaction_id) = (entry.metadata.id, entry.transaction_id);
+            let version =
+                Version::new(id, transaction_id, entry.page_size, entry.page_count, layers);
+            (entry.name.clone(), Database::new(entry.metadata, version))
+        });
+        let mut receipts = Receipts::default();
+        manifest.receipts.iter().for_each(|receipt| receipts.insert(receipt.clone()));
+        let databases = databases.collect();
+        Self { sequence: manifest.checkpoint, databases, receipts, backlog_bytes: 0 }
+    }
+
+    /// Applies the next record. The owner's own commits take the shorter path of `Shard::commit`.
+    pub fn apply_record(
+        &mut self,
+        packs: &PackSet,
+        record: Record,
+        record_bytes: u64,
+    ) -> Result<(), FormatError> {
+        let Record { name, database_id, unix_time_ms, change, receipt } = record;
+        self.sequence += 1;
+        self.backlog_bytes += record_bytes;
+        if let Some(receipt) = receipt {
+            self.receipts.insert(receipt);
+        }
+        let sequence = self.sequence;
+        let report = |cause: &str| {
+            FormatError::Corrupt(format!("record {sequence} for database {name}: {cause}"))
+        };
+        match (change, self.databases.get_mut(&name)) {
+            (Change::Create { settings, page_size, page_count, layers }, None) => {
+                let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+                packs.retain_until_checkpoint(&layers, sequence);
+                let metadata = DatabaseMetadata {
+                    id: database_id,
+                    settings,
+                    created_at_ms: unix_time_ms,
+                    last_commit_at_ms: unix_time_ms,
+                    written_bytes: 0,
+                };
+                let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
+                self.databases.insert(name, Database::new(metadata, version));
+            }
+            (Change::Create { .. }, Some(_)) => return Err(report("it already exists")),
+            (_, None) => return Err(report("it does not exist")),
+            (_, Some(database)) if database.metadata.id != database_id => {
+                return Err(report("it has another id"));
+            }
+            (Change::Configure { settings }, Some(database)) => {
+                database.metadata.settings = settings;
+            }
+            (Change::Delete, Some(_)) => drop(self.databases.remove(&name)),
+            (Change::Commit { transaction_id, page_count, diffs }, Some(database)) => {
+                let version = database.get_version_for_replay();
+                if transaction_id != version.transaction_id + 1 {
+                    return Err(report("the previous transaction is missing"));
+                }
+                let previous_bytes = version.get_changed_bytes();
+                version.apply_diffs(page_count, diffs)?;
+                let page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);
+                self.backlog_bytes += page_bytes;
+                database.backlog_bytes += record_bytes + page_bytes;
+                database.metadata.last_commit_at_ms = unix_time_ms;
+                database.metadata.written_bytes += record_bytes;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! The state of one database on its owner.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
+use flotilla_pages::{Layers, Version};
+use tokio::sync::oneshot;
+
+/// A database's metadata and latest version, which may not be durable yet.
+#[derive(Clone)]
+pub struct DatabaseView {
+    pub metadata: DatabaseMetadata,
+    pub version: Arc<Version>,
+}
+
+/// A commit that has no position in the log yet, because its blob or an earlier one is uploading.
+pub(crate) struct UnloggedCommit {
+    pub version: Arc<Version>,
+    pub payload: Payload,
+    pub is_uploading: bool,
+    pub receipt: Option<Receipt>,
+    pub unix_time_ms: u64,
+    pub record_bytes: u64,
+    pub backlog_bytes: u64,
+    pub lsn_sender: oneshot::Sender<Lsn>,
+}
+
+/// The versions of a database are, from oldest to newest: `durable`, `logged`, `unlogged`.
+pub(crate) struct Database {
+    /// As of the last logged record.
+    pub metadata: DatabaseMetadata,
+    durable: Arc<Version>,
+    logged: VecDeque<(Lsn, Arc<Version>)>,
+    pub unlogged: VecDeque<UnloggedCommit>,
+    /// The record that created or last configured the database.
+    pub metadata_lsn: Lsn,
+    /// The layers of the stored snapshot, and the last transaction in them.
+    pub layers: Layers,
+    pub layers_transaction_id: u64,
+    /// The share of the node's backlog from logged records.
+    pub backlog_bytes: u64,
+}
+
+impl Database {
+    pub fn new(metadata: DatabaseMetadata, version: Version) -> Self {
+        Self {
+            metadata,
+            layers_transaction_id: version.transaction_id,
+            layers: version.layers.clone(),
+            durable: Arc::new(version),
+            logged: VecDeque::new(),
+            unlogged: VecDeque::new(),
+            metadata_lsn: 0,
+            backlog_bytes: 0,
+        }
+    }
+
+    pub fn get_view(&self) -> DatabaseView {
+        DatabaseView { metadata: self.metadata, version: self.get_latest_version().clone() }
+    }
+
+    pub fn get_latest_version(&self) -> &Arc<Version> {
+        self.unlogged.back().map_or(self.get_logged_version(), |commit| &commit.version)
+    }
+
+    pub fn get_logged_version(&self) -> &Arc<Version> {
+        self.logged.back().map_or(&self.durable, |(_, version)| version)
+    }
+
+    /// Also frees the versions before the result.
+    pub fn get_durable_version(&mut self, durable_lsn: Lsn) -> &Arc<Version> {
+        while let Some((_, version)) = self.logged.pop_front_if(|(lsn, _)| *lsn <= durable_lsn) {
+            self.durable = version;
+        }
+        if self.logged.is_empty() && self.logged.capacity() > 8 {
+            self.logged.shrink_to_fit();
+        }
+        &self.durable
+    }
+
+    /// For replay, which happens before any commit.
+    pub fn get_version_for_replay(&mut self) -> &mut Version {
+        Arc::make_mut(&mut self.durable)
+    }
+
+    pub fn add_logged_version(&mut self, lsn: Lsn, version: Arc<Version>) {
+        self.logged.push_back((lsn, version));
+    }
+
+    /// Returns an LSN whose durability implies that of `transaction_id`, or `None` if that
+    /// transaction is not in the log yet.
+    pub fn find_lsn(&self, transaction_id: u64) -> Option<Lsn> {
+        match transaction_id.checked_sub(self.durable.transaction_id + 1) {
+            Some(index) => self.logged.get(index as usize).map(|(lsn, _)| *lsn),
+            None => Some(0),
+        }
+    }
+
+    pub fn get_unlogged_bytes(&self) -> u64 {
+        self.unlogged.iter().map(|commit| commit.backlog_bytes).sum()
+    }
+
+    /// Moves the latest version onto `layers` and returns its predecessor. Older versions keep their
+    /// layers until they are freed, which happens within a store round trip.
+    pub fn rebase(&mut self, transaction_id: u64, layers: Layers) -> Arc<Version> {
+        self.layers = layers.clone();
+        self.layers_transaction_id = transaction_id;
+        let latest = match (self.unlogged.back_mut(), self.logged.back_mut()) {
+            (Some(commit), _) => &mut commit.version,
+            (None, Some((_, version))) => version,
+            (None, None) => &mut self.durable,
+        };
+        let rebased = Arc::new(latest.rebase(transaction_id, layers));
+        std::mem::replace(latest, rebased)
+    }
+}

@@ -1,0 +1,118 @@
+//! Reads a cluster's data from the bucket alone, without a node and without writing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key, format_node_key};
+use flotilla_format::{
+    ClusterRecord, DatabaseName, IncarnationId, LogEntry, Manifest, NodeRecord, NodeStatus,
+    SectionRef, ShardId,
+};
+use flotilla_log::{read_sections, read_unsealed_entries};
+use flotilla_pages::{CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version};
+use flotilla_store::{ObjectError, Store};
+use tokio::sync::Mutex;
+
+use crate::DatabaseView;
+use crate::claim::inherit_sections;
+use crate::contents::ShardContents;
+use crate::sections::FetchedSections;
+
+/// How often a shard is read before an error counts: a running owner deletes objects meanwhile.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+
+/// The records of one incarnation that may not be in snapshots.
+struct OwnerLog {
+    sections: BTreeMap<ShardId, Vec<SectionRef>>,
+    unsealed_entries: Vec<LogEntry>,
+}
+
+/// Use it on `Pool::Background`. A read shows every commit that was acknowledged before `open`.
+pub struct BucketReader {
+    pub shard_count: u32,
+    store: Store,
+    page_store: Arc<PageStore>,
+    logs: Mutex<BTreeMap<IncarnationId, Arc<OwnerLog>>>,
+}
+
+impl BucketReader {
+    pub async fn open(store: Store) -> Result<Self, ObjectError> {
+        let shard_count = store.read_value::<ClusterRecord>(CLUSTER_KEY).await?.value.shard_count;
+        let cache_config = CacheConfig { memory_bytes: 256 << 20, disk_bytes: 0 };
+        let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
+        Ok(Self { shard_count, store, page_store, logs: Mutex::default() })
+    }
+
+    /// Returns the databases of `shard`. It checks the manifest and every record after the checkpoint.
+    pub async fn read_shard(
+        &self,
+        shard: ShardId,
+    ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match self.try_read_shard(shard).await {
+                Ok(Some(databases)) => return Ok(databases),
+                Ok(None) => {}
+                Err(_) => self.logs.lock().await.clear(),
+            }
+        }
+        let key = format_manifest_key(shard);
+        let cause = flotilla_format::FormatError::Corrupt("it changes during every read".into());
+        self.try_read_shard(shard).await?.ok_or(ObjectError::Unreadable(key, cause).into())
+    }
+
+    /// Returns one region of the database file, and checks every page of its layers.
+    pub async fn read_region(&self, version: &Version, region: u32) -> Result<Vec<u8>, PageError> {
+        self.page_store.read_region(version, region).await
+    }
+
+    /// Returns `None` if the manifest changed during the read.
+    async fn try_read_shard(
+        &self,
+        shard: ShardId,
+    ) -> Result<Option<BTreeMap<DatabaseName, DatabaseView>>, PageError> {
+        let key = format_manifest_key(shard);
+        let mut manifest = self.store.read_value::<Manifest>(&key).await?.value;
+        let mut entries = Vec::new();
+        if let Some(owner) = manifest.owner {
+            let log = self.read_log(owner).await?;
+            inherit_sections(&mut manifest, log.sections.get(&shard));
+            entries.extend(log.unsealed_entries.iter().filter(|e| e.shard == shard).cloned());
+            if self.store.read_value::<Manifest>(&key).await?.value.version != manifest.version {
+                return Ok(None);
+            }
+        }
+        let sections = FetchedSections::fetch(&self.store, manifest.inherited.clone()).await;
+        entries.extend(sections.decode()?);
+        let packs = PackSet::new(shard, self.page_store.clone());
+        let contents = ShardContents::load(&self.store, &packs, &manifest, entries).await?;
+        let databases = contents.databases.into_iter();
+        Ok(Some(databases.map(|(name, database)| (name, database.get_view())).collect()))
+    }
+
+    async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
+        let mut logs = self.logs.lock().await;
+        let key = format_node_key(owner);
+        while !logs.contains_key(&owner) {
+            let record = self.store.read_value::<NodeRecord>(&key).await?.value;
+            let log = self.try_read_log(owner, record.clone()).await;
+            // A change of the record lets its owner delete slots, which would look like the log's end.
+            if self.store.read_value::<NodeRecord>(&key).await?.value == record {
+                logs.insert(owner, Arc::new(log?));
+            }
+        }
+        Ok(logs[&owner].clone())
+    }
+
+    async fn try_read_log(
+        &self,
+        owner: IncarnationId,
+        record: NodeRecord,
+    ) -> Result<OwnerLog, ObjectError> {
+        let sections = read_sections(&self.store, owner, &record).await?;
+        let unsealed_entries = match record.status {
+            NodeStatus::Sealed => Vec::new(),
+            _ => read_unsealed_entries(&self.store, owner, &record).await?,
+        };
+        Ok(OwnerLog { sections, unsealed_entries })
+    }
+}

@@ -1,0 +1,24 @@
+//! The shards that one incarnation owns: commits, snapshots, claims and garbage collection.
+
+mod backlog;
+mod claim;
+mod collection;
+mod commit;
+mod contents;
+mod context;
+mod database;
+pub mod inspect;
+mod receipts;
+mod scheduler;
+mod sections;
+mod shard;
+mod snapshot;
+
+pub use claim::{ClaimOutcome, claim_shards};
+pub use collection::collect_sealed_log;
+pub use commit::{Commit, CommitTicket};
+pub use context::{ShardConfig, ShardContext};
+pub use database::DatabaseView;
+pub use receipts::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES};
+pub use scheduler::OwnedShards;
+pub use shard::{NewDatabase, Shard, ShardError};

@@ -1,0 +1,112 @@
+//! Receipts make a repeated request return its first result instead of running again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_format::keys::format_node_key;
+use flotilla_format::{DatabaseId, IncarnationId, NodeRecord, NodeStatus, Receipt, ReceiptKey};
+use flotilla_store::Store;
+use parking_lot::RwLock;
+
+pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
+/// The limit on one database's receipts for `Idempotency-Key`.
+pub const MAX_CLIENT_RECEIPT_BYTES: u64 = 8 << 20;
+/// The age at which a forwarded request's receipt suggests that its sender is gone.
+const STALE_RECEIPT_AGE: Duration = Duration::from_secs(10);
+
+/// For each node that forwards requests, the id below which it will repeat none.
+#[derive(Default)]
+pub struct SenderProgress(RwLock<BTreeMap<IncarnationId, u64>>);
+
+impl SenderProgress {
+    pub fn get_first_open_id(&self, sender: IncarnationId) -> u64 {
+        self.0.read().get(&sender).copied().unwrap_or(0)
+    }
+
+    pub fn record_progress(&self, sender: IncarnationId, first_open_id: u64) {
+        let mut progress = self.0.write();
+        let known_id = progress.entry(sender).or_default();
+        *known_id = first_open_id.max(*known_id);
+    }
+
+    /// Reads the node record of `sender`. The receipts of a sender that is not live may be dropped,
+    /// so a repeated request without a receipt may run only if this returns true.
+    pub async fn check_sender_is_live(&self, store: &Store, sender: IncarnationId) -> bool {
+        if self.get_first_open_id(sender) == u64::MAX {
+            return false;
+        }
+        let record = store.read_value::<NodeRecord>(&format_node_key(sender)).await;
+        let status = record.map(|record| record.value.status);
+        if matches!(status, Ok(NodeStatus::Sealing | NodeStatus::Sealed)) {
+            self.record_progress(sender, u64::MAX);
+        }
+        matches!(status, Ok(NodeStatus::Live))
+    }
+}
+
+/// The receipts of one shard.
+#[derive(Default)]
+pub(crate) struct Receipts {
+    receipts: BTreeMap<ReceiptKey, Receipt>,
+    client_bytes: BTreeMap<DatabaseId, u64>,
+}
+
+impl Receipts {
+    pub fn get(&self, key: &ReceiptKey) -> Option<&Receipt> {
+        self.receipts.get(key)
+    }
+
+    pub fn copy_all(&self) -> Vec<Receipt> {
+        self.receipts.values().cloned().collect()
+    }
+
+    pub fn get_client_bytes(&self, database_id: DatabaseId) -> u64 {
+        self.client_bytes.get(&database_id).copied().unwrap_or(0)
+    }
+
+    pub fn insert(&mut self, receipt: Receipt) {
+        count_client_bytes(&mut self.client_bytes, &receipt);
+        self.receipts.insert(receipt.key.clone(), receipt);
+    }
+
+    pub fn remove_completed(&mut self, sender: IncarnationId, first_open_id: u64) {
+        let create_key = |request_id| ReceiptKey::Forwarded { sender, request_id };
+        let keys = create_key(0)..create_key(first_open_id);
+        self.receipts.extract_if(keys, |_, _| true).for_each(drop);
+    }
+
+    /// Removes all receipts that are no longer needed. Returns the senders of the stale ones left.
+    pub fn remove_expired(
+        &mut self,
+        senders: &SenderProgress,
+        now_ms: u64,
+    ) -> BTreeSet<IncarnationId> {
+        let mut stale_senders = BTreeSet::new();
+        self.client_bytes.clear();
+        self.receipts.retain(|key, receipt| {
+            let age = Duration::from_millis(now_ms.saturating_sub(receipt.unix_time_ms));
+            match *key {
+                ReceiptKey::Forwarded { sender, request_id } => {
+                    let is_open = request_id >= senders.get_first_open_id(sender);
+                    if is_open && age > STALE_RECEIPT_AGE {
+                        stale_senders.insert(sender);
+                    }
+                    is_open
+                }
+                ReceiptKey::Client { .. } if age > CLIENT_RECEIPT_RETENTION => false,
+                ReceiptKey::Client { .. } => {
+                    count_client_bytes(&mut self.client_bytes, receipt);
+                    true
+                }
+            }
+        });
+        stale_senders
+    }
+}
+
+fn count_client_bytes(client_bytes: &mut BTreeMap<DatabaseId, u64>, receipt: &Receipt) {
+    if let ReceiptKey::Client { database_id, key } = &receipt.key {
+        let size = size_of::<Receipt>() + key.len() + receipt.response.len();
+        *client_bytes.entry(*database_id).or_default() += size as u64;
+    }
+}

@@ -1,0 +1,272 @@
+//! One owned shard: access to its databases, and changes to their metadata.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use flotilla_format::{
+    Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
+    Receipt, ReceiptKey, Record, Sequence, ShardId,
+};
+use flotilla_pages::{PackSet, PackWriter, Version};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use crate::contents::ShardContents;
+use crate::database::Database;
+use crate::snapshot::StoredSnapshot;
+use crate::{DatabaseView, ShardContext};
+
+const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShardError {
+    /// Nothing was changed. The request can be repeated on the next owner.
+    #[error("the shard has moved")]
+    Stopped,
+    #[error("the database does not exist")]
+    NotFound,
+    #[error("the database already exists")]
+    AlreadyExists,
+}
+
+pub struct NewDatabase {
+    pub max_size_bytes: u64,
+    pub page_size: u32,
+    pub page_count: u32,
+    /// Sorted by region. The caller keeps their packs alive until the database is created.
+    pub layers: Vec<LayerRef>,
+}
+
+/// Where the shard's records are in this incarnation's log.
+#[derive(Default)]
+pub(crate) struct LogPositions {
+    pub last_lsn: Lsn,
+    /// The first record that is not in a stored snapshot.
+    pub first_unsnapshotted_lsn: Option<Lsn>,
+    /// The first record after the start of the latest snapshot.
+    pub first_lsn_after_cut: Option<Lsn>,
+}
+
+pub(crate) struct ShardState {
+    pub is_serving: bool,
+    pub contents: ShardContents,
+    pub positions: LogPositions,
+}
+
+pub struct Shard {
+    pub id: ShardId,
+    pub epoch: Epoch,
+    pub(crate) context: Arc<ShardContext>,
+    pub(crate) packs: PackSet,
+    /// Records enter the log under this lock, so their sequence numbers and LSNs have one order.
+    pub(crate) state: Mutex<ShardState>,
+    /// Held for the whole of a snapshot or a release.
+    pub(crate) stored: tokio::sync::Mutex<StoredSnapshot>,
+    /// Signalled when unlogged commits have entered the log or have been dropped.
+    pub(crate) unlogged_signal: Notify,
+    request_count: AtomicU64,
+}
+
+impl ShardState {
+    pub fn get_database(
+        &mut self,
+        name: &DatabaseName,
+        id: DatabaseId,
+    ) -> Result<&mut Database, ShardError> {
+        let database = self.contents.databases.get_mut(name);
+        database.filter(|database| database.metadata.id == id).ok_or(ShardError::NotFound)
+    }
+}
+
+impl Shard {
+    pub(crate) fn new(
+        context: Arc<ShardContext>,
+        id: ShardId,
+        epoch: Epoch,
+        packs: PackSet,
+        contents: ShardContents,
+        stored: StoredSnapshot,
+    ) -> Arc<Self> {
+        context.backlog.add(contents.backlog_bytes);
+        let state = ShardState { is_serving: true, contents, positions: LogPositions::default() };
+        Arc::new(Self {
+            id,
+            epoch,
+            context,
+            packs,
+            state: Mutex::new(state),
+            stored: stored.into(),
+            unlogged_signal: Notify::new(),
+            request_count: AtomicU64::new(0),
+        })
+    }
+
+    pub(crate) fn lock_if_serving(&self) -> Result<MutexGuard<'_, ShardState>, ShardError> {
+        Some(self.state.lock()).filter(|state| state.is_serving).ok_or(ShardError::Stopped)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.state.lock().is_serving
+    }
+
+    pub fn count_request(&self) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the number of requests since the last call.
+    pub fn take_request_count(&self) -> u64 {
+        self.request_count.swap(0, Ordering::Relaxed)
+    }
+
+    /// Returns the latest state of the database, and the LSN of the record that gave it its settings.
+    pub fn find_database(&self, name: &DatabaseName) -> Result<(DatabaseView, Lsn), ShardError> {
+        let state = self.lock_if_serving()?;
+        let database = state.contents.databases.get(name).ok_or(ShardError::NotFound)?;
+        Ok((database.get_view(), database.metadata_lsn))
+    }
+
+    /// Returns all databases as of the last logged record.
+    pub fn list_databases(&self) -> Vec<(DatabaseName, DatabaseView)> {
+        let state = self.state.lock();
+        let databases = state.contents.databases.iter().map(|(name, database)| {
+            let version = database.get_logged_version().clone();
+            (name.clone(), DatabaseView { metadata: database.metadata, version })
+        });
+        databases.collect()
+    }
+
+    pub fn get_latest_version(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+    ) -> Result<Arc<Version>, ShardError> {
+        Ok(self.lock_if_serving()?.get_database(name, id)?.get_latest_version().clone())
+    }
+
+    pub fn get_durable_version(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+    ) -> Result<Arc<Version>, ShardError> {
+        let mut state = self.lock_if_serving()?;
+        let durable_lsn = self.context.log.get_durable_lsn();
+        Ok(state.get_database(name, id)?.get_durable_version(durable_lsn).clone())
+    }
+
+    /// Waits until all records that the shard has logged so far are durable.
+    pub async fn wait_until_durable(&self) {
+        let last_lsn = self.state.lock().positions.last_lsn;
+        self.context.log.wait_until_durable(last_lsn).await;
+    }
+
+    /// Returns at once if the database is gone, so that the write fails.
+    pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) {
+        let get_backlog_bytes = || {
+            let mut state = self.lock_if_serving()?;
+            let database = state.get_database(name, id)?;
+            Ok::<_, ShardError>(database.backlog_bytes + database.get_unlogged_bytes())
+        };
+        while get_backlog_bytes().is_ok_and(|bytes| !self.context.has_write_capacity(bytes)) {
+            metrics::counter!("flotilla_write_throttles_total").increment(1);
+            self.context.runtime.sleep(CAPACITY_POLL_INTERVAL).await;
+        }
+    }
+
+    /// The record that holds the result may not be durable yet.
+    pub fn find_receipt(&self, key: &ReceiptKey) -> Result<Option<Receipt>, ShardError> {
+        Ok(self.lock_if_serving()?.contents.receipts.get(key).cloned())
+    }
+
+    pub fn get_client_receipt_bytes(&self, id: DatabaseId) -> u64 {
+        self.state.lock().contents.receipts.get_client_bytes(id)
+    }
+
+    /// Returns a writer for the layers of an import.
+    pub fn create_pack_writer(&self) -> PackWriter<'_> {
+        PackWriter::new(&self.packs, self.epoch, &self.context.low_priority_store)
+    }
+
+    /// Logs the creation of a database. It is durable after `wait_until_durable`.
+    pub fn create_database(
+        &self,
+        name: &DatabaseName,
+        NewDatabase { max_size_bytes, page_size, page_count, layers }: NewDatabase,
+        receipt: Option<Receipt>,
+    ) -> Result<(), ShardError> {
+        let runtime = &self.context.runtime;
+        let [high, low] = [(); 2].map(|()| u128::from(runtime.generate_random_u64()));
+        let tokens_valid_from_ms = self.context.get_unix_time_ms();
+        let settings =
+            DatabaseSettings { max_size_bytes, token_generation: 0, tokens_valid_from_ms };
+        let mut state = self.lock_if_serving()?;
+        if state.contents.databases.contains_key(name) {
+            return Err(ShardError::AlreadyExists);
+        }
+        let change = Change::Create { settings, page_size, page_count, layers };
+        self.log_change(&mut state, name, DatabaseId(high << 64 | low), change, receipt);
+        Ok(())
+    }
+
+    /// Logs a change of settings. It is durable after `wait_until_durable`.
+    pub fn configure_database(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        change_settings: impl FnOnce(&mut DatabaseSettings),
+        receipt: Option<Receipt>,
+    ) -> Result<(), ShardError> {
+        let mut state = self.lock_if_serving()?;
+        let mut settings = state.get_database(name, id)?.metadata.settings;
+        change_settings(&mut settings);
+        self.log_change(&mut state, name, id, Change::Configure { settings }, receipt);
+        Ok(())
+    }
+
+    /// Logs the deletion of a database. It is durable after `wait_until_durable`.
+    pub fn delete_database(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        receipt: Option<Receipt>,
+    ) -> Result<(), ShardError> {
+        let mut state = self.lock_if_serving()?;
+        self.drop_unlogged_commits(state.get_database(name, id)?);
+        self.log_change(&mut state, name, id, Change::Delete, receipt);
+        Ok(())
+    }
+
+    fn log_change(
+        &self,
+        state: &mut ShardState,
+        name: &DatabaseName,
+        database_id: DatabaseId,
+        change: Change,
+        receipt: Option<Receipt>,
+    ) {
+        let unix_time_ms = self.context.get_unix_time_ms();
+        let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
+        let bytes = record.encode();
+        self.context.backlog.add(bytes.len() as u64);
+        (state.contents.apply_record(&self.packs, record, bytes.len() as u64))
+            .expect("the change was validated under the same lock");
+        let sequence = state.contents.sequence;
+        let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));
+        if let Ok(database) = state.get_database(name, database_id) {
+            database.metadata_lsn = lsn;
+        }
+    }
+
+    pub(crate) fn append_entry(
+        &self,
+        positions: &mut LogPositions,
+        sequence: Sequence,
+        payload: Payload,
+    ) -> Lsn {
+        let lsn = self.context.log.append(LogEntry { shard: self.id, sequence, payload });
+        positions.last_lsn = lsn;
+        positions.first_unsnapshotted_lsn.get_or_insert(lsn);
+        positions.first_lsn_after_cut.get_or_insert(lsn);
+        lsn
+    }
+}

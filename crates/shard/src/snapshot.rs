@@ -1,0 +1,280 @@
+//! Folds a shard's records into layers and a manifest, and releases the shard in the same way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
+use flotilla_format::{
+    DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Receipt, Sequence,
+};
+use flotilla_pages::{LayerUpdate, Layers, PackWriter, PageError, Version};
+use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
+
+use crate::Shard;
+
+/// A pack of which less than one part in this many is live is rewritten.
+const SPARSE_PACK_FACTOR: u32 = 3;
+/// The number of snapshots between sweeps for packs that late or losing writers left behind.
+const SNAPSHOTS_PER_SWEEP: u32 = 30;
+
+/// What the owner knows of the manifest that it loaded or last wrote.
+///
+/// Each write expects exactly this version, so it fails once another node has claimed the shard.
+pub(crate) struct StoredSnapshot {
+    object_version: ObjectVersion,
+    version: u64,
+    checkpoint: Sequence,
+    packs: BTreeSet<PackId>,
+    snapshots_until_sweep: u32,
+}
+
+impl StoredSnapshot {
+    pub fn new(manifest: &Versioned<Manifest>, snapshots_until_sweep: u32) -> Self {
+        Self {
+            object_version: manifest.version.clone(),
+            version: manifest.value.version,
+            checkpoint: manifest.value.checkpoint,
+            packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
+            snapshots_until_sweep,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Periodic,
+    /// Leaves little for `Release`, during which the shard does not serve.
+    PrepareRelease,
+    Release,
+}
+
+/// The state of the shard after one record.
+struct Cut {
+    sequence: Sequence,
+    last_lsn: Lsn,
+    backlog_bytes: u64,
+    databases: Vec<DatabaseCut>,
+    receipts: Vec<Receipt>,
+}
+
+struct DatabaseCut {
+    name: DatabaseName,
+    metadata: DatabaseMetadata,
+    version: Arc<Version>,
+    layers: Layers,
+    layers_transaction_id: u64,
+    backlog_bytes: u64,
+}
+
+impl Shard {
+    /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
+    /// shard is being released. Call it on `Pool::Background`.
+    pub(crate) async fn run_maintenance(&self) -> Result<(), PageError> {
+        let Ok(mut stored) = self.stored.try_lock() else { return Ok(()) };
+        if !self.is_serving() {
+            return Ok(());
+        }
+        self.remove_expired_receipts().await;
+        self.write_snapshot(&mut stored, Purpose::Periodic).await?;
+        let mut keys =
+            self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
+        let is_sweep_due = stored.snapshots_until_sweep == 0;
+        if is_sweep_due {
+            stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
+            keys.extend(self.list_orphans().await);
+        }
+        drop(stored);
+        self.context.low_priority_store.delete(keys).await;
+        Ok(())
+    }
+
+    /// Stops the shard once `wait_until_idle` has completed, and stores all of it in a manifest
+    /// without an owner. After an error it still serves, unless `is_serving` says otherwise. Call it on
+    /// `Pool::Background`, and do not cancel it.
+    pub async fn release(
+        &self,
+        wait_until_idle: impl Future<Output = ()>,
+    ) -> Result<(), PageError> {
+        let mut stored = self.stored.lock().await;
+        self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
+        wait_until_idle.await;
+        {
+            let mut state = self.state.lock();
+            state.is_serving = false;
+            state.contents.databases.values_mut().for_each(|d| self.drop_unlogged_commits(d));
+        }
+        // The shard never resumes in this epoch, so a write with an unknown outcome is harmless.
+        self.write_snapshot(&mut stored, Purpose::Release).await
+    }
+
+    async fn remove_expired_receipts(&self) {
+        let (senders, now_ms) = (&self.context.senders, self.context.get_unix_time_ms());
+        let stale_senders = self.state.lock().contents.receipts.remove_expired(senders, now_ms);
+        for sender in stale_senders {
+            senders.check_sender_is_live(&self.context.low_priority_store, sender).await;
+        }
+    }
+
+    async fn write_snapshot(
+        &self,
+        stored: &mut StoredSnapshot,
+        purpose: Purpose,
+    ) -> Result<(), PageError> {
+        if purpose != Purpose::Release && self.state.lock().contents.sequence == stored.checkpoint {
+            return Ok(());
+        }
+        let context = &self.context;
+        let store = match purpose {
+            Purpose::Periodic => &context.low_priority_store,
+            Purpose::PrepareRelease | Purpose::Release => &context.store,
+        };
+        let cut = self.take_cut();
+        let mut writer = PackWriter::new(&self.packs, self.epoch, store);
+        let layers = write_layers(&cut, &mut writer, purpose == Purpose::Periodic).await?;
+        writer.finish().await;
+        context.log.wait_until_durable(cut.last_lsn).await;
+
+        let manifest = Manifest {
+            version: stored.version + 1,
+            writer: Some(context.incarnation),
+            owner: (purpose != Purpose::Release).then_some(context.incarnation),
+            epoch: self.epoch,
+            ..describe_cut(&cut, &layers)
+        };
+        let key = format_manifest_key(self.id);
+        match context.store.swap_value(&key, Some(&stored.object_version), manifest).await? {
+            SwapOutcome::Stored(manifest) => {
+                *stored = StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1);
+            }
+            // Another node has claimed the released shard, or else this incarnation is sealed. In
+            // both cases the new owner has all records.
+            SwapOutcome::Superseded(_) if purpose == Purpose::Release => {}
+            SwapOutcome::Superseded(_) => {
+                context.log.stop_as_fenced("another node has claimed a shard");
+                return std::future::pending().await;
+            }
+        }
+        self.apply_snapshot(&cut, layers);
+        metrics::counter!("flotilla_snapshots_total").increment(1);
+        Ok(())
+    }
+
+    fn take_cut(&self) -> Cut {
+        let mut state = self.state.lock();
+        state.positions.first_lsn_after_cut = None;
+        let contents = &mut state.contents;
+        contents.receipts.remove_expired(&self.context.senders, self.context.get_unix_time_ms());
+        let databases = contents.databases.iter().map(|(name, database)| DatabaseCut {
+            name: name.clone(),
+            metadata: database.metadata,
+            version: database.get_logged_version().clone(),
+            layers: database.layers.clone(),
+            layers_transaction_id: database.layers_transaction_id,
+            backlog_bytes: database.backlog_bytes,
+        });
+        Cut {
+            databases: databases.collect(),
+            sequence: contents.sequence,
+            backlog_bytes: contents.backlog_bytes,
+            receipts: contents.receipts.copy_all(),
+            last_lsn: state.positions.last_lsn,
+        }
+    }
+
+    fn apply_snapshot(&self, cut: &Cut, layers: Vec<Layers>) {
+        let durable_lsn = self.context.log.get_durable_lsn();
+        for (database_cut, layers) in cut.databases.iter().zip(layers) {
+            if Arc::ptr_eq(&layers, &database_cut.layers) {
+                continue;
+            }
+            let mut state = self.state.lock();
+            if let Ok(database) = state.get_database(&database_cut.name, database_cut.metadata.id) {
+                database.backlog_bytes -= database_cut.backlog_bytes;
+                database.get_durable_version(durable_lsn);
+                let previous_version = database.rebase(database_cut.version.transaction_id, layers);
+                // Freeing its pages takes time, so do that without the lock.
+                drop(state);
+                drop(previous_version);
+            }
+        }
+        let mut state = self.state.lock();
+        state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
+        state.contents.backlog_bytes -= cut.backlog_bytes;
+        self.context.backlog.subtract(cut.backlog_bytes);
+    }
+
+    /// This owner knows every pack of its own or an earlier epoch that any later owner can need.
+    async fn list_orphans(&self) -> Vec<String> {
+        let entries = self.context.low_priority_store.list(&format_pack_prefix(self.id)).await;
+        let is_orphan = |id: PackId| id.epoch <= self.epoch && !self.packs.contains(id);
+        let keys = entries.into_iter().map(|entry| entry.key);
+        keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan)).collect()
+    }
+}
+
+/// Returns the layers of each database of `cut`. Those of an unchanged one are the same allocation.
+async fn write_layers(
+    cut: &Cut,
+    writer: &mut PackWriter<'_>,
+    allows_merging: bool,
+) -> Result<Vec<Layers>, PageError> {
+    let sparse_packs = if allows_merging { find_sparse_packs(cut) } else { BTreeSet::new() };
+    let mut all_layers = Vec::with_capacity(cut.databases.len());
+    for database in &cut.databases {
+        let DatabaseCut { version, layers, layers_transaction_id, .. } = database;
+        if version.transaction_id == *layers_transaction_id
+            && !layers.iter().any(|layer| sparse_packs.contains(&layer.reference.pack))
+        {
+            all_layers.push(layers.clone());
+            continue;
+        }
+        let update = LayerUpdate {
+            version,
+            layers,
+            layers_transaction_id: *layers_transaction_id,
+            allows_merging,
+            sparse_packs: &sparse_packs,
+        };
+        all_layers.push(match update.write(writer).await {
+            // One unreadable layer must not keep the shard's other databases out of snapshots.
+            Err(error) if allows_merging => {
+                tracing::error!(database = %database.name, %error, "cannot merge layers");
+                LayerUpdate { allows_merging: false, ..update }.write(writer).await?
+            }
+            result => result?,
+        });
+    }
+    Ok(all_layers)
+}
+
+fn find_sparse_packs(cut: &Cut) -> BTreeSet<PackId> {
+    let mut usage: BTreeMap<PackId, (u32, u32)> = BTreeMap::new();
+    for layer in cut.databases.iter().flat_map(|database| database.layers.iter()) {
+        usage.entry(layer.reference.pack).or_insert((0, layer.get_pack_size())).0 +=
+            layer.reference.length;
+    }
+    usage.retain(|_, (live_bytes, size)| *live_bytes * SPARSE_PACK_FACTOR < *size);
+    usage.into_keys().collect()
+}
+
+/// Returns a manifest of `cut` without its ownership fields.
+fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
+    let databases = cut.databases.iter().zip(all_layers).map(|(database, layers)| DatabaseEntry {
+        name: database.name.clone(),
+        metadata: database.metadata,
+        transaction_id: database.version.transaction_id,
+        page_size: database.version.page_size,
+        page_count: database.version.page_count,
+        layers: layers.iter().map(|layer| layer.reference).collect(),
+    });
+    let pack_sizes: BTreeMap<_, _> = (all_layers.iter().flat_map(|layers| layers.iter()))
+        .map(|layer| (layer.reference.pack, layer.get_pack_size()))
+        .collect();
+    Manifest {
+        checkpoint: cut.sequence,
+        databases: databases.collect(),
+        pack_sizes: pack_sizes.into_iter().collect(),
+        receipts: cut.receipts.clone(),
+        ..Manifest::default()
+    }
+}
