@@ -112,9 +112,9 @@ impl Cluster {
         let header = encode_header(&RequestHeader { sender, target: target.incarnation, request });
         let call = self.services.transport.call(&target.address, lane, Message { header, body });
         let reply = match target.sealed.run_until_cancelled(call).await {
-            Some(Ok(reply)) => reply,
+            Some(Ok(reply)) if !reply.header.is_empty() => reply,
             Some(Err(TransportError::Refused)) => return Err(CallError::Refused),
-            Some(Err(TransportError::Failed(_))) | None => return Err(CallError::Unknown),
+            _ => return Err(CallError::Unknown),
         };
         match postcard::from_bytes_exact(&reply.header) {
             Ok(ReplyHeader::Accepted(header)) => {

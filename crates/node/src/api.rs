@@ -1,8 +1,13 @@
 //! The requests that a node accepts, and their results.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseName, IncarnationId};
 use serde::{Deserialize, Serialize};
+
+pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
+pub const MAX_SIZE_BYTES_RANGE: RangeInclusive<u64> = 64 << 10..=100 << 30;
 
 /// What the receiving node has verified about the caller. The owner checks the rest.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,12 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The minimum time between log uploads, unless a batch is full.
     pub batch_interval: Duration,
-    /// How long a confirmation of ownership stands. Zero confirms every read.
+    /// How many later batches repeat a record before it is overdue. 0 halves the log's bytes, and lets a
+    /// stalled upload cost a round trip instead of an interval: see `journal/group-commit.md`.
+    pub eager_repeat_count: u32,
+    /// How long a confirmation of ownership stands. Zero confirms every read. A lease makes reads
+    /// local, but safety then depends on the clock: use it where machines are never paused with their
+    /// clocks stopped. See `journal/fencing.md`.
     pub read_lease: Duration,
     pub segment_period: Duration,
     /// The longest time until a commit is in a snapshot.
@@ -20,6 +25,8 @@ pub struct NodeConfig {
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
     pub request_timeout: Duration,
+    /// The requests per second below which a node moves no shard because of its load.
+    pub min_rebalance_load: u32,
     pub engine: EngineConfig,
 }
 
@@ -28,6 +35,7 @@ impl NodeConfig {
         Self {
             peer_address,
             batch_interval: Duration::from_millis(3),
+            eager_repeat_count: 1,
             read_lease: Duration::ZERO,
             segment_period: Duration::from_secs(2),
             snapshot_period: Duration::from_secs(40),
@@ -35,6 +43,7 @@ impl NodeConfig {
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),
+            min_rebalance_load: 3000,
             engine: EngineConfig::default(),
         }
     }

@@ -1,9 +1,18 @@
 //! One node incarnation: routes each request to the owner of its database and executes it there.
 
 mod api;
+mod bootstrap;
 mod config;
+mod errors;
+mod execution;
+mod listing;
+mod maintenance;
 mod node;
+mod ownership;
+mod protocol;
+mod routing;
 
 pub use api::*;
+pub use bootstrap::{StartError, open_cluster};
 pub use config::NodeConfig;
-pub use node::{Node, NodeServices, StartError, open_cluster};
+pub use node::{Node, NodeServices};

@@ -1,13 +1,22 @@
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use async_trait::async_trait;
-use flotilla_format::ClusterRecord;
-use flotilla_pages::CacheDevice;
-use flotilla_peer::{Message, MessageHandler, Transport};
-use flotilla_runtime::Runtime;
-use flotilla_store::StoreBackends;
+use flotilla_cluster::{Cluster, ClusterServices};
+use flotilla_engine::Engine;
+use flotilla_format::{ClusterRecord, IncarnationId};
+use flotilla_log::{Log, LogConfig};
+use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
+use flotilla_peer::Transport;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
+use flotilla_store::{Store, StoreBackends};
 
-use crate::{ClusterStatus, DatabaseInfo, NodeConfig, NodeError, Reply, Request};
+use crate::execution::{Duplicates, Transfers};
+use crate::ownership::Ownership;
+use crate::routing::OpenRequests;
+use crate::{ClusterStatus, MemberStatus, NodeConfig};
+
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a node needs from its process. Successive incarnations use the same services.
 #[derive(Clone)]
@@ -19,68 +28,108 @@ pub struct NodeServices {
     pub cluster: ClusterRecord,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StartError(pub String);
-
-/// Checks that the store enforces conditional writes, and returns the cluster's record. An empty
-/// prefix is initialized with `shard_count` shards.
-pub async fn open_cluster(
-    _runtime: &Runtime,
-    _store: &StoreBackends,
-    _shard_count: u32,
-) -> Result<ClusterRecord, StartError> {
-    todo!()
-}
-
 /// One incarnation. After it has stopped, the process starts another one.
-pub struct Node {}
+pub struct Node {
+    /// Cancelled when the incarnation stops.
+    pub(crate) runtime: Runtime,
+    pub(crate) incarnation: IncarnationId,
+    pub(crate) shard_count: u32,
+    pub(crate) config: NodeConfig,
+    pub(crate) context: Arc<ShardContext>,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) shards: Arc<OwnedShards>,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) ownership: Ownership,
+    pub(crate) open_requests: OpenRequests,
+    pub(crate) duplicates: Duplicates,
+    pub(crate) transfers: Transfers,
+    this: Weak<Self>,
+}
 
 impl Node {
     /// Registers a new incarnation, waiting for the store if necessary, and joins the cluster in the
     /// background. Pass peer messages to the result from then on.
-    pub async fn start(_services: NodeServices, _config: NodeConfig) -> Arc<Self> {
-        todo!()
+    pub async fn start(services: NodeServices, config: NodeConfig) -> Arc<Self> {
+        let runtime = services.runtime.create_child();
+        let log_store = Store::new(runtime.clone(), &services.store, Pool::Log);
+        let bulk_store = Store::new(runtime.clone(), &services.store, Pool::Background);
+        let log_config = LogConfig {
+            peer_address: config.peer_address.clone(),
+            batch_interval: config.batch_interval,
+            eager_repeat_count: config.eager_repeat_count,
+            read_lease: config.read_lease,
+            segment_period: config.segment_period,
+            max_unsegmented_bytes: config.max_backlog_bytes / 6,
+        };
+        let log = Log::start(log_store.clone(), bulk_store.clone(), log_config).await;
+        let cache_config = CacheConfig {
+            memory_bytes: config.memory_cache_bytes,
+            disk_bytes: config.disk_cache_bytes,
+        };
+        let page_store = PageStore::new(bulk_store.clone(), services.cache_device, cache_config);
+        let NodeConfig { snapshot_period, max_backlog_bytes, .. } = config;
+        let shard_config = ShardConfig { snapshot_period, max_backlog_bytes };
+        let sealing_store = bulk_store.create_client_on(services.runtime);
+        let context = ShardContext::new(log.clone(), page_store, bulk_store, shard_config);
+        let cluster_services = ClusterServices {
+            log,
+            transport: services.transport,
+            control_store: log_store,
+            sealing_store,
+        };
+        let shard_count = services.cluster.shard_count;
+        let node = Arc::new_cyclic(|this| Self {
+            incarnation: context.incarnation,
+            shard_count,
+            cluster: Cluster::start(cluster_services, &config.peer_address, shard_count),
+            shards: OwnedShards::start(context.clone()),
+            engine: Engine::start(runtime.clone(), config.engine.clone()),
+            runtime: runtime.clone(),
+            config,
+            context,
+            ownership: Ownership::default(),
+            open_requests: OpenRequests::default(),
+            duplicates: Duplicates::default(),
+            transfers: Transfers::default(),
+            this: this.clone(),
+        });
+        runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
+        runtime.spawn(Pool::Background, node.clone().balance_shards());
+        runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
+        runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
+        node
     }
 
-    /// Executes `request` on the owner of its database. Dropping the future is safe.
-    pub async fn execute(self: &Arc<Self>, _request: Request) -> Result<Reply, NodeError> {
-        todo!()
-    }
-
-    /// Returns all databases of the cluster, sorted by name.
-    pub async fn list_databases(self: &Arc<Self>) -> Result<Vec<DatabaseInfo>, NodeError> {
-        todo!()
+    pub(crate) fn get_arc(&self) -> Arc<Self> {
+        self.this.upgrade().expect("a node exists only inside an Arc")
     }
 
     pub fn get_status(&self) -> ClusterStatus {
-        todo!()
+        let view = self.cluster.get_view();
+        let members = view.get_members().map(|member| MemberStatus {
+            incarnation: member.incarnation,
+            peer_address: member.address.clone(),
+            shard_count: view.get_shard_count(member.incarnation),
+        });
+        let members = members.collect();
+        ClusterStatus { incarnation: self.incarnation, shard_count: self.shard_count, members }
     }
 
     /// Returns whether the node has joined, is not draining, and reaches the store and its peers.
     pub fn is_ready(&self) -> bool {
-        todo!()
-    }
-
-    /// Moves all shards to other nodes. The node still forwards requests afterwards.
-    pub async fn drain(self: &Arc<Self>) {
-        todo!()
+        !self.runtime.is_cancelled()
+            && self.cluster.own.is_accepting()
+            && self.cluster.is_healthy()
+            && self.ownership.has_known_all_owners()
     }
 
     /// Seals this incarnation and stops it. Call it after `drain`, once no request is in progress.
     pub async fn leave(self: &Arc<Self>) {
-        todo!()
+        self.runtime.run_with_timeout(LEAVE_TIMEOUT, self.cluster.seal_own_log()).await;
     }
 
     /// Waits until the incarnation has been fenced or has left. All its requests have then failed.
     pub async fn wait_until_stopped(&self) {
-        todo!()
-    }
-}
-
-#[async_trait]
-impl MessageHandler for Node {
-    async fn handle_message(&self, _request: Message) -> Message {
-        todo!()
+        self.runtime.wait_until_cancelled().await;
     }
 }

@@ -10,6 +10,8 @@ use flotilla_store::Store;
 use crate::backlog::Backlog;
 use crate::receipts::SenderProgress;
 
+pub(crate) const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
     pub snapshot_period: Duration,
@@ -53,6 +55,12 @@ impl ShardContext {
 
     pub fn get_unix_time_ms(&self) -> u64 {
         self.runtime.get_unix_time().as_millis() as u64
+    }
+
+    pub async fn wait_for_log_capacity(&self) {
+        while !self.has_write_capacity(0) {
+            self.runtime.sleep(CAPACITY_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns whether a database with `database_backlog_bytes` of its own may take a write.

@@ -7,7 +7,7 @@ use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
 use flotilla_pages::{Layers, Version};
 use tokio::sync::oneshot;
 
-/// A database's metadata and latest version, which may not be durable yet.
+/// A database as of its last logged record, which may not be durable yet.
 #[derive(Clone)]
 pub struct DatabaseView {
     pub metadata: DatabaseMetadata,
@@ -57,7 +57,7 @@ impl Database {
     }
 
     pub fn get_view(&self) -> DatabaseView {
-        DatabaseView { metadata: self.metadata, version: self.get_latest_version().clone() }
+        DatabaseView { metadata: self.metadata, version: self.get_logged_version().clone() }
     }
 
     pub fn get_latest_version(&self) -> &Arc<Version> {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
@@ -13,11 +12,10 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::contents::ShardContents;
+use crate::context::CAPACITY_POLL_INTERVAL;
 use crate::database::Database;
 use crate::snapshot::StoredSnapshot;
 use crate::{DatabaseView, ShardContext};
-
-const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ShardError {
@@ -119,7 +117,7 @@ impl Shard {
         self.request_count.swap(0, Ordering::Relaxed)
     }
 
-    /// Returns the latest state of the database, and the LSN of the record that gave it its settings.
+    /// Returns the database, and the LSN of the record that gave it its settings.
     pub fn find_database(&self, name: &DatabaseName) -> Result<(DatabaseView, Lsn), ShardError> {
         let state = self.lock_if_serving()?;
         let database = state.contents.databases.get(name).ok_or(ShardError::NotFound)?;
@@ -129,11 +127,8 @@ impl Shard {
     /// Returns all databases as of the last logged record.
     pub fn list_databases(&self) -> Vec<(DatabaseName, DatabaseView)> {
         let state = self.state.lock();
-        let databases = state.contents.databases.iter().map(|(name, database)| {
-            let version = database.get_logged_version().clone();
-            (name.clone(), DatabaseView { metadata: database.metadata, version })
-        });
-        databases.collect()
+        let databases = state.contents.databases.iter();
+        databases.map(|(name, database)| (name.clone(), database.get_view())).collect()
     }
 
     pub fn get_latest_version(
@@ -152,6 +147,11 @@ impl Shard {
         let mut state = self.lock_if_serving()?;
         let durable_lsn = self.context.log.get_durable_lsn();
         Ok(state.get_database(name, id)?.get_durable_version(durable_lsn).clone())
+    }
+
+    /// Frees the versions that a durable one has replaced, which a database that goes idle would keep.
+    pub fn free_old_versions(&self, name: &DatabaseName, id: DatabaseId) {
+        drop(self.get_durable_version(name, id));
     }
 
     /// Waits until all records that the shard has logged so far are durable.
@@ -193,7 +193,7 @@ impl Shard {
         name: &DatabaseName,
         NewDatabase { max_size_bytes, page_size, page_count, layers }: NewDatabase,
         receipt: Option<Receipt>,
-    ) -> Result<(), ShardError> {
+    ) -> Result<DatabaseView, ShardError> {
         let runtime = &self.context.runtime;
         let [high, low] = [(); 2].map(|()| u128::from(runtime.generate_random_u64()));
         let tokens_valid_from_ms = self.context.get_unix_time_ms();
@@ -204,8 +204,9 @@ impl Shard {
             return Err(ShardError::AlreadyExists);
         }
         let change = Change::Create { settings, page_size, page_count, layers };
-        self.log_change(&mut state, name, DatabaseId(high << 64 | low), change, receipt);
-        Ok(())
+        let id = DatabaseId(high << 64 | low);
+        self.log_change(&mut state, name, id, change, receipt);
+        Ok(state.get_database(name, id)?.get_view())
     }
 
     /// Logs a change of settings. It is durable after `wait_until_durable`.
@@ -215,12 +216,12 @@ impl Shard {
         id: DatabaseId,
         change_settings: impl FnOnce(&mut DatabaseSettings),
         receipt: Option<Receipt>,
-    ) -> Result<(), ShardError> {
+    ) -> Result<DatabaseView, ShardError> {
         let mut state = self.lock_if_serving()?;
         let mut settings = state.get_database(name, id)?.metadata.settings;
         change_settings(&mut settings);
         self.log_change(&mut state, name, id, Change::Configure { settings }, receipt);
-        Ok(())
+        Ok(state.get_database(name, id)?.get_view())
     }
 
     /// Logs the deletion of a database. It is durable after `wait_until_durable`.

@@ -73,6 +73,11 @@ impl Store {
         }
     }
 
+    /// Returns a client whose requests belong to the task group `runtime`.
+    pub fn create_client_on(&self, runtime: Runtime) -> Self {
+        Self { runtime, ..self.clone() }
+    }
+
     pub fn get_runtime(&self) -> &Runtime {
         &self.runtime
     }

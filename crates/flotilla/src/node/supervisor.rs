@@ -63,7 +63,7 @@ impl Supervisor {
         let drain = async {
             run_until_stopped(node, node.drain()).await;
             server.stop(DRAIN_IDLE_TIMEOUT, self.drain_timeout / 2).await;
-            run_until_stopped(node, node.leave()).await;
+            node.leave().await;
         };
         if timeout(self.drain_timeout, drain).await.is_err() {
             bail!(

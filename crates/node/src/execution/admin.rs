@@ -1,0 +1,128 @@
+//! Creates, describes, configures and deletes databases.
+
+use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings};
+use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
+
+use super::{Execution, create_volume_id};
+use crate::errors::{Failure, report_bad_request, report_unknown_outcome};
+use crate::{DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply};
+
+pub(crate) fn describe_database(
+    name: DatabaseName,
+    owner: &str,
+    database: &DatabaseView,
+) -> DatabaseInfo {
+    let DatabaseView { metadata, version } = database;
+    DatabaseInfo {
+        name,
+        owner: owner.to_owned(),
+        id: metadata.id,
+        token_generation: metadata.settings.token_generation,
+        created_at_ms: metadata.created_at_ms,
+        last_commit_at_ms: metadata.last_commit_at_ms,
+        size_bytes: version.get_size(),
+        max_size_bytes: metadata.settings.max_size_bytes,
+        commit_count: version.transaction_id,
+        written_bytes: metadata.written_bytes,
+    }
+}
+
+pub(super) fn validate_size_limit(max_size_bytes: Option<u64>) -> Result<u64, Failure> {
+    let limit = max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES);
+    if !MAX_SIZE_BYTES_RANGE.contains(&limit) {
+        let message = format!("the size limit {limit} is outside {MAX_SIZE_BYTES_RANGE:?} bytes");
+        return Err(report_bad_request(message).into());
+    }
+    Ok(limit)
+}
+
+impl Execution {
+    pub(super) async fn create_empty_database(
+        &mut self,
+        max_size_bytes: Option<u64>,
+    ) -> Result<Reply, Failure> {
+        let max_size_bytes = validate_size_limit(max_size_bytes)?;
+        let page_size = DEFAULT_PAGE_SIZE;
+        self.create_database(NewDatabase {
+            max_size_bytes,
+            page_size,
+            page_count: 0,
+            layers: Vec::new(),
+        })
+        .await
+    }
+
+    pub(super) async fn create_database(
+        &mut self,
+        database: NewDatabase,
+    ) -> Result<Reply, Failure> {
+        self.node.context.wait_for_log_capacity().await;
+        let result =
+            self.shard.create_database(&self.request.database, database, self.receipt.take());
+        self.finish_change(result).await
+    }
+
+    pub(super) async fn configure_database(
+        &mut self,
+        max_size_bytes: Option<u64>,
+        revokes_tokens: bool,
+    ) -> Result<Reply, Failure> {
+        validate_size_limit(max_size_bytes)?;
+        let id = self.open_database().await?.metadata.id;
+        let now_ms = self.node.context.get_unix_time_ms();
+        let change_settings = |settings: &mut DatabaseSettings| {
+            settings.max_size_bytes = max_size_bytes.unwrap_or(settings.max_size_bytes);
+            if revokes_tokens {
+                settings.token_generation += 1;
+                settings.tokens_valid_from_ms = settings.tokens_valid_from_ms.max(now_ms);
+            }
+        };
+        let result = self.shard.configure_database(
+            &self.request.database,
+            id,
+            change_settings,
+            self.receipt.take(),
+        );
+        self.finish_change(result).await
+    }
+
+    pub(super) async fn delete_database(&mut self) -> Result<Reply, Failure> {
+        let id = self.open_database().await?.metadata.id;
+        let result = self.shard.delete_database(&self.request.database, id, self.receipt.take());
+        self.check(result).await?;
+        self.node.engine.close_volume(create_volume_id(&self.shard, id));
+        self.shard.wait_until_durable().await;
+        Ok(Reply::Done)
+    }
+
+    pub(super) async fn describe(&self) -> Result<Reply, Failure> {
+        let database = self.open_database().await?;
+        self.wait_until_shard_is_visible().await?;
+        Ok(self.create_info_reply(&database))
+    }
+
+    /// Describes the database for a repetition of a change that has taken effect.
+    pub(super) async fn describe_after_change(&self) -> Result<Reply, Failure> {
+        self.describe().await.map_err(|failure| match failure {
+            Failure::Moved => Failure::Moved,
+            Failure::Refused(error) => report_unknown_outcome(&error.message).into(),
+        })
+    }
+
+    async fn finish_change(
+        &self,
+        result: Result<DatabaseView, ShardError>,
+    ) -> Result<Reply, Failure> {
+        let database = self.check(result).await?;
+        self.shard.wait_until_durable().await;
+        Ok(self.create_info_reply(&database))
+    }
+
+    fn create_info_reply(&self, database: &DatabaseView) -> Reply {
+        Reply::Info(describe_database(
+            self.request.database.clone(),
+            &self.node.config.peer_address,
+            database,
+        ))
+    }
+}

@@ -1,0 +1,156 @@
+//! Makes each request take effect once, however often a peer or a client repeats it.
+//!
+//! A change is logged together with a receipt. Attempts with the same key run one at a time, and each
+//! first looks for the receipt. `journal/exactly-once.md` has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey};
+use flotilla_shard::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Execution, Origin};
+use crate::errors::{Failure, report_unknown_outcome};
+use crate::{Node, NodeError, Operation, Reply};
+
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct Duplicates {
+    running: Mutex<BTreeSet<ReceiptKey>>,
+    /// For each repeated request, the `unknown_count` of its latest attempt.
+    latest_attempts: Mutex<BTreeMap<(IncarnationId, u64), u32>>,
+}
+
+pub(super) struct KeyLock<'a> {
+    duplicates: &'a Duplicates,
+    key: ReceiptKey,
+}
+
+impl Drop for KeyLock<'_> {
+    fn drop(&mut self) {
+        self.duplicates.running.lock().remove(&self.key);
+    }
+}
+
+pub(super) enum Check<'a> {
+    First(KeyLock<'a>),
+    Repeated(Receipt),
+}
+
+impl Node {
+    async fn lock_key(&self, key: &ReceiptKey) -> Result<KeyLock<'_>, Failure> {
+        let start_time = self.runtime.get_monotonic_time();
+        while !self.duplicates.running.lock().insert(key.clone()) {
+            if self.runtime.get_elapsed_time(start_time) > self.config.request_timeout {
+                return Err(report_unknown_outcome("an earlier attempt is still running").into());
+            }
+            self.runtime.sleep(LOCK_POLL_INTERVAL).await;
+        }
+        Ok(KeyLock { duplicates: &self.duplicates, key: key.clone() })
+    }
+
+    pub(crate) fn forget_finished_attempts(&self) {
+        let senders = &self.context.senders;
+        let mut attempts = self.duplicates.latest_attempts.lock();
+        attempts.retain(|&(sender, request_id), _| request_id >= senders.get_first_open_id(sender));
+    }
+
+    /// Returns false if a later attempt has run. The sender may have reported that attempt's result,
+    /// so this one must not change anything.
+    fn record_attempt(&self, Origin { sender, attempt }: Origin) -> bool {
+        let mut attempts = self.duplicates.latest_attempts.lock();
+        let key = (sender, attempt.request_id);
+        let is_latest = attempts.get(&key).is_none_or(|latest| *latest <= attempt.unknown_count);
+        if is_latest && attempt.unknown_count > 0 {
+            attempts.insert(key, attempt.unknown_count);
+        }
+        drop(attempts);
+        is_latest && attempt.request_id >= self.context.senders.get_first_open_id(sender)
+    }
+}
+
+impl Execution {
+    pub(super) async fn check_forwarded_request<'a>(
+        &mut self,
+        node: &'a Node,
+        origin: Origin,
+    ) -> Result<Check<'a>, Failure> {
+        let Origin { sender, attempt } = origin;
+        let is_local = sender == node.incarnation;
+        if is_local {
+            node.context.senders.record_progress(sender, attempt.first_open_id);
+        }
+        let key = ReceiptKey::Forwarded { sender, request_id: attempt.request_id };
+        let check = self.check_key(node, key, 0).await?;
+        // These follow the lookup: a receipt is dropped only after its sender has finished or is sealed.
+        if matches!(check, Check::First(_)) {
+            let (senders, store) = (&node.context.senders, &node.context.store);
+            let is_current = node.record_attempt(origin)
+                && (attempt.unknown_count == 0
+                    || is_local
+                    || senders.check_sender_is_live(store, sender).await);
+            if !is_current {
+                return Err(report_unknown_outcome("the forwarding node has given up").into());
+            }
+        }
+        Ok(check)
+    }
+
+    /// A client's key replaces the forwarding node's, since every attempt carries both.
+    pub(super) async fn check_client_key<'a>(
+        &mut self,
+        node: &'a Node,
+        database_id: DatabaseId,
+        key: String,
+    ) -> Result<Check<'a>, Failure> {
+        let body = self.request.body.clone();
+        let request_hash = node.runtime.run_blocking(move || xxh3_64(&body)).await;
+        let check =
+            self.check_key(node, ReceiptKey::Client { database_id, key }, request_hash).await?;
+        match &check {
+            Check::Repeated(receipt) if receipt.request_hash != request_hash => {
+                self.shard.wait_until_durable().await;
+                let message = "the Idempotency-Key was used before with another request body";
+                Err(NodeError::new(422, "IDEMPOTENCY_KEY_REUSED", message).into())
+            }
+            Check::First(_)
+                if self.shard.get_client_receipt_bytes(database_id) > MAX_CLIENT_RECEIPT_BYTES =>
+            {
+                let message = format!(
+                    "the responses kept for Idempotency-Key exceed {MAX_CLIENT_RECEIPT_BYTES} bytes; each expires after {CLIENT_RECEIPT_RETENTION:?}"
+                );
+                Err(NodeError::new(429, "IDEMPOTENCY_LIMIT", message).into())
+            }
+            _ => Ok(check),
+        }
+    }
+
+    async fn check_key<'a>(
+        &mut self,
+        node: &'a Node,
+        key: ReceiptKey,
+        request_hash: u64,
+    ) -> Result<Check<'a>, Failure> {
+        let lock = node.lock_key(&key).await?;
+        if let Some(receipt) = self.check(self.shard.find_receipt(&key)).await? {
+            return Ok(Check::Repeated(receipt));
+        }
+        let unix_time_ms = node.context.get_unix_time_ms();
+        self.receipt = Some(Receipt { key, request_hash, unix_time_ms, response: Bytes::new() });
+        Ok(Check::First(lock))
+    }
+
+    pub(super) async fn repeat_reply(&self, receipt: Receipt) -> Result<Reply, Failure> {
+        metrics::counter!("flotilla_repeated_requests_total").increment(1);
+        self.shard.wait_until_durable().await;
+        match self.request.operation {
+            Operation::Pipeline | Operation::Cursor => Ok(Reply::Body(receipt.response)),
+            Operation::Delete => Ok(Reply::Done),
+            _ => self.describe_after_change().await,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Executes a request on the node that serves its shard, and holds back the response until all that
+//! it shows is durable and the ownership is confirmed.
+
+mod admin;
+mod duplicates;
+mod sql;
+mod transfers;
+mod volume;
+
+use std::sync::Arc;
+
+use flotilla_format::{DatabaseMetadata, IncarnationId, Receipt};
+use flotilla_log::ConfirmationTicket;
+use flotilla_runtime::Pool;
+use flotilla_shard::{DatabaseView, Shard, ShardError};
+
+pub(crate) use admin::describe_database;
+pub(crate) use duplicates::Duplicates;
+pub(crate) use transfers::Transfers;
+pub(crate) use volume::create_volume_id;
+
+use crate::errors::{Failure, report_unknown_outcome};
+use crate::protocol::Attempt;
+use crate::{Credential, Node, NodeError, Operation, Reply, Request, TokenScope};
+
+/// The sender of a request that may be repeated.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub sender: IncarnationId,
+    pub attempt: Attempt,
+}
+
+struct Execution {
+    node: Arc<Node>,
+    shard: Arc<Shard>,
+    request: Request,
+    ticket: ConfirmationTicket,
+    /// What to log with a change, apart from the response.
+    receipt: Option<Receipt>,
+}
+
+impl Node {
+    /// The execution continues if the future is dropped, so that a repetition finds its receipt.
+    pub(crate) async fn execute_on_shard(
+        self: &Arc<Self>,
+        shard: Arc<Shard>,
+        request: Request,
+        origin: Option<Origin>,
+    ) -> Result<Reply, Failure> {
+        shard.count_request();
+        let ticket = self.context.log.begin_read();
+        let execution = Execution { node: self.clone(), shard, request, ticket, receipt: None };
+        self.runtime.run_on(Pool::Foreground, execution.run(origin)).await
+    }
+}
+
+impl Execution {
+    async fn run(mut self, origin: Option<Origin>) -> Result<Reply, Failure> {
+        let node = self.node.clone();
+        let _forwarding_lock = match origin {
+            Some(origin) => match self.check_forwarded_request(&node, origin).await? {
+                duplicates::Check::First(lock) => Some(lock),
+                duplicates::Check::Repeated(receipt) => return self.repeat_reply(receipt).await,
+            },
+            None => None,
+        };
+        if !is_allowed(&self.request) {
+            let message = "this operation requires the admin token";
+            return Err(NodeError::new(403, "FORBIDDEN", message).into());
+        }
+        match self.request.operation {
+            Operation::Pipeline | Operation::Cursor => self.execute_sql(&node).await,
+            Operation::Create { max_size_bytes } => {
+                self.create_empty_database(max_size_bytes).await
+            }
+            Operation::Delete => self.delete_database().await,
+            Operation::Describe => self.describe().await,
+            Operation::Configure { max_size_bytes, revokes_tokens } => {
+                self.configure_database(max_size_bytes, revokes_tokens).await
+            }
+            Operation::BeginExport => self.begin_export().await,
+            Operation::ReadExport { transfer, region } => self.read_export(transfer, region).await,
+            Operation::BeginImport { page_size } => self.begin_import(page_size).await,
+            Operation::WriteImport { transfer, region } => {
+                self.write_import(transfer, region).await
+            }
+            Operation::FinishImport { transfer, page_count, max_size_bytes } => {
+                self.finish_import(transfer, page_count, max_size_bytes).await
+            }
+            Operation::EndTransfer { transfer } => self.end_transfer(transfer),
+        }
+    }
+
+    /// Returns the database once its settings are durable, if the credential opens it.
+    async fn open_database(&self) -> Result<DatabaseView, Failure> {
+        let (database, metadata_lsn) =
+            self.check(self.shard.find_database(&self.request.database)).await?;
+        self.node.context.log.wait_until_durable(metadata_lsn).await;
+        if !is_credential_current(&self.request.credential, &database.metadata) {
+            self.confirm_ownership().await?;
+            let message =
+                "the token is revoked, or was issued for an earlier database of this name";
+            return Err(NodeError::new(401, "UNAUTHORIZED", message).into());
+        }
+        Ok(database)
+    }
+
+    /// That a database exists, or does not, is state too, and passes the gate like any other.
+    async fn check<T>(&self, result: Result<T, ShardError>) -> Result<T, Failure> {
+        if matches!(result, Err(ShardError::NotFound | ShardError::AlreadyExists)) {
+            self.wait_until_shard_is_visible().await?;
+        }
+        result.map_err(|error| Failure::from_shard_error(error, &self.request.database))
+    }
+
+    async fn wait_until_shard_is_visible(&self) -> Result<(), Failure> {
+        futures::future::join(self.confirm_ownership(), self.shard.wait_until_durable()).await.0
+    }
+
+    /// It has a timeout, because nothing else bounds the reads that wait during an outage of the store.
+    async fn confirm_ownership(&self) -> Result<(), Failure> {
+        let confirmation = self.node.context.log.confirm_read(self.ticket);
+        let result =
+            self.node.runtime.run_with_timeout(self.node.config.request_timeout, confirmation);
+        result.await.ok_or_else(|| report_unknown_outcome("the object store is unreachable").into())
+    }
+}
+
+fn is_allowed(request: &Request) -> bool {
+    use Operation::{BeginExport, Cursor, Describe, EndTransfer, Pipeline, ReadExport};
+    matches!(request.credential, Credential::Admin)
+        || matches!(
+            request.operation,
+            Pipeline | Cursor | Describe | BeginExport | ReadExport { .. } | EndTransfer { .. }
+        )
+}
+
+fn is_credential_current(credential: &Credential, database: &DatabaseMetadata) -> bool {
+    match *credential {
+        Credential::Admin => true,
+        Credential::Token {
+            scope: TokenScope::Exact { database_id, token_generation }, ..
+        } => database_id == database.id && token_generation == database.settings.token_generation,
+        Credential::Token { scope: TokenScope::IssuedAt { unix_time_ms }, .. } => {
+            unix_time_ms >= database.settings.tokens_valid_from_ms
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The owner's side of imports and exports, which move a database one region at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES};
+use flotilla_pages::{Layer, Version};
+use flotilla_runtime::Pool;
+use flotilla_shard::{NewDatabase, ShardError};
+use parking_lot::Mutex;
+
+use super::Execution;
+use super::admin::validate_size_limit;
+use crate::errors::{Failure, report_bad_request, report_storage_failure};
+use crate::{Credential, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
+
+const MAX_TRANSFER_COUNT: usize = 256;
+const MAX_TRANSFERS_PER_DATABASE: usize = 8;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Holding a version or a layer keeps its packs from being deleted.
+enum Content {
+    Export(Arc<Version>),
+    Import { page_size: u32, layers: BTreeMap<u32, Arc<Layer>> },
+}
+
+struct Transfer {
+    database: DatabaseName,
+    epoch: Epoch,
+    last_use_time: Duration,
+    content: Content,
+}
+
+#[derive(Default)]
+pub(crate) struct Transfers(Mutex<BTreeMap<TransferId, Transfer>>);
+
+impl Transfers {
+    pub fn remove_idle(&self, now: Duration) {
+        self.0.lock().retain(|_, transfer| now < transfer.last_use_time + IDLE_TIMEOUT);
+    }
+}
+
+fn report_lost_transfer() -> Failure {
+    NodeError::new(409, "TRANSFER_LOST", "the transfer has expired, or the database has moved")
+        .into()
+}
+
+impl Execution {
+    pub(super) async fn begin_export(&self) -> Result<Reply, Failure> {
+        let id = self.open_database().await?.metadata.id;
+        let version =
+            self.check(self.shard.get_durable_version(&self.request.database, id)).await?;
+        self.confirm_ownership().await?;
+        let Version { page_size, page_count, .. } = *version;
+        Ok(Reply::Export {
+            transfer: self.add_transfer(Content::Export(version))?,
+            page_size,
+            page_count,
+        })
+    }
+
+    pub(super) async fn read_export(&self, id: TransferId, region: u32) -> Result<Reply, Failure> {
+        if !matches!(self.request.credential, Credential::Admin) {
+            self.open_database().await?;
+        }
+        let version = self.access_transfer(id, |content| match content {
+            Content::Export(version) => Some(version.clone()),
+            Content::Import { .. } => None,
+        })?;
+        if region >= version.get_region_count() {
+            return Err(report_bad_request(format!("the database has no region {region}")).into());
+        }
+        let page_store = self.node.context.page_store.clone();
+        let read = async move { page_store.read_region(&version, region).await };
+        match self.node.runtime.run_on(Pool::Background, read).await {
+            Ok(bytes) => Ok(Reply::Body(bytes.into())),
+            Err(_) if !self.shard.is_serving() => Err(report_lost_transfer()),
+            Err(error) => {
+                self.confirm_ownership().await?;
+                Err(report_storage_failure(error).into())
+            }
+        }
+    }
+
+    pub(super) async fn begin_import(&self, page_size: u32) -> Result<Reply, Failure> {
+        if !page_size.is_power_of_two() || !(512..=65_536).contains(&page_size) {
+            return Err(report_bad_request(format!("page size {page_size} is invalid")).into());
+        }
+        let vacancy = match self.shard.find_database(&self.request.database) {
+            Ok(_) => Err(ShardError::AlreadyExists),
+            Err(ShardError::NotFound) => Ok(()),
+            Err(error) => Err(error),
+        };
+        self.check(vacancy).await?;
+        let transfer = self.add_transfer(Content::Import { page_size, layers: BTreeMap::new() })?;
+        Ok(Reply::Import { transfer })
+    }
+
+    pub(super) async fn write_import(&self, id: TransferId, region: u32) -> Result<Reply, Failure> {
+        let (page_size, _) = self.get_import(id)?;
+        let (shard, bytes) = (self.shard.clone(), self.request.body.clone());
+        if !(1..=REGION_BYTES as usize).contains(&bytes.len())
+            || !bytes.len().is_multiple_of(page_size as usize)
+            || u64::from(region) >= MAX_SIZE_BYTES_RANGE.end() / u64::from(REGION_BYTES)
+        {
+            let message = format!("region {region} with {} bytes is invalid", bytes.len());
+            return Err(report_bad_request(message).into());
+        }
+        let write = async move {
+            let mut builder = LayerBuilder::default();
+            let page_numbers = region * (REGION_BYTES / page_size) + 1..;
+            for (page_number, page) in page_numbers.zip(bytes.chunks(page_size as usize)) {
+                builder.add_page(page_number, page);
+            }
+            let mut writer = shard.create_pack_writer();
+            let layer = writer.add_layer(region, builder).await;
+            writer.finish().await;
+            layer
+        };
+        let layer = self.node.runtime.run_on(Pool::Background, write).await;
+        self.access_transfer(id, |content| match content {
+            Content::Import { layers, .. } => Some(layers.insert(region, layer)),
+            Content::Export(_) => None,
+        })?;
+        Ok(Reply::Done)
+    }
+
+    pub(super) async fn finish_import(
+        &mut self,
+        id: TransferId,
+        page_count: u32,
+        max_size_bytes: Option<u64>,
+    ) -> Result<Reply, Failure> {
+        let max_size_bytes = validate_size_limit(max_size_bytes)?;
+        let (page_size, pinned_layers) = self.get_import(id)?;
+        let size = u64::from(page_count) * u64::from(page_size);
+        if size > max_size_bytes {
+            let message =
+                format!("the database has {size} bytes, above the limit of {max_size_bytes}");
+            return Err(NodeError::new(413, "DATABASE_TOO_LARGE", message).into());
+        }
+        let layers: Vec<_> = pinned_layers.iter().map(|layer| layer.reference).collect();
+        let region_page_count = REGION_BYTES / page_size;
+        let expected = (0..page_count.div_ceil(region_page_count))
+            .map(|region| (region, region_page_count.min(page_count - region * region_page_count)));
+        if !layers.iter().map(|layer| (layer.region, layer.page_count)).eq(expected) {
+            return Err(report_bad_request(format!(
+                "the regions do not add up to {page_count} pages"
+            ))
+            .into());
+        }
+        let result = self
+            .create_database(NewDatabase { max_size_bytes, page_size, page_count, layers })
+            .await;
+        self.end_transfer(id)?;
+        result
+    }
+
+    pub(super) fn end_transfer(&self, id: TransferId) -> Result<Reply, Failure> {
+        if self.access_transfer(id, |_| Some(())).is_ok() {
+            self.node.transfers.0.lock().remove(&id);
+        }
+        Ok(Reply::Done)
+    }
+
+    fn get_import(&self, id: TransferId) -> Result<(u32, Vec<Arc<Layer>>), Failure> {
+        self.access_transfer(id, |content| match content {
+            Content::Import { page_size, layers } => {
+                Some((*page_size, layers.values().cloned().collect()))
+            }
+            Content::Export(_) => None,
+        })
+    }
+
+    fn add_transfer(&self, content: Content) -> Result<TransferId, Failure> {
+        let (runtime, database) = (&self.node.runtime, self.request.database.clone());
+        let mut transfers = self.node.transfers.0.lock();
+        let own_count = transfers.values().filter(|transfer| transfer.database == database).count();
+        if transfers.len() >= MAX_TRANSFER_COUNT || own_count >= MAX_TRANSFERS_PER_DATABASE {
+            let message = "too many imports and exports are in progress";
+            return Err(NodeError::new(429, "TOO_MANY_TRANSFERS", message).into());
+        }
+        let id = TransferId(runtime.generate_random_u64());
+        let last_use_time = runtime.get_monotonic_time();
+        transfers
+            .insert(id, Transfer { database, epoch: self.shard.epoch, last_use_time, content });
+        Ok(id)
+    }
+
+    fn access_transfer<T>(
+        &self,
+        id: TransferId,
+        access: impl FnOnce(&mut Content) -> Option<T>,
+    ) -> Result<T, Failure> {
+        let mut transfers = self.node.transfers.0.lock();
+        let transfer = transfers.get_mut(&id).filter(|transfer| {
+            transfer.database == self.request.database && transfer.epoch == self.shard.epoch
+        });
+        let transfer = transfer.ok_or_else(report_lost_transfer)?;
+        transfer.last_use_time = self.node.runtime.get_monotonic_time();
+        access(&mut transfer.content).ok_or_else(report_lost_transfer)
+    }
+}

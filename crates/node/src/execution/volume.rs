@@ -1,0 +1,98 @@
+//! Presents a database of a shard to the SQL engine.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use flotilla_engine::{Page, Snapshot, Volume, VolumeError, VolumeId};
+use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_pages::Version;
+use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
+
+pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
+    VolumeId { database_id: database_id.0, epoch: shard.epoch }
+}
+
+pub(super) struct ShardVolume {
+    context: Arc<ShardContext>,
+    shard: Arc<Shard>,
+    name: DatabaseName,
+    database_id: DatabaseId,
+    page_size: u32,
+}
+
+struct ShardSnapshot {
+    context: Arc<ShardContext>,
+    shard: Arc<Shard>,
+    /// `None` if the volume is closed, which the first read reports.
+    version: Option<Arc<Version>>,
+}
+
+impl ShardVolume {
+    pub fn new(
+        context: Arc<ShardContext>,
+        shard: Arc<Shard>,
+        name: DatabaseName,
+        database: DatabaseView,
+    ) -> Self {
+        Self {
+            context,
+            shard,
+            name,
+            database_id: database.metadata.id,
+            page_size: database.version.page_size,
+        }
+    }
+
+    fn create_snapshot(&self, version: Result<Arc<Version>, ShardError>) -> Arc<dyn Snapshot> {
+        let (context, shard) = (self.context.clone(), self.shard.clone());
+        Arc::new(ShardSnapshot { context, shard, version: version.ok() })
+    }
+}
+
+#[async_trait]
+impl Volume for ShardVolume {
+    fn get_id(&self) -> VolumeId {
+        create_volume_id(&self.shard, self.database_id)
+    }
+
+    fn get_page_size(&self) -> u32 {
+        self.page_size
+    }
+
+    fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {
+        self.create_snapshot(self.shard.get_latest_version(&self.name, self.database_id))
+    }
+
+    fn get_durable_snapshot(&self) -> Arc<dyn Snapshot> {
+        self.create_snapshot(self.shard.get_durable_version(&self.name, self.database_id))
+    }
+
+    async fn wait_for_write_capacity(&self) {
+        self.shard.wait_for_write_capacity(&self.name, self.database_id).await;
+    }
+}
+
+impl Snapshot for ShardSnapshot {
+    fn get_transaction_id(&self) -> u64 {
+        self.version.as_ref().map_or(u64::MAX, |version| version.transaction_id)
+    }
+
+    fn get_page_count(&self) -> u32 {
+        self.version.as_ref().map_or(1, |version| version.page_count)
+    }
+
+    fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
+        let version = self.version.as_ref().ok_or(VolumeError::Closed)?;
+        let page_store = &self.context.page_store;
+        if let Some(page) = page_store.read_cached_page(version, page_number) {
+            return Ok(page);
+        }
+        match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
+            Some(Ok(page)) => Ok(page),
+            Some(Err(error)) if self.shard.is_serving() => {
+                Err(VolumeError::Failed(error.to_string()))
+            }
+            _ => Err(VolumeError::Closed),
+        }
+    }
+}

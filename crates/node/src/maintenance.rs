@@ -1,0 +1,55 @@
+//! Slow background work that belongs to no shard.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::keys::format_heartbeat_key;
+use flotilla_shard::collect_sealed_log;
+
+use crate::Node;
+
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// Each log is deleted twice, a snapshot period apart, which also removes what requests that were
+    /// in flight at its owner's death have stored.
+    pub(crate) async fn collect_sealed_logs(self: Arc<Self>) {
+        let (store, period) = (&self.context.low_priority_store, self.config.snapshot_period);
+        let mut first_deletion_times = BTreeMap::new();
+        loop {
+            self.runtime.sleep_with_jitter(period / 4).await;
+            let duties = self.cluster.get_collection_duties();
+            first_deletion_times.retain(|target, _| duties.contains(target));
+            for target in duties {
+                let first_time = first_deletion_times.get(&target).copied();
+                if first_time.is_some_and(|time| self.runtime.get_elapsed_time(time) < period) {
+                    continue;
+                }
+                match collect_sealed_log(store, self.incarnation, target).await {
+                    Ok(false) => {}
+                    Ok(true) if first_time.is_some() => {
+                        store.delete(vec![format_heartbeat_key(target)]).await
+                    }
+                    Ok(true) => {
+                        first_deletion_times.insert(target, self.runtime.get_monotonic_time());
+                    }
+                    Err(error) => tracing::error!(%target, %error, "cannot collect a sealed log"),
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn run_periodic_cleanup(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(CLEANUP_INTERVAL).await;
+            self.transfers.remove_idle(self.runtime.get_monotonic_time());
+            self.forget_finished_attempts();
+            let usage = self.context.page_store.get_usage();
+            metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
+            metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);
+            metrics::gauge!("flotilla_members")
+                .set(self.cluster.get_view().get_members().count() as f64);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Evens out shard counts with the least busy shards, and load with the busiest ones.
+//!
+//! Only the giving node decides, from its own view, so no coordinator is needed. The two kinds of move
+//! do not undo each other, and a load move must lower the maximum, so shards do not flap.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::ShardId;
+use flotilla_shard::Shard;
+
+use crate::Node;
+use crate::protocol::PeerRequest;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// Shard counts within this fraction of the mean are left alone.
+const COUNT_TOLERANCE: f64 = 0.06;
+const MAX_MOVES_PER_ROUND: u32 = 64;
+const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time constant of the moving average of load.
+const LOAD_AVERAGING_TIME: Duration = Duration::from_secs(5);
+/// A node moves load only while it has more than this many times the mean.
+const LOAD_TOLERANCE: f64 = 1.25;
+/// After a load move, the averages of both nodes need time to show its effect.
+const LOAD_MOVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Requests per second, by shard.
+type Loads = BTreeMap<ShardId, f64>;
+
+impl Node {
+    pub(crate) async fn balance_shards(self: Arc<Self>) {
+        let mut loads = Loads::new();
+        let mut sample_time = self.runtime.get_monotonic_time();
+        let mut load_move_time = sample_time;
+        loop {
+            self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
+            let shards = self.sample_loads(&mut loads, self.runtime.get_elapsed_time(sample_time));
+            sample_time = self.runtime.get_monotonic_time();
+            if !self.cluster.own.is_accepting() || !self.cluster.get_view().get_orphans().is_empty()
+            {
+                continue;
+            }
+            if sample_time > load_move_time + LOAD_MOVE_INTERVAL
+                && self.move_busy_shard(&shards, &loads).await
+            {
+                load_move_time = self.runtime.get_monotonic_time();
+            } else {
+                self.move_surplus_shards(shards).await;
+            }
+        }
+    }
+
+    /// Updates `loads`, and returns the owned shards from the least to the most busy.
+    fn sample_loads(&self, loads: &mut Loads, interval: Duration) -> Vec<Arc<Shard>> {
+        let seconds = interval.as_secs_f64().max(0.001);
+        let weight = (seconds / LOAD_AVERAGING_TIME.as_secs_f64()).min(1.0);
+        let mut shards = self.shards.get_all();
+        let update_load = |shard: &Arc<Shard>| {
+            let rate = shard.take_request_count() as f64 / seconds;
+            (shard.id, loads.get(&shard.id).map_or(rate, |load| load + (rate - load) * weight))
+        };
+        *loads = shards.iter().map(update_load).collect();
+        self.cluster.set_load(loads.values().sum::<f64>() as u32);
+        shards.sort_by(|left, right| loads[&left.id].total_cmp(&loads[&right.id]));
+        shards
+    }
+
+    fn get_mean_shard_count(&self) -> f64 {
+        f64::from(self.shard_count) / (self.list_accepting_peers().len() + 1) as f64
+    }
+
+    async fn move_surplus_shards(self: &Arc<Self>, shards: Vec<Arc<Shard>>) {
+        let (own_count, mean) = (shards.len() as u32, self.get_mean_shard_count());
+        let tolerance = (mean * COUNT_TOLERANCE).max(1.0);
+        let has_surplus = f64::from(own_count) >= mean + tolerance;
+        let mut peers = self.list_accepting_peers();
+        peers.retain(|&(_, count)| {
+            let is_needy =
+                f64::from(count) <= mean - tolerance || has_surplus && f64::from(count) < mean;
+            is_needy && count + 1 < own_count
+        });
+        let surplus = own_count.saturating_sub(mean as u32).min(MAX_MOVES_PER_ROUND);
+        if peers.is_empty() || surplus == 0 {
+            return;
+        }
+        // A random choice spreads the nodes that give over those that take.
+        let (peer, peer_count) = &peers[self.runtime.generate_random_u64() as usize % peers.len()];
+        let offer = PeerRequest::OfferShards(surplus.min((own_count - peer_count) / 2));
+        let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
+        if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
+            let moves =
+                shards.into_iter().take(count as usize).map(|shard| (shard, Some(peer.clone())));
+            self.move_shards(moves.collect()).await;
+        }
+    }
+
+    /// Returns how many of `offered_count` shards this node takes. Reservations keep several giving
+    /// nodes from filling the same gap.
+    pub(crate) fn accept_offer(&self, offered_count: u32) -> u32 {
+        if !self.cluster.own.is_accepting() {
+            return 0;
+        }
+        let (now, limit) = (self.runtime.get_monotonic_time(), self.get_mean_shard_count().ceil());
+        let mut reservations = self.ownership.reservations.lock();
+        reservations.retain(|time| now < *time + RESERVATION_TIMEOUT);
+        let free_count =
+            (limit as usize).saturating_sub(self.shards.get_count() + reservations.len());
+        let count = free_count.min(offered_count as usize);
+        reservations.extend(std::iter::repeat_n(now, count));
+        count as u32
+    }
+
+    /// Returns whether a shard was moved.
+    async fn move_busy_shard(self: &Arc<Self>, shards: &[Arc<Shard>], loads: &Loads) -> bool {
+        let own_load = self.cluster.own.get_load();
+        if own_load < self.config.min_rebalance_load {
+            return false;
+        }
+        let mut peers: Vec<_> =
+            self.list_accepting_peers().into_iter().map(|(peer, _)| peer).collect();
+        let total_load: f64 = peers.iter().map(|peer| f64::from(peer.get_load())).sum();
+        let mean = (total_load + f64::from(own_load)) / (peers.len() + 1) as f64;
+        peers.retain(|peer| f64::from(peer.get_load()) <= mean);
+        if f64::from(own_load) < mean * LOAD_TOLERANCE || peers.is_empty() {
+            return false;
+        }
+        let peer = peers.swap_remove(self.runtime.generate_random_u64() as usize % peers.len());
+        // The peer's load may be a whole gossip round old.
+        if !self.cluster.exchange_announcements(&peer).await {
+            return false;
+        }
+        let gap = f64::from(own_load.saturating_sub(peer.get_load()));
+        let useful_loads = gap / 20.0..gap * 0.6;
+        let Some(shard) = shards.iter().rfind(|shard| useful_loads.contains(&loads[&shard.id]))
+        else {
+            return false;
+        };
+        tracing::info!(shard = %shard.id, target = peer.address, "moving a busy shard");
+        metrics::counter!("flotilla_load_moves_total").increment(1);
+        self.move_shards(vec![(shard.clone(), Some(peer))]).await;
+        true
+    }
+}

@@ -1,0 +1,184 @@
+//! Claims the shards that have no live owner: this node's share at once, and others' when they are late.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use flotilla_cluster::Route;
+use flotilla_format::{DatabaseMetadata, DatabaseName, ShardId};
+use flotilla_runtime::Pool;
+use flotilla_shard::{ClaimOutcome, Shard, claim_shards};
+use futures::{StreamExt, stream};
+
+use crate::errors::report_storage_failure;
+use crate::{Node, NodeError};
+
+/// An orphan is left to its first-ranked member for this long, then also to the second, and so on.
+const CLAIM_DELAY_PER_RANK: Duration = Duration::from_secs(1);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// Limits the sweeps that a stream of announcements causes.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
+/// How long the error of a failed claim is reported before the claim is repeated.
+const FAILURE_RETENTION: Duration = Duration::from_secs(2);
+/// Bounds the segment bytes that are in memory at once.
+const MAX_CLAIM_GROUP_SIZE: usize = 512;
+const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(600);
+const MAX_CONCURRENT_PREFETCHES: usize = 16;
+
+impl Node {
+    pub(crate) async fn watch_orphans(self: Arc<Self>) {
+        loop {
+            let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
+            self.claim_orphans(None);
+            if self.cluster.own.is_accepting() && !self.ownership.has_known_all_owners() {
+                let view = self.cluster.get_view();
+                let failures = self.ownership.failures.lock();
+                let is_complete =
+                    view.get_orphans().keys().all(|shard| failures.contains_key(shard));
+                self.ownership.has_known_all_owners.store(is_complete, Ordering::Relaxed);
+            }
+            change.await;
+            self.runtime.sleep(MIN_SWEEP_INTERVAL).await;
+        }
+    }
+
+    /// Starts to claim `shard`, or to learn its owner, unless that is under way. The cluster signals
+    /// a change at the end. Returns the error of a recent claim that failed.
+    pub(crate) fn start_claim(self: &Arc<Self>, shard: ShardId) -> Result<(), NodeError> {
+        if let Some(error) = self.get_recent_failure(shard) {
+            return Err(error);
+        }
+        if !self.ownership.transitions.lock().contains(&shard) {
+            self.claim_orphans(Some(shard));
+        }
+        Ok(())
+    }
+
+    /// Returns the route of `shard` for a peer that knows `stale_route`, after any claim or move.
+    pub(crate) async fn find_newer_route(
+        self: &Arc<Self>,
+        shard: ShardId,
+        stale_route: Route,
+    ) -> Result<Route, NodeError> {
+        let mut has_tried_claim = false;
+        loop {
+            let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
+            let is_in_transition = self.ownership.transitions.lock().contains(&shard);
+            let route = self.cluster.get_view().get_route(shard);
+            if !is_in_transition {
+                if let Some(error) = self.get_recent_failure(shard) {
+                    return Err(error);
+                } else if has_tried_claim
+                    || route.is_newer_than(&stale_route) && route.owner.is_some()
+                {
+                    return Ok(route);
+                }
+                self.claim_orphans(Some(shard));
+                has_tried_claim = true;
+                continue;
+            }
+            change.await;
+        }
+    }
+
+    fn get_recent_failure(&self, shard: ShardId) -> Option<NodeError> {
+        let failures = self.ownership.failures.lock();
+        let (time, error) = failures.get(&shard)?;
+        (self.runtime.get_elapsed_time(*time) < FAILURE_RETENTION).then(|| error.clone())
+    }
+
+    /// All due orphans are claimed together, so that each segment is read once.
+    fn claim_orphans(self: &Arc<Self>, requested_shard: Option<ShardId>) {
+        if !self.cluster.own.is_accepting() {
+            return;
+        }
+        let mut shards: Vec<_> = {
+            let view = self.cluster.get_view();
+            let transitions = self.ownership.transitions.lock();
+            let due_orphans = view.get_orphans().iter().filter(|&(shard, since)| {
+                let rank =
+                    self.runtime.get_elapsed_time(*since).div_duration_f32(CLAIM_DELAY_PER_RANK);
+                !transitions.contains(shard)
+                    && view.is_within_rank(self.incarnation, shard.0.into(), rank as usize)
+            });
+            due_orphans.map(|(shard, _)| *shard).chain(requested_shard).collect()
+        };
+        shards.retain(|&shard| self.get_recent_failure(shard).is_none());
+        {
+            let mut transitions = self.ownership.transitions.lock();
+            shards.retain(|&shard| self.shards.get(shard).is_none() && transitions.insert(shard));
+        }
+        if !shards.is_empty() {
+            let node = self.clone();
+            self.runtime.spawn(Pool::Background, async move {
+                for group in shards.chunks(MAX_CLAIM_GROUP_SIZE) {
+                    node.claim_group(group).await;
+                }
+            });
+        }
+    }
+
+    async fn claim_group(self: &Arc<Self>, ids: &[ShardId]) {
+        let mut claimed = Vec::new();
+        for (id, outcome) in claim_shards(&self.context, ids.to_vec()).await {
+            self.ownership.failures.lock().remove(&id);
+            match outcome {
+                ClaimOutcome::Claimed(shard) => {
+                    self.shards.insert(shard.clone());
+                    claimed.push(shard);
+                }
+                ClaimOutcome::Owned { owner, epoch } => {
+                    self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
+                }
+                ClaimOutcome::Failed(error) => {
+                    tracing::error!(shard = %id, %error, "cannot load a shard");
+                    metrics::counter!("flotilla_claim_errors_total").increment(1);
+                    let error = report_storage_failure(format!("cannot load shard {id}: {error}"));
+                    self.ownership
+                        .failures
+                        .lock()
+                        .insert(id, (self.runtime.get_monotonic_time(), error));
+                }
+            }
+        }
+        if !claimed.is_empty() {
+            self.cluster
+                .announce_shards(claimed.iter().map(|shard| (shard.id, shard.epoch)).collect());
+            self.runtime.spawn(Pool::Background, self.clone().prefetch_active_databases(claimed));
+        }
+        self.end_transitions(ids);
+    }
+
+    pub(super) fn end_transitions(&self, ids: &[ShardId]) {
+        let mut transitions = self.ownership.transitions.lock();
+        for id in ids {
+            transitions.remove(id);
+        }
+        drop(transitions);
+        self.cluster.signal_change();
+    }
+
+    async fn prefetch_active_databases(self: Arc<Self>, shards: Vec<Arc<Shard>>) {
+        let window_ms = PREFETCH_ACTIVITY_WINDOW.as_millis() as u64;
+        let oldest_time_ms = self.context.get_unix_time_ms().saturating_sub(window_ms);
+        let mut databases = Vec::new();
+        for shard in shards {
+            let active =
+                shard.list_databases().into_iter().map(|(name, view)| (name, view.metadata));
+            let active =
+                active.filter(|(_, metadata)| metadata.last_commit_at_ms >= oldest_time_ms);
+            databases.extend(active.map(|(name, metadata)| (shard.clone(), name, metadata)));
+        }
+        databases.sort_by_key(|(.., metadata)| Reverse(metadata.last_commit_at_ms));
+        // The shards of a planned move arrive one by one, and share the concurrency limit.
+        let _turn = self.ownership.prefetch_turn.lock().await;
+        let page_store = &self.context.page_store;
+        let prefetch = |(shard, name, metadata): (Arc<Shard>, DatabaseName, DatabaseMetadata)| async move {
+            if let Ok(version) = shard.get_latest_version(&name, metadata.id) {
+                page_store.prefetch_database(&version).await;
+            }
+        };
+        stream::iter(databases).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
+    }
+}

@@ -1,0 +1,41 @@
+//! How shards come to this node and leave it.
+
+mod balancing;
+mod claims;
+mod moves;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use flotilla_format::ShardId;
+use flotilla_shard::Shard;
+use parking_lot::Mutex;
+
+use crate::{Node, NodeError};
+
+#[derive(Default)]
+pub(crate) struct Ownership {
+    /// The shards being claimed or released. Whoever inserts one is the only task that changes it.
+    transitions: Mutex<BTreeSet<ShardId>>,
+    /// The shards whose last claim failed, when, and why.
+    failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
+    /// For each shard that this node has agreed to take, when it agreed.
+    reservations: Mutex<VecDeque<Duration>>,
+    prefetch_turn: tokio::sync::Mutex<()>,
+    has_known_all_owners: AtomicBool,
+}
+
+impl Ownership {
+    /// Returns whether every shard has had a known owner, or a failed claim, since the node started.
+    pub fn has_known_all_owners(&self) -> bool {
+        self.has_known_all_owners.load(Ordering::Relaxed)
+    }
+}
+
+impl Node {
+    pub(crate) fn get_serving_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
+        self.shards.get(id).filter(|shard| shard.is_serving())
+    }
+}

@@ -1,0 +1,132 @@
+//! Planned moves: this node releases a shard, and asks another to claim it. Requests wait meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_cluster::{Member, Route};
+use flotilla_engine::VolumeId;
+use flotilla_format::ShardId;
+use flotilla_runtime::Pool;
+use flotilla_shard::Shard;
+use futures::{StreamExt, stream};
+
+use crate::Node;
+use crate::execution::create_volume_id;
+use crate::protocol::PeerRequest;
+
+const MAX_CONCURRENT_MOVES: usize = 16;
+/// How long a move waits for a moment without open transactions, which it would abort.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
+const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+const DRAIN_ROUND_DELAY: Duration = Duration::from_millis(50);
+
+impl Node {
+    /// Moves all shards to other nodes. The node still forwards requests afterwards.
+    pub async fn drain(self: &Arc<Self>) {
+        self.cluster.begin_drain();
+        let node = self.clone();
+        let drain = self.runtime.run_on(Pool::Background, async move {
+            // A claim inserts its shards before it ends their transitions.
+            while !node.ownership.transitions.lock().is_empty() || node.shards.get_count() > 0 {
+                node.move_shards(node.plan_drain()).await;
+                node.runtime.sleep(DRAIN_ROUND_DELAY).await;
+            }
+        });
+        self.runtime.run_until_cancelled(drain).await;
+    }
+
+    /// Gives each shard to the accepting member that would have the fewest, if there is one.
+    fn plan_drain(&self) -> Vec<(Arc<Shard>, Option<Arc<Member>>)> {
+        let mut targets = self.list_accepting_peers();
+        let assign_target = |shard| {
+            let target = targets.iter_mut().min_by_key(|(_, shard_count)| *shard_count);
+            let member = target.map(|(member, shard_count)| {
+                *shard_count += 1;
+                member.clone()
+            });
+            (shard, member)
+        };
+        self.shards.get_all().into_iter().map(assign_target).collect()
+    }
+
+    /// Returns each with its number of shards.
+    pub(super) fn list_accepting_peers(&self) -> Vec<(Arc<Member>, u32)> {
+        let view = self.cluster.get_view();
+        let peers =
+            view.get_members().filter(|m| m.incarnation != self.incarnation && m.is_accepting());
+        peers.map(|peer| (peer.clone(), view.get_shard_count(peer.incarnation))).collect()
+    }
+
+    pub(super) async fn move_shards(
+        self: &Arc<Self>,
+        moves: Vec<(Arc<Shard>, Option<Arc<Member>>)>,
+    ) {
+        let start_move = |(shard, target)| {
+            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
+        };
+        stream::iter(moves).for_each_concurrent(MAX_CONCURRENT_MOVES, start_move).await;
+    }
+
+    async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
+        if !self.ownership.transitions.lock().insert(shard.id) {
+            return;
+        }
+        if shard.is_serving() {
+            match shard.release(self.wait_for_transactions(&shard)).await {
+                Ok(()) => self.hand_over(&shard, target).await,
+                Err(error) => {
+                    tracing::error!(shard = %shard.id, %error, "cannot release a shard");
+                    if !shard.is_serving() {
+                        // The shard's records are in the log, from where a takeover recovers them.
+                        return self.cluster.seal_own_log().await;
+                    }
+                    self.runtime.sleep(CLAIM_TIMEOUT).await;
+                }
+            }
+        }
+        self.end_transitions(&[shard.id]);
+    }
+
+    async fn wait_for_transactions(&self, shard: &Shard) {
+        let start_time = self.runtime.get_monotonic_time();
+        let volumes = list_volumes(shard);
+        while volumes.iter().any(|volume| self.engine.has_open_transaction(*volume))
+            && self.runtime.get_elapsed_time(start_time) < TRANSACTION_TIMEOUT
+        {
+            self.runtime.sleep(TRANSACTION_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn hand_over(&self, shard: &Shard, target: Option<Arc<Member>>) {
+        self.shards.remove(shard.id);
+        list_volumes(shard).into_iter().for_each(|volume| self.engine.close_volume(volume));
+        metrics::counter!("flotilla_shard_moves_total").increment(1);
+        if let Some(target) = target {
+            let request = PeerRequest::ClaimShard(shard.id);
+            let call = self.cluster.call::<Route>(&target, &request, Bytes::new());
+            if let Some(Ok((route, _))) = self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await {
+                self.cluster.record_route(shard.id, route);
+            }
+        }
+        // Without a newer route, the shard is now an orphan.
+        self.cluster.record_route(shard.id, Route { epoch: shard.epoch, owner: None });
+    }
+
+    /// The receiving side of `hand_over`.
+    pub(crate) async fn claim_offered(self: &Arc<Self>, shard: ShardId) -> Route {
+        if shard.0 >= self.shard_count {
+            return Route::default();
+        }
+        let stale_route = self.cluster.get_view().get_route(shard);
+        let route = self.find_newer_route(shard, stale_route).await;
+        self.ownership.reservations.lock().pop_front();
+        route.unwrap_or(stale_route)
+    }
+}
+
+fn list_volumes(shard: &Shard) -> Vec<VolumeId> {
+    let databases = shard.list_databases().into_iter();
+    databases.map(|(_, database)| create_volume_id(shard, database.metadata.id)).collect()
+}

@@ -1,0 +1,91 @@
+//! The requests that nodes send to each other, and their dispatch.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_cluster::{Received, Route, encode_reply};
+use flotilla_format::{DatabaseName, IncarnationId, ShardId};
+use flotilla_peer::{Message, MessageHandler};
+use serde::{Deserialize, Serialize};
+
+use crate::{Credential, Node, NodeError, Operation, Reply};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PeerRequest {
+    /// The reply is a `ForwardReply`.
+    Forward(ForwardedRequest),
+    /// Offers a number of shards. The reply is how many the node takes.
+    OfferShards(u32),
+    /// Asks the node to claim a released shard. The reply is the shard's route.
+    ClaimShard(ShardId),
+    /// The reply's body is a `Listing`.
+    ListDatabases,
+}
+
+/// Identifies one attempt at a forwarded request.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub request_id: u64,
+    /// The number of earlier attempts whose outcome the sender does not know.
+    pub unknown_count: u32,
+    /// The sender has finished all requests below this one.
+    pub first_open_id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForwardedRequest {
+    pub attempt: Attempt,
+    /// The request runs in this epoch only, so a delayed copy cannot run under a later owner.
+    pub route: Route,
+    pub database: DatabaseName,
+    pub credential: Credential,
+    pub idempotency_key: Option<String>,
+    pub operation: Operation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ForwardReply {
+    /// The result is `Reply::Body` with the message's body, which saves two copies.
+    Body,
+    Finished(Result<Reply, NodeError>),
+    /// The node does not serve the shard in the request's epoch.
+    Redirect(Route),
+    /// The shard cannot be loaded, so the outcome of earlier attempts is still unknown.
+    Unavailable(NodeError),
+}
+
+#[async_trait]
+impl MessageHandler for Node {
+    async fn handle_message(&self, message: Message) -> Message {
+        let node = self.get_arc();
+        let (request, sender) = match node.cluster.receive(&message.header).await {
+            Received::Reply(reply) => return reply,
+            Received::Request(request, sender) => (request, sender),
+        };
+        let handling = dispatch_request(&node, request, sender, message.body);
+        // An empty reply tells the sender that the outcome is unknown.
+        node.runtime.run_until_cancelled(handling).await.unwrap_or_default()
+    }
+}
+
+async fn dispatch_request(
+    node: &Arc<Node>,
+    request: PeerRequest,
+    sender: IncarnationId,
+    body: Bytes,
+) -> Message {
+    match request {
+        PeerRequest::Forward(request) => match node.serve_forwarded(sender, request, body).await {
+            ForwardReply::Finished(Ok(Reply::Body(body))) => {
+                encode_reply(&ForwardReply::Body, body)
+            }
+            reply => encode_reply(&reply, Bytes::new()),
+        },
+        PeerRequest::OfferShards(count) => encode_reply(&node.accept_offer(count), Bytes::new()),
+        PeerRequest::ClaimShard(shard) => {
+            encode_reply(&node.claim_offered(shard).await, Bytes::new())
+        }
+        PeerRequest::ListDatabases => encode_reply(&(), node.encode_own_listing().await),
+    }
+}
