@@ -101,14 +101,12 @@ async fn execute_phases(
 ) -> Result<Report> {
     let create_client =
         || Arc::new(Client::new(environment.balancer.clone(), MAX_UNMEASURED_CONNECTIONS_PER_NODE));
-    let state_path = options.run.state.as_deref();
     let dataset = Arc::new(prepare_dataset(scenario, options, create_client()).await?);
     let mut report = Report::default();
     if options.run.phases.contains(&Phase::Run) {
         let run = Run::new(options, scenario, &environment.balancer, &dataset)?;
         scenario.prepare_cluster(environment).await?;
         report = run.execute(environment, scenario).await?;
-        state_path.map(|path| dataset.save(path)).transpose()?;
         environment
             .list_crashes()
             .into_iter()

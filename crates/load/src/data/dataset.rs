@@ -60,6 +60,8 @@ pub struct Dataset {
     groups: BTreeMap<String, (GroupSpec, Range<u32>)>,
     /// The empty databases whose creation was acknowledged during a run.
     pub created_names: Mutex<Vec<String>>,
+    /// A state file that has this set lacks the commits of an interrupted run.
+    pub is_run_in_progress: Mutex<bool>,
 }
 
 impl Dataset {
@@ -86,7 +88,13 @@ impl Dataset {
 
     pub fn load(path: &Path) -> Result<Self> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-        postcard::from_bytes(&bytes).with_context(|| format!("{path:?} is not a state file"))
+        let dataset: Self = postcard::from_bytes(&bytes)
+            .with_context(|| format!("{path:?} is not a state file"))?;
+        ensure!(
+            !*dataset.is_run_in_progress.lock(),
+            "{path:?} is from a run that has not finished, so its databases cannot be checked"
+        );
+        Ok(dataset)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -145,11 +145,12 @@ impl Run {
             tokio::time::sleep(get_delay(start_time)?.saturating_sub(Duration::from_secs(10)))
                 .await;
         }
+        self.save_state(true)?;
         let owners = match options.import_concurrency {
             0 | 1 => BTreeMap::new(),
             _ => self.balancer.list_owners().await?,
         };
-        let workers = self.start_workers(rate).await?;
+        let workers = self.start_workers(rate + scenario.get_added_commit_rate(&self)).await?;
         let import_worker = self.start_worker(options.import_concurrency).await?;
         let floor_worker = self.start_worker(0).await?;
         if let Some(start_time) = start_at {
@@ -176,7 +177,7 @@ impl Run {
         let collection = tokio::spawn(self.clone().collect_samples(length, end.clone()));
 
         let scenario_result =
-            self.stop.run_until_cancelled(scenario.execute(&self, environment)).await;
+            self.stop.run_until_cancelled(scenario.execute(&self, &workers, environment)).await;
         let duration = self.get_elapsed().min(window.end);
         // With a fixed duration, the schedules end by themselves, so that a late one drops nothing.
         if length.is_none() || !matches!(scenario_result, Some(Ok(_))) {
@@ -185,6 +186,7 @@ impl Run {
         self.tasks.close();
         self.tasks.wait().await;
         end.cancel();
+        self.save_state(false)?;
         let (samples, resources) = (collection.await?, monitoring.await?);
         if let Some(error) = self.error.lock().take() {
             return Err(error);
@@ -197,6 +199,11 @@ impl Run {
             }
         }
         Ok(report)
+    }
+
+    fn save_state(&self, is_run_in_progress: bool) -> Result<()> {
+        *self.dataset.is_run_in_progress.lock() = is_run_in_progress;
+        self.options.run.state.as_ref().map_or(Ok(()), |path| self.dataset.save(path))
     }
 
     async fn collect_samples(

@@ -20,6 +20,10 @@ use crate::options::Options;
 use crate::report::Report;
 use crate::run::Run;
 use crate::run::recorder::{Class, Sample};
+use crate::run::worker::Worker;
+
+/// The time in which an interference opens its connections before it starts.
+const PREPARATION_TIME: Duration = Duration::from_secs(2);
 
 /// Adds a scenario's results to the report, once all samples are known.
 pub type Analysis = Box<dyn FnOnce(&[Sample], &mut Report)>;
@@ -93,6 +97,14 @@ impl Scenario {
         matches!(self, Self::Takeover(takeover) if takeover.cuts_peers())
     }
 
+    /// Returns the most commits a second that the scenario adds on the workload's own workers.
+    pub fn get_added_commit_rate(&self, run: &Run) -> f64 {
+        match self {
+            Self::Overload(scenario) => scenario.get_added_rate(run),
+            _ => 0.0,
+        }
+    }
+
     /// Returns the databases that the scenario needs beside those of the workload.
     pub fn list_groups(&self) -> Vec<GroupSpec> {
         match self {
@@ -116,9 +128,15 @@ impl Scenario {
     }
 
     /// Returns when the run is to end.
-    pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
+    pub async fn execute(
+        &self,
+        run: &Arc<Run>,
+        workers: &[Arc<Worker>],
+        environment: &Environment,
+    ) -> Result<Analysis> {
         // The first and last quarters show the workload without the interference.
         let window = run.duration / 4..run.duration * 3 / 4;
+        run.sleep_until(window.start.saturating_sub(PREPARATION_TIME)).await;
         match self {
             Self::Standard | Self::Soak => {
                 run.sleep_until(run.duration).await;
@@ -126,7 +144,7 @@ impl Scenario {
             }
             Self::Takeover(scenario) => return scenario.execute(run, environment).await,
             Self::RollingRestart(scenario) => return scenario.execute(run, environment).await,
-            Self::Overload(scenario) => return scenario.execute(run, window).await,
+            Self::Overload(scenario) => return scenario.execute(run, workers, window).await,
             Self::ColdQuery(scenario) => scenario.start(run, window.clone()).await?,
             Self::ColdBurst(scenario) => scenario.start(run, window.clone()).await?,
             Self::Hot(scenario) => scenario.start(run, window.clone()).await?,

@@ -13,6 +13,7 @@ use crate::client::Outcome;
 use crate::report::{Latencies, Report};
 use crate::run::Run;
 use crate::run::recorder::Sample;
+use crate::run::worker::Worker;
 use crate::run::workload::{SCENARIO_STREAM, start_commits};
 
 /// A commit that fails or takes longer than this shows that the cluster has not recovered.
@@ -26,13 +27,23 @@ pub struct Overload {
 }
 
 impl Overload {
-    pub async fn execute(&self, run: &Arc<Run>, window: Range<Duration>) -> Result<Analysis> {
-        let capacity = f64::from(self.capacity) * f64::from(run.scale);
+    fn get_total_capacity(&self, run: &Run) -> f64 {
+        f64::from(self.capacity) * f64::from(run.scale)
+    }
+
+    pub fn get_added_rate(&self, run: &Run) -> f64 {
         let standard_rate = f64::from(run.options.workload.commit_rate) * f64::from(run.scale);
-        let added_rate = (2.0 * capacity - standard_rate).max(0.0);
-        let workers = run.start_workers(added_rate).await?;
-        start_commits(&workers, SCENARIO_STREAM, added_rate, window.clone());
-        drop(workers);
+        (2.0 * self.get_total_capacity(run) - standard_rate).max(0.0)
+    }
+
+    pub async fn execute(
+        &self,
+        run: &Run,
+        workers: &[Arc<Worker>],
+        window: Range<Duration>,
+    ) -> Result<Analysis> {
+        start_commits(workers, SCENARIO_STREAM, self.get_added_rate(run), window.clone());
+        let capacity = self.get_total_capacity(run);
         run.sleep_until(run.duration).await;
         Ok(Box::new(move |samples, report| analyze_overload(samples, report, window, capacity)))
     }

@@ -101,7 +101,6 @@ impl Takeover {
         let throttles = self.add_throttles(cluster, &store).await?;
         run.sleep_until(run.duration).await;
         let (faults, nodes) = (self.list_faults(), cluster.get_nodes());
-        let mut rng = create_rng(run.seed, SCENARIO_STREAM);
         let mut measurements = Vec::new();
         let mut result = Ok(());
         for (index, &fault) in
@@ -110,8 +109,6 @@ impl Takeover {
             if index > 0 {
                 tokio::time::sleep(self.interval).await;
             }
-            // Faults must not keep one phase relative to the nodes' periodic work.
-            tokio::time::sleep(Duration::from_secs_f64(rng.random())).await;
             let victim_count = 1 + usize::from(self.second_kill_after.is_some());
             let victims: Vec<_> =
                 nodes.iter().cycle().skip(index).take(victim_count).cloned().collect();
@@ -173,6 +170,10 @@ impl Takeover {
         ensure!(probed_database_count > 0, "node {} owns no active database", victims[0].index);
         let worker = run.start_worker(probed_database_count.min(PROBE_CONCURRENCY)).await?;
         let metrics_before = scrape_nodes(&run.balancer).await;
+
+        // The listing's load ends first, and faults keep no fixed phase to the nodes' periodic work.
+        let mut rng = create_rng(run.seed, SCENARIO_STREAM + run.get_elapsed().as_secs());
+        tokio::time::sleep(Duration::from_secs_f64(rng.random_range(0.5..2.5))).await;
 
         let victim = &victims[0];
         let mut store_fault = None;
