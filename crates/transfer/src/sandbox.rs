@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+use flotilla_sqlite::{MAX_VALUE_BYTES, register_functions, run_with_memory_limit};
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
@@ -14,14 +15,26 @@ pub type Supervisor = Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>;
 
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
 const CACHE_KIB: i32 = 16 << 10;
+const MAX_HEAP_BYTES: usize = 256 << 20;
 
 /// Returns a supervisor for the command line, where the user's own input needs no limits.
 pub fn create_unlimited_supervisor() -> Supervisor {
     Arc::new(|| Ok(()))
 }
 
-/// Runs `job` on a connection to the private temporary file `path`, under `supervisor`.
+/// Is `run_supervised` with a limit on SQLite's heap. `job` must not read large values: rusqlite
+/// panics if the allocation of one fails.
 pub(crate) fn run_in_sandbox<T>(
+    path: &Path,
+    access: OpenFlags,
+    supervisor: &Supervisor,
+    job: impl FnOnce(&mut Connection) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    run_with_memory_limit(MAX_HEAP_BYTES, || run_supervised(path, access, supervisor, job))
+}
+
+/// Runs `job` on a connection to the private temporary file `path`, under `supervisor`.
+pub(crate) fn run_supervised<T>(
     path: &Path,
     access: OpenFlags,
     supervisor: &Supervisor,
@@ -31,6 +44,8 @@ pub(crate) fn run_in_sandbox<T>(
         Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
     // ATTACH and VACUUM INTO are the statements that name files, and both need an attached database.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    register_functions(&connection)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
 

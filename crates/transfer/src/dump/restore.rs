@@ -11,8 +11,8 @@ use super::{Splitter, Statement};
 use crate::TransferError;
 use crate::sandbox::{Supervisor, check_integrity, run_in_sandbox};
 
-/// Holds the hexadecimal literal of a blob of 64 MiB.
-pub const MAX_STATEMENT_BYTES: usize = 130 << 20;
+/// Holds the hexadecimal literal of the largest blob.
+const MAX_STATEMENT_BYTES: usize = 2 * flotilla_sqlite::MAX_VALUE_BYTES + (1 << 20);
 
 /// Executes the dump `input` on the empty file `path`, which is useless after an error.
 pub fn restore_dump(

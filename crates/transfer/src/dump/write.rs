@@ -8,7 +8,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::literal::{quote_identifier, write_literal};
 use crate::TransferError;
-use crate::sandbox::{Supervisor, run_in_sandbox};
+use crate::sandbox::{Supervisor, run_supervised};
 
 struct SchemaEntry {
     name: String,
@@ -22,7 +22,7 @@ pub fn write_dump(
     output: &mut impl Write,
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
-    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+    run_supervised(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
         output.write_all(b"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n")?;
         for pragma in ["user_version", "application_id"] {
             let value: i32 = connection.pragma_query_value(None, pragma, |row| row.get(0))?;

@@ -45,6 +45,15 @@ fn dump_of_the_sqlite3_shell_restores() {
 }
 
 #[test]
+fn largest_blob_and_functions_of_the_engine_restore() {
+    let dump = "CREATE TABLE t(a CHECK ('a' REGEXP 'a'), b); CREATE INDEX i ON t(sqrt(a));
+        INSERT INTO t VALUES (4, zeroblob(33554000));";
+    let original = restore_database(dump.as_bytes()).unwrap();
+    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+    assert_eq!(query_rows(restored.path(), "SELECT length(b) FROM t"), ["Integer(33554000)"]);
+}
+
+#[test]
 fn every_truncation_of_a_dump_is_refused() {
     let original =
         create_database("CREATE TABLE t(a); INSERT INTO t VALUES (12), ('é;'), (x'00');");

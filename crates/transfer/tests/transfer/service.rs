@@ -197,6 +197,10 @@ fn imports_have_size_and_memory_limits() {
             for input in [create_file_bytes(SAMPLE_SQL), SAMPLE_SQL.into(), endless_table.into()] {
                 fixture.expect_refusal(input, options, "max_size_bytes is 10000").await;
             }
+            let wide_query = format!("SELECT {};", ["randomblob(30000000)"; 10].join(","));
+            fixture.expect_refusal(wide_query, Default::default(), "line 1: out of memory").await;
+            let long_statement = format!("SELECT '{}", "a".repeat(70 << 20));
+            fixture.expect_refusal(long_statement, Default::default(), "exceeds the limit").await;
         },
     );
 }
