@@ -19,7 +19,7 @@ impl ApiError {
     }
 
     pub fn from_invalid_request(message: impl Into<String>) -> Self {
-        Self::new(400, "REQUEST_INVALID", message)
+        Self::new(400, "BAD_REQUEST", message)
     }
 
     pub fn from_unexpected_reply() -> Self {

@@ -18,6 +18,17 @@ const DURATION_BUCKETS: [f64; 23] = [
 /// Histograms keep their samples until the next upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
+/// Counters of rare events are exported from zero. Prometheus sees no increase in a series that
+/// first appears with the value 1, so an alert would miss the first event.
+const RARE_EVENT_COUNTERS: [&str; 6] = [
+    "flotilla_cache_disk_errors_total",
+    "flotilla_claim_errors_total",
+    "flotilla_fenced_total",
+    "flotilla_snapshot_errors_total",
+    "flotilla_takeovers_total",
+    "flotilla_write_throttles_total",
+];
+
 pub struct MetricsExporter {
     handle: PrometheusHandle,
     /// Limits scrapes, which need no token by default, to one thread.
@@ -32,6 +43,9 @@ impl MetricsExporter {
             .and_then(PrometheusBuilder::install_recorder)
             .map_err(|error| SetupError(format!("cannot install the metrics recorder: {error}")))?;
         metrics_process::Collector::default().describe();
+        for name in RARE_EVENT_COUNTERS {
+            counter!(name).increment(0);
+        }
         let upkeep_handle = handle.clone();
         runtime.spawn(Pool::Background, async move {
             loop {

@@ -46,7 +46,6 @@ pub struct NodeArguments {
 
     /// Number of shards, if this node initializes the cluster
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_SHARD_COUNT)]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..=65_536))]
     pub shard_count: u32,
 
     /// Time after which a drain is abandoned, and other nodes take over the remaining shards
@@ -94,6 +93,11 @@ pub struct TuningArguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value_t = get_defaults().batch_interval.into())]
     batch_interval: DurationText,
+
+    /// Number of later uploads that repeat a commit; 0 halves the log's bytes and raises the latency
+    /// after a stalled upload
+    #[arg(long, value_name = "COUNT", default_value_t = get_defaults().eager_repeat_count)]
+    eager_repeat_count: u32,
 
     /// Serve reads without a store request for this long after one; relies on clock rates, and
     /// delays each takeover by as much
@@ -153,6 +157,7 @@ impl TuningArguments {
         defaults.engine.idle_timeout = self.stream_idle_timeout.into();
         Ok(NodeConfig {
             batch_interval: self.batch_interval.into(),
+            eager_repeat_count: self.eager_repeat_count,
             read_lease: self.read_lease.into(),
             segment_period: self.segment_period.into(),
             snapshot_period: self.snapshot_period.into(),

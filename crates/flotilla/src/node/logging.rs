@@ -6,7 +6,6 @@ use tracing_subscriber::EnvFilter;
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
     Text,
-    /// One object per line
     Json,
 }
 

@@ -1,6 +1,6 @@
 //! The admin API, in which a database is called a namespace, as in sqld.
 
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,12 +76,7 @@ struct DatabaseSettings {
 
 impl DatabaseSettings {
     async fn read_max_size(body: Body) -> Result<Option<u64>, ApiError> {
-        let size = read_json_body::<Self>(body).await?.max_size_bytes;
-        let check_size = |size: ByteSize| {
-            let error = || ApiError::from_invalid_request("max_size_bytes must be greater than 0");
-            NonZeroU64::new(size.as_u64()).map(u64::from).ok_or_else(error)
-        };
-        size.map(check_size).transpose()
+        Ok(read_json_body::<Self>(body).await?.max_size_bytes.map(|size| size.as_u64()))
     }
 }
 

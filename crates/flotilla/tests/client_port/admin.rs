@@ -1,0 +1,57 @@
+use serde_json::{Value, json};
+
+use crate::{check_error, configure_cluster, start_cluster};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn databases_are_created_configured_listed_and_deleted() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    let settings = json!({"max_db_size": "2MiB"});
+    let response = client.post_json("/v1/namespaces/a-1_b/create", &settings).await.unwrap();
+    assert_eq!(response.parse_json().unwrap()["max_size_bytes"], 2 << 20);
+    let response = client.post_json("/v1/namespaces/a-1_b/create", &json!({})).await.unwrap();
+    check_error(&response, 400, "DATABASE_EXISTS");
+    let settings = json!({"max_size_bytes": 3 << 20});
+    client.post_json("/v1/namespaces/a-1_b/config", &settings).await.unwrap();
+
+    let list = cluster.get_client(1).get_json("/v1/namespaces").await.unwrap();
+    let [first, second] = &list["namespaces"].as_array().unwrap()[..] else { panic!("{list}") };
+    assert!(first["name"] == "a-1_b" && first["max_size_bytes"] == 3 << 20, "{first}");
+    assert!(second["name"] == "app" && second["commit_count"] == 1, "{second}");
+
+    let document: Value =
+        serde_saphyr::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();
+    for (schema, value) in [("Namespace", first), ("Status", &client.get_status().await.unwrap())] {
+        let properties = &document["components"]["schemas"][schema]["properties"];
+        assert!(properties.as_object().unwrap().keys().eq(value.as_object().unwrap().keys()));
+    }
+
+    client.delete_database("a-1_b").await.unwrap();
+    for method in ["GET", "DELETE"] {
+        let response = client.send_request(method, "/v1/namespaces/a-1_b", &[], "").await.unwrap();
+        check_error(&response, 404, "DATABASE_NOT_FOUND");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_requests_name_their_cause_and_change_nothing() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let list = client.get_json("/v1/namespaces").await.unwrap();
+    let long_path = format!("{}/create", "a".repeat(64));
+    for (path, body, code, cause) in [
+        ("App/create", "{}", "NAME_INVALID", "\"App\""),
+        ("a%2Fb/create", "{}", "NAME_INVALID", "\"a/b\""),
+        (&long_path, "{}", "NAME_INVALID", "1 to 63"),
+        ("new/create", "{", "BAD_REQUEST", "EOF"),
+        ("new/create", r#"{"dump_url":"file:///dump.sql"}"#, "BAD_REQUEST", "dump_url"),
+        ("app/config", r#"{"max_size_bytes":0}"#, "BAD_REQUEST", "size limit 0"),
+        ("app/config", r#"{"max_size_bytes":-1}"#, "BAD_REQUEST", "-1"),
+        ("app/tokens", "{}", "BAD_REQUEST", "access"),
+        ("app/tokens", r#"{"access":"ro","expires":1}"#, "BAD_REQUEST", "expires"),
+    ] {
+        let path = format!("/v1/namespaces/{path}");
+        let response = client.send_request("POST", &path, &[], body).await.unwrap();
+        let message = check_error(&response, 400, code);
+        assert!(message.contains(cause), "{path}: {message}");
+    }
+    assert_eq!(client.get_json("/v1/namespaces").await.unwrap(), list);
+}

@@ -1,0 +1,128 @@
+//! Sends each route of `docs/openapi.yaml` every kind of token that it must refuse.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use flotilla_testkit::{ADMIN_TOKEN, Client, Response, build_pipeline};
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use rcgen::{KeyPair, PKCS_ED25519};
+use serde_json::{Value, json};
+
+use crate::socket::Socket;
+use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+/// The body is a write, both as a pipeline and as a cursor request.
+async fn send_write(client: &Client, token: Option<&str>, method: &str, path: &str) -> Response {
+    let mut body = build_pipeline(&[INSERT]);
+    body["batch"] = json!({"steps": [{"stmt": {"sql": INSERT}}]});
+    let (client, headers) = (client.with_token(token), [("x-namespace", "app")]);
+    client.send_request(method, path, &headers, body.to_string()).await.unwrap()
+}
+
+async fn check_socket_tokens(client: &Client, path: &str, other_token: &str, read_token: &str) {
+    for (token, code) in [(None, "AUTH_MISSING"), (Some(other_token), "FORBIDDEN")] {
+        let mut socket = Socket::connect(client, path, "hrana2").await;
+        let response = socket.send_hello(token).await;
+        assert!(response["type"] == "hello_error" && response["error"]["code"] == code);
+        assert_eq!(socket.receive_close_code().await, 1008);
+    }
+    let mut socket = Socket::connect(client, path, "hrana2").await;
+    socket.send_hello(Some(read_token)).await;
+    socket.call(json!({"type": "open_stream", "stream_id": 1})).await.unwrap();
+    assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "0");
+    socket.execute_sql(1, INSERT).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_route_checks_its_documented_tokens() {
+    let (_cluster, client) = start_cluster(configure_cluster(2)).await;
+    client.create_database("other").await.unwrap();
+    let other_token = create_token(&client, "other", json!({"access": "rw"})).await;
+    let write_token = create_token(&client, "app", json!({"access": "rw"})).await;
+    let read_token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let info = client.describe_database("app").await.unwrap();
+
+    let document: Value =
+        serde_saphyr::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();
+    for (template, operations) in document["paths"].as_object().unwrap() {
+        let path = template.replace("{name}", "app").replace("{target}", "copy");
+        for method in ["GET", "POST", "PUT", "PATCH", "DELETE"] {
+            println!("{method} {path}");
+            let send = |token| send_write(&client, token, method, &path);
+            let Some(operation) = operations.get(method.to_lowercase()) else {
+                check_error(&send(Some(ADMIN_TOKEN)).await, 405, "METHOD_NOT_ALLOWED");
+                continue;
+            };
+            let security = operation.get("security").unwrap_or(&document["security"]);
+            if operation["responses"].get("101").is_some() {
+                check_socket_tokens(&client, &path, &other_token, &read_token).await;
+            } else if security == &json!([]) {
+                for token in [None, Some(&*other_token), Some(&read_token)] {
+                    assert_eq!(send(token).await.status, 200);
+                }
+            } else {
+                check_error(&send(None).await, 401, "AUTH_MISSING");
+                check_error(&send(Some("wrong")).await, 401, "AUTH_INVALID");
+                check_error(&send(Some(&other_token)).await, 403, "FORBIDDEN");
+                if security.to_string().contains("databaseToken") {
+                    let expected_status = if method == "GET" { 200 } else { 403 };
+                    assert_eq!(send(Some(&read_token)).await.status, expected_status);
+                } else {
+                    check_error(&send(Some(&read_token)).await, 403, "FORBIDDEN");
+                    check_error(&send(Some(&write_token)).await, 403, "FORBIDDEN");
+                }
+            }
+        }
+    }
+    assert_eq!(client.describe_database("app").await.unwrap(), info);
+    let list = client.get_json("/v1/namespaces").await.unwrap();
+    assert_eq!(list["namespaces"].as_array().unwrap().len(), 2);
+    // The same body does write with a read-write token.
+    for path in ["/v2/pipeline", "/v3/cursor"] {
+        send_write(&client, Some(&write_token), "POST", path).await;
+    }
+    assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_and_deletion_invalidate_tokens_on_every_node() {
+    let key_pair = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let key_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&key_file, key_pair.public_key_pem()).unwrap();
+    let config =
+        configure_cluster(2).with_node_flag("--jwt-key-file", key_file.path().to_str().unwrap());
+    let (cluster, client) = start_cluster(config).await;
+
+    let create_tokens = async || {
+        let cluster_token = create_token(&client, "app", json!({"access": "rw"})).await;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let claims = json!({"iat": now, "p": {"rw": {"ns": ["app"]}}});
+        let key = EncodingKey::from_ed_der(key_pair.serialized_der());
+        let external_token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key);
+        [cluster_token, external_token.unwrap()]
+    };
+    let check_tokens = async |tokens: &[String], expected_status: u16| {
+        for (node, token) in cluster
+            .get_nodes()
+            .iter()
+            .flat_map(|node| tokens.iter().map(move |token| (node, token)))
+        {
+            let response = send_write(&node.client, Some(token), "POST", "/v2/pipeline").await;
+            assert_eq!(response.status, expected_status, "{}", response.get_text());
+        }
+    };
+    let tokens = create_tokens().await;
+    check_tokens(&tokens, 200).await;
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    check_tokens(&tokens, 401).await;
+
+    let new_tokens = create_tokens().await;
+    check_tokens(&new_tokens, 200).await;
+    client.delete_database("app").await.unwrap();
+    client.create_database("app").await.unwrap();
+    check_tokens(&[tokens, new_tokens].concat(), 401).await;
+    for node in cluster.get_nodes() {
+        assert!(!node.read_log().contains(ADMIN_TOKEN) && !node.read_log().contains("eyJ"));
+    }
+}

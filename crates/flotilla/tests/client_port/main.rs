@@ -1,0 +1,49 @@
+//! Tests of the client port and of the `node` and `dev` commands, with real processes.
+
+mod admin;
+mod authorization;
+mod dev;
+mod http;
+mod lifecycle;
+mod monitoring;
+mod socket;
+mod startup;
+mod websocket;
+
+use flotilla_testkit::{Client, Cluster, ClusterConfig, Response};
+use serde_json::{Value, json};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_flotilla");
+
+fn configure_cluster(node_count: usize) -> ClusterConfig {
+    ClusterConfig::new_small(BINARY, node_count)
+}
+
+/// Starts a cluster whose database `app` has the empty table `items`.
+async fn start_cluster(config: ClusterConfig) -> (Cluster, Client) {
+    let cluster = Cluster::start(config).await.unwrap();
+    let client = cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    client.execute_sql("app", &["CREATE TABLE items (value)"]).await.unwrap();
+    (cluster, client)
+}
+
+async fn count_items(client: &Client) -> i64 {
+    client.query_integer("app", "SELECT count(*) FROM items").await.unwrap()
+}
+
+async fn create_token(client: &Client, database: &str, settings: Value) -> String {
+    let response = client.post_json(&format!("/v1/namespaces/{database}/tokens"), &settings).await;
+    let body = response.unwrap().require_success().unwrap().parse_json().unwrap();
+    body["token"].as_str().unwrap().to_owned()
+}
+
+/// Checks the form of an error that clients can read, and returns its message.
+#[track_caller]
+fn check_error(response: &Response, status: u16, code: &str) -> String {
+    let body = response.parse_json().unwrap();
+    assert_eq!((response.status, &body["code"]), (status, &json!(code)), "{body}");
+    assert_eq!(response.headers["content-type"], "application/json");
+    assert_eq!(body["error"], body["message"]);
+    body["message"].as_str().unwrap().to_owned()
+}

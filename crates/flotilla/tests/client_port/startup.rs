@@ -1,0 +1,99 @@
+//! A node that cannot start names the cause.
+
+use std::net::TcpListener;
+
+use flotilla_testkit::{ADMIN_TOKEN, Cluster, WAIT_TIMEOUT};
+use tokio::process::Command;
+
+use crate::{BINARY, configure_cluster};
+
+const SECRET_KEY: &str = "secret-key-of-the-store";
+
+/// Runs a node whose settings are valid but for `changes`, and returns its error output. A name that
+/// starts with `--` is a flag, and any other an environment variable.
+async fn run_failing_node(cluster: &Cluster, changes: &[(&str, &str)]) -> String {
+    let (endpoint, cache_directory) =
+        (cluster.get_store_endpoint("").url, tempfile::tempdir().unwrap());
+    let mut settings = std::collections::BTreeMap::from([
+        ("--store", "s3://bucket/prefix"),
+        ("--listen", "127.0.0.1:0"),
+        ("--peer-listen", "127.0.0.1:0"),
+        ("--cache-dir", cache_directory.path().to_str().unwrap()),
+        ("FLOTILLA_ADMIN_TOKEN", ADMIN_TOKEN),
+        ("AWS_ENDPOINT_URL", &endpoint),
+        ("AWS_ACCESS_KEY_ID", "node"),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
+    ]);
+    settings.extend(changes.iter().copied());
+    let mut command = Command::new(BINARY);
+    command.arg("node").env_clear().kill_on_drop(true);
+    for (name, value) in settings {
+        match name.starts_with("--") {
+            true => command.args([name, value]),
+            false => command.env(name, value),
+        };
+    }
+    let output = tokio::time::timeout(WAIT_TIMEOUT, command.output()).await.unwrap().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{}: {error}", output.status);
+    assert!(!error.contains(ADMIN_TOKEN) && !error.contains(SECRET_KEY), "{error}");
+    error
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_local_settings_fail_before_any_store_request() {
+    let cluster = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let used_address = listener.local_addr().unwrap().to_string();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let file_path = file.path().to_str().unwrap();
+    for (changes, cause) in [
+        (&[("FLOTILLA_ADMIN_TOKEN", "")][..], "FLOTILLA_ADMIN_TOKEN is not set"),
+        (&[("AWS_SECRET_ACCESS_KEY", "")], "set AWS_SECRET_ACCESS_KEY"),
+        (&[("--store", "bucket/prefix")], "s3://BUCKET/PREFIX"),
+        (
+            &[("--listen", &used_address)],
+            &format!("--listen {used_address}: Address already in use"),
+        ),
+        (&[("--peer-listen", &used_address)], "cannot listen on --peer-listen"),
+        (&[("--peer-listen", "0.0.0.0:0")], "pass --advertise"),
+        (&[("--advertise", "node-1")], "HOST:PORT"),
+        (&[("--cache-dir", file_path)], "cannot use --cache-dir"),
+        (&[("--jwt-key-file", file_path)], "expected an Ed25519 public key"),
+        (&[("--tls-cert", file_path), ("--tls-key", file_path)], "TLS private key"),
+        (&[("--snapshot-period", "0s")], "at least 1ms"),
+    ] {
+        let error = run_failing_node(&cluster, changes).await;
+        assert!(error.contains(cause), "{changes:?}: {error}");
+    }
+    let counters = cluster.get_store().get_counters().await.unwrap();
+    assert_eq!(counters.sum_requests(|_| true).request_count, 0);
+}
+
+/// Starts an S3 server that answers every request with the error `code`, and returns its URL.
+async fn start_refusing_store(status: u16, code: &'static str) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let status = axum::http::StatusCode::from_u16(status).unwrap();
+    let refuse = async move || (status, format!("<Error><Code>{code}</Code></Error>"));
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse)).into_future());
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_errors_name_the_endpoint_and_the_cause() {
+    let cluster = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    // A socket that is bound and does not listen refuses connections.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let cases = [
+        (format!("http://{}", socket.local_addr().unwrap()), "Connection refused"),
+        (start_refusing_store(403, "InvalidAccessKeyId").await, "InvalidAccessKeyId"),
+        (start_refusing_store(404, "NoSuchBucket").await, "NoSuchBucket"),
+    ];
+    let check_case = async |(endpoint, cause): (String, &str)| {
+        let error = run_failing_node(&cluster, &[("AWS_ENDPOINT_URL", &endpoint)]).await;
+        assert!(error.contains(&endpoint) && error.contains(cause), "{error}");
+    };
+    futures::future::join_all(cases.map(check_case)).await;
+}

@@ -1,0 +1,101 @@
+# Set the image and --store below, and create the secret:
+#
+#   kubectl create secret generic flotilla \
+#     --from-literal=FLOTILLA_ADMIN_TOKEN="$(openssl rand -hex 32)" \
+#     --from-literal=AWS_REGION=... \
+#     --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
+#
+# Nodes find each other through the bucket and keep nothing durable, so a Deployment is enough.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: flotilla
+spec:
+  replicas: 3
+  strategy:
+    rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
+  selector:
+    matchLabels: { app: flotilla }
+  template:
+    metadata:
+      labels: { app: flotilla }
+      annotations:
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "8080"
+    spec:
+      # Longer than the preStop delay and --drain-timeout together.
+      terminationGracePeriodSeconds: 80
+      enableServiceLinks: false
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: flotilla }
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: flotilla
+          image: flotilla:0.1.0
+          args:
+            - node
+            - --store=s3://BUCKET/PREFIX
+            - --listen=0.0.0.0:8080
+            - --peer-listen=$(POD_IP):7070
+            - --cache-dir=/var/cache/flotilla
+            - --log-format=json
+          envFrom:
+            - secretRef: { name: flotilla }
+          env:
+            - name: POD_IP
+              valueFrom:
+                fieldRef: { fieldPath: status.podIP }
+          ports:
+            - { name: client, containerPort: 8080 }
+            - { name: peer, containerPort: 7070 }
+          readinessProbe:
+            httpGet: { path: /health, port: client }
+            periodSeconds: 2
+          # Not /health: that fails during a store outage, which a restart does not end.
+          livenessProbe:
+            httpGet: { path: /version, port: client }
+            initialDelaySeconds: 60
+            timeoutSeconds: 5
+            failureThreshold: 6
+          lifecycle:
+            # Lets the Service remove the pod before the port closes. Needs Kubernetes 1.30.
+            preStop:
+              sleep: { seconds: 5 }
+          # No CPU limit: throttling pauses the whole process, which delays every commit.
+          resources:
+            requests: { cpu: "4", memory: 4Gi, ephemeral-storage: 32Gi }
+            limits: { memory: 6Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: cache, mountPath: /var/cache/flotilla }
+      volumes:
+        - { name: cache, emptyDir: {} }
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: flotilla
+spec:
+  selector: { app: flotilla }
+  ports:
+    - { name: client, port: 8080, targetPort: client }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: flotilla
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: flotilla }
