@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { type Transaction, connect } from "@tursodatabase/serverless";
+import { createClient } from "@tursodatabase/serverless/compat";
+
+import { createDatabase, createObserver, getConfig, queryColumn } from "./fixture.ts";
+
+const SELECT_NAMES = "SELECT name FROM authors ORDER BY id";
+
+async function createMigratedDatabase() {
+  const database = await createDatabase();
+  const connection = connect(getConfig(database));
+  await connection.exec(`
+    CREATE TABLE authors (id INTEGER PRIMARY KEY);
+    ALTER TABLE authors ADD COLUMN name TEXT;
+    CREATE UNIQUE INDEX authors_name ON authors (name);
+    INSERT INTO authors VALUES (1, 'a');`);
+  return { database, connection, observer: createObserver(database) };
+}
+
+test("prepared statements bind values and report changes", async () => {
+  const { connection } = await createMigratedDatabase();
+  const insert = await connection.prepare("INSERT INTO authors (name) VALUES (?)");
+  assert.deepEqual(await insert.run(["b"]), { changes: 1, lastInsertRowid: 2 });
+  await assert.rejects(insert.run(["b"]), /UNIQUE constraint failed: authors.name/);
+  const select = (await connection.prepare("SELECT ?, ?, ?, ?, ?")).raw().safeIntegers();
+  const values = [null, -(2n ** 63n), 1.5, "naïve '\"; 😀", Buffer.from([0, 255])];
+  assert.deepEqual(await select.get(values), values);
+});
+
+test("a cursor returns many rows in order", async () => {
+  const { connection } = await createMigratedDatabase();
+  const sql = `WITH RECURSIVE numbers (value) AS
+    (SELECT 1 UNION ALL SELECT value + 1 FROM numbers LIMIT 20000) SELECT value FROM numbers`;
+  let rowCount = 0;
+  for await (const row of connection.iterate(sql)) {
+    assert.equal(row.value, ++rowCount);
+  }
+  assert.equal(rowCount, 20000);
+});
+
+test("batches and transactions are atomic", async () => {
+  const { connection, observer } = await createMigratedDatabase();
+  const batch = ["INSERT INTO authors VALUES (2, 'b')", "INSERT INTO authors VALUES (3, 'a')"];
+  await assert.rejects(connection.batch(batch, "write"), /UNIQUE/);
+  const insertNames = connection.transactionAsync(async (transaction: Transaction, names) => {
+    for (const name of names) {
+      await transaction.run("INSERT INTO authors (name) VALUES (?)", name);
+    }
+  });
+  await assert.rejects(insertNames(["c", "a"]), /UNIQUE/);
+  await insertNames(["d", "e"]);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "d", "e"]);
+});
+
+test("the connection tracks explicit transactions", async () => {
+  const { connection, observer } = await createMigratedDatabase();
+  await connection.exec("BEGIN");
+  await connection.run("DELETE FROM authors");
+  assert.equal(connection.inTransaction, true);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
+  await connection.run("COMMIT");
+  assert.equal(connection.inTransaction, false);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), []);
+});
+
+test("the compatibility client works through every node", async () => {
+  const { database } = await createMigratedDatabase();
+  for (const nodeIndex of database.urls.keys()) {
+    const client = createClient(getConfig(database, "http", nodeIndex));
+    assert.equal((await client.execute(SELECT_NAMES)).rows[0].name, "a");
+  }
+});
+
+test("the x-namespace header selects the database", async () => {
+  const { database } = await createMigratedDatabase();
+  const url = new URL(database.urls[0]).origin;
+  const requestHeaders = { "x-namespace": database.name };
+  const connection = connect({ url, authToken: database.token, requestHeaders });
+  assert.equal((await connection.get(SELECT_NAMES)).name, "a");
+});
+
+test("tokens are limited to their database and access", async () => {
+  const { database } = await createMigratedDatabase();
+  const url = database.urls[0];
+  for (const authToken of [undefined, (await createDatabase()).token]) {
+    await assert.rejects(connect({ url, authToken }).get(SELECT_NAMES), /token/);
+  }
+  const reader = connect({ url, authToken: database.read_only_token });
+  await assert.rejects(reader.run("DELETE FROM authors"), /read-?only/);
+  assert.equal((await reader.get(SELECT_NAMES)).name, "a");
+});

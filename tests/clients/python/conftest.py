@@ -1,0 +1,7 @@
+import pytest
+from fixture import Database, create_database
+
+
+@pytest.fixture
+def database() -> Database:
+    return create_database()
