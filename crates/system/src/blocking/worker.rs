@@ -17,7 +17,7 @@ use super::Job;
 use super::scheduler::Scheduler;
 use super::time_slices::TIME_SLICE;
 use crate::clock::read_clock;
-use crate::priority::{LONG_JOB_NICE_INCREMENT, lower_priority};
+use crate::priority::{LONG_JOB_NICE_INCREMENT, lower_priority, yield_core};
 
 /// SQLite recurses over expressions, compound queries and triggers. Unused stack is not resident.
 const STACK_BYTES: usize = 16 << 20;
@@ -88,8 +88,9 @@ pub fn block_on(mut future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
     });
 }
 
+/// Outside the pool, as in a background task, this only yields the core.
 pub fn yield_job() {
-    call_in_job(JobContext::yield_job);
+    JOB_CONTEXT.with(|cell| cell.get().map_or_else(yield_core, JobContext::yield_job));
 }
 
 fn call_in_job(function: fn(&JobContext)) {
@@ -146,7 +147,7 @@ impl JobContext {
 
     fn yield_job(&self) {
         if self.slice_deadline.get().is_some_and(|deadline| Instant::now() < deadline) {
-            return;
+            return yield_core();
         }
         let cpu_time = read_clock(ClockId::ThreadCPUTime);
         let initial_cpu_time = self.initial_cpu_time.get().unwrap_or(cpu_time);
