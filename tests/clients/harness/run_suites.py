@@ -15,9 +15,11 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from fixture import STREAM_IDLE_TIMEOUT_SECONDS
+
 ROOT = Path(__file__).resolve().parent.parent
 NODE_COUNT = 3
-NODE_OPTIONS = ["--domain", "localhost"]
+NODE_OPTIONS = ["--stream-idle-timeout", f"{STREAM_IDLE_TIMEOUT_SECONDS}s"]
 SUITE_TIMEOUT_SECONDS = 600
 LOG_TAIL_LINE_COUNT = 20
 
