@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{FormatError, report_corruption};
 use crate::{Epoch, StoredFormat, hash_page};
@@ -26,7 +27,22 @@ pub struct LayerRef {
     pub offset: u32,
     pub length: u32,
     pub index_length: u32,
+    /// Identifies the index, which has the hash of each page. A checksum alone would accept the
+    /// index of another layer, such as one that a cache disk has failed to overwrite.
+    #[serde(with = "postcard::fixint::le")]
+    pub index_hash: u64,
     pub page_count: u32,
+}
+
+impl LayerRef {
+    /// Decodes the layer's first `index_length` bytes.
+    pub fn decode_index(&self, bytes: &[u8]) -> Result<LayerIndex, FormatError> {
+        let index = LayerIndex::decode(bytes)?;
+        if xxh3_64(bytes) != self.index_hash {
+            return Err(report_corruption("the index belongs to another layer"));
+        }
+        Ok(index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +136,7 @@ impl LayerBuilder {
             offset: offset as u32,
             length: (pack_bytes.len() - offset) as u32,
             index_length: index.len() as u32,
+            index_hash: xxh3_64(&index),
             page_count: self.index.0.len() as u32,
         }
     }

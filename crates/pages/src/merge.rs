@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{FormatError, LayerBuilder, LayerIndex, LayerPage, PackId, StoredFormat};
+use flotilla_format::{FormatError, LayerBuilder, LayerPage, PackId};
 use futures::future::try_join_all;
 
 use crate::layer::get_region_layers;
@@ -144,7 +144,7 @@ impl PageStore {
                 let report = || FormatError::Corrupt(format!("no layer has bytes {range:?}"));
                 bytes.get(range.clone()).map(|slice| bytes.slice_ref(slice)).ok_or_else(report)
             };
-            let index = LayerIndex::decode(&slice(0..reference.index_length as usize)?)?;
+            let index = reference.decode_index(&slice(0..reference.index_length as usize)?)?;
             let verify_page = |entry: LayerPage| {
                 let encoded = slice(entry.get_range(reference))?;
                 entry.decode(&encoded, page_size)?;

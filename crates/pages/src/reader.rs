@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use flotilla_format::{FormatError, LayerIndex, StoredFormat};
+use flotilla_format::FormatError;
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -112,7 +112,7 @@ impl PageStore {
                 Some(index) => index,
                 None => {
                     let range = 0..reference.index_length as usize;
-                    let decode = |bytes: &[u8]| LayerIndex::decode(bytes).map(Arc::new);
+                    let decode = |bytes: &[u8]| reference.decode_index(bytes).map(Arc::new);
                     let index = self.read_bytes(layers, layer, range, on_miss, decode).await?;
                     self.indexes.insert((reference.pack, reference.offset), index.clone());
                     index
