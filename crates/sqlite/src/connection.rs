@@ -86,6 +86,11 @@ impl Connection {
 
     /// Sets the state that the next transaction reads. While `is_pinned`, it must equal the current one.
     pub fn set_snapshot(&self, snapshot: Option<Arc<dyn Snapshot>>) {
+        // SQLite validates its page cache by the change counter that it last read. An empty file has
+        // none, so its zeroed first page would pass as valid in the state that was seen before.
+        if self.get_snapshot().is_some_and(|previous| previous.get_page_count() == 0) {
+            scope::enter(&self.context, || drop(self.handle.release_memory()));
+        }
         self.context.file.borrow_mut().set_snapshot(snapshot);
         self.is_schema_verified.set(self.is_pinned());
     }
