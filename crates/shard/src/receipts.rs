@@ -8,6 +8,8 @@ use flotilla_format::{DatabaseId, IncarnationId, NodeRecord, NodeStatus, Receipt
 use flotilla_store::Store;
 use parking_lot::RwLock;
 
+use crate::ShardContext;
+
 pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
 /// The limit on one database's receipts for `Idempotency-Key`.
 pub const MAX_CLIENT_RECEIPT_BYTES: u64 = 8 << 20;
@@ -44,20 +46,26 @@ impl SenderProgress {
     }
 }
 
+struct HeldReceipt {
+    receipt: Receipt,
+    /// The monotonic time of the first check for expiry on this owner.
+    first_check_time: Option<Duration>,
+}
+
 /// The receipts of one shard.
 #[derive(Default)]
 pub(crate) struct Receipts {
-    receipts: BTreeMap<ReceiptKey, Receipt>,
+    receipts: BTreeMap<ReceiptKey, HeldReceipt>,
     client_bytes: BTreeMap<DatabaseId, u64>,
 }
 
 impl Receipts {
     pub fn get(&self, key: &ReceiptKey) -> Option<&Receipt> {
-        self.receipts.get(key)
+        self.receipts.get(key).map(|held| &held.receipt)
     }
 
     pub fn copy_all(&self) -> Vec<Receipt> {
-        self.receipts.values().cloned().collect()
+        self.receipts.values().map(|held| held.receipt.clone()).collect()
     }
 
     pub fn get_client_bytes(&self, database_id: DatabaseId) -> u64 {
@@ -66,7 +74,7 @@ impl Receipts {
 
     pub fn insert(&mut self, receipt: Receipt) {
         count_client_bytes(&mut self.client_bytes, &receipt);
-        self.receipts.insert(receipt.key.clone(), receipt);
+        self.receipts.insert(receipt.key.clone(), HeldReceipt { receipt, first_check_time: None });
     }
 
     pub fn remove_completed(&mut self, sender: IncarnationId, first_open_id: u64) {
@@ -76,15 +84,18 @@ impl Receipts {
     }
 
     /// Removes all receipts that are no longer needed. Returns the senders of the stale ones left.
-    pub fn remove_expired(
-        &mut self,
-        senders: &SenderProgress,
-        now_ms: u64,
-    ) -> BTreeSet<IncarnationId> {
+    ///
+    /// An age counts only as far as both the wall clocks and this owner's monotonic clock show it, so
+    /// one wrong clock cannot make a request run twice.
+    pub fn remove_expired(&mut self, context: &ShardContext) -> BTreeSet<IncarnationId> {
+        let (senders, now_ms) = (&context.senders, context.get_unix_time_ms());
+        let monotonic_time = context.runtime.get_monotonic_time();
         let mut stale_senders = BTreeSet::new();
         self.client_bytes.clear();
-        self.receipts.retain(|key, receipt| {
+        self.receipts.retain(|key, HeldReceipt { receipt, first_check_time }| {
             let age = Duration::from_millis(now_ms.saturating_sub(receipt.unix_time_ms));
+            let held_time =
+                monotonic_time.saturating_sub(*first_check_time.get_or_insert(monotonic_time));
             match *key {
                 ReceiptKey::Forwarded { sender, request_id } => {
                     let is_open = request_id >= senders.get_first_open_id(sender);
@@ -93,7 +104,7 @@ impl Receipts {
                     }
                     is_open
                 }
-                ReceiptKey::Client { .. } if age > CLIENT_RECEIPT_RETENTION => false,
+                ReceiptKey::Client { .. } if age.min(held_time) > CLIENT_RECEIPT_RETENTION => false,
                 ReceiptKey::Client { .. } => {
                     count_client_bytes(&mut self.client_bytes, receipt);
                     true

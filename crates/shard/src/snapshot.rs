@@ -108,8 +108,8 @@ impl Shard {
     }
 
     async fn remove_expired_receipts(&self) {
-        let (senders, now_ms) = (&self.context.senders, self.context.get_unix_time_ms());
-        let stale_senders = self.state.lock().contents.receipts.remove_expired(senders, now_ms);
+        let senders = &self.context.senders;
+        let stale_senders = self.state.lock().contents.receipts.remove_expired(&self.context);
         for sender in stale_senders {
             senders.check_sender_is_live(&self.context.low_priority_store, sender).await;
         }
@@ -163,7 +163,7 @@ impl Shard {
         let mut state = self.state.lock();
         state.positions.first_lsn_after_cut = None;
         let contents = &mut state.contents;
-        contents.receipts.remove_expired(&self.context.senders, self.context.get_unix_time_ms());
+        contents.receipts.remove_expired(&self.context);
         let databases = contents.databases.iter().map(|(name, database)| DatabaseCut {
             name: name.clone(),
             metadata: database.metadata,
