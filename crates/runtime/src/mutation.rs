@@ -1,0 +1,53 @@
+//! Deliberate protocol bugs, with which the simulator shows that its checks can fail.
+//!
+//! Only the simulator enables the feature `mutations`. Without it, `is_mutated` is a constant false,
+//! so the binary contains neither a switch nor the mutated code.
+
+/// The removal of one safety rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "mutations", derive(strum::EnumString, strum::VariantNames))]
+#[cfg_attr(feature = "mutations", strum(serialize_all = "kebab-case"))]
+pub enum Mutation {
+    /// A commit is acknowledged as soon as it is appended to the log.
+    AcknowledgeBeforeUpload,
+    /// A stored batch also acknowledges the earlier entries that it does not contain.
+    AcknowledgeOutOfOrder,
+    /// A read is answered without proof that the node still owns the database.
+    SkipReadConfirmation,
+    /// A sealer does not wait for the read lease of the node that it seals.
+    SkipLeaseWait,
+    /// `first_slot` passes slots whose entries are in no segment.
+    AdvanceFirstSlotEarly,
+    /// A sealer leaves the node record live until its final write.
+    SkipFreeze,
+    /// A sealer trusts the listing, and leaves empty slots between batches unsealed.
+    SkipUnresolvedSlots,
+    /// A sealer writes one seal too few.
+    ShortenSealWindow,
+    /// A sealer also recovers the entries behind a gap.
+    RecoverPastGap,
+    /// Garbage collection deletes seals.
+    DeleteSeals,
+}
+
+#[cfg(feature = "mutations")]
+thread_local! {
+    /// Each simulation runs on one thread.
+    static MUTATION: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "mutations")]
+pub fn set_mutation(mutation: Option<Mutation>) {
+    MUTATION.set(mutation);
+}
+
+#[cfg(feature = "mutations")]
+pub fn is_mutated(mutation: Mutation) -> bool {
+    MUTATION.get() == Some(mutation)
+}
+
+#[cfg(not(feature = "mutations"))]
+#[inline(always)]
+pub const fn is_mutated(_mutation: Mutation) -> bool {
+    false
+}

@@ -1,0 +1,137 @@
+//! The machines, store, network and checked workload of one run.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_checker::{Workload, WorkloadConfig};
+use flotilla_format::keys::{format_manifest_key, format_node_key};
+use flotilla_format::{IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_node::NodeConfig;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join_all};
+
+use crate::environment::{Effect, Interception, Network, Phase, Store, StoreRequest};
+use crate::executor::{random, wait_until};
+use crate::failure::{Failure, require};
+use crate::machine::Machine;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub machine_count: usize,
+    pub shard_count: u32,
+    pub node: NodeConfig,
+    pub workload: WorkloadConfig,
+    /// How long a client waits for a response.
+    pub client_timeout: Duration,
+}
+
+impl ClusterConfig {
+    /// Has the default node settings, and payloads that are small enough for cheap runs.
+    pub fn new(machine_count: usize, shard_count: u32, database_count: usize) -> Self {
+        let workload = WorkloadConfig {
+            payload_bytes: 16..1500,
+            large_payload_bytes: 140_000..200_000,
+            ..WorkloadConfig::new(random::generate_u64(), database_count)
+        };
+        let node = NodeConfig::new(String::new());
+        Self { machine_count, shard_count, node, workload, client_timeout: Duration::from_secs(90) }
+    }
+}
+
+pub struct Cluster {
+    pub config: ClusterConfig,
+    pub store: Arc<Store>,
+    pub network: Arc<Network>,
+    pub machines: Vec<Rc<Machine>>,
+    pub workload: Workload,
+    pending_operations: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
+}
+
+impl Cluster {
+    /// Creates the machines without starting them.
+    pub fn new(config: ClusterConfig) -> Rc<Self> {
+        tracing::info!("{config:?}");
+        let (store, network): (Arc<Store>, Arc<Network>) = Default::default();
+        let create_machine = |index| {
+            let node_config = config.node.clone();
+            Machine::new(index, node_config, config.shard_count, store.clone(), network.clone())
+        };
+        let machines = (0..config.machine_count).map(create_machine).map(Rc::new).collect();
+        let workload = Workload::new(config.workload.clone());
+        Rc::new(Self {
+            config,
+            store,
+            network,
+            machines,
+            workload,
+            pending_operations: RefCell::default(),
+        })
+    }
+
+    /// Starts the first `machine_count` machines and waits until each reports that it is ready.
+    pub async fn start_machines(&self, machine_count: usize) -> Result<(), Failure> {
+        let machines = &self.machines[..machine_count];
+        machines.iter().for_each(Machine::start);
+        let is_ready = wait_until(START_TIMEOUT, || machines.iter().all(|m| m.is_ready())).await;
+        require(is_ready, || format!("some nodes are not ready after {START_TIMEOUT:?}"))
+    }
+
+    pub fn get_running_machines(&self) -> Vec<Rc<Machine>> {
+        self.machines.iter().filter(|machine| machine.get_process().is_some()).cloned().collect()
+    }
+
+    /// Makes `verify` wait for `operations`, which run by themselves.
+    pub fn add_pending_operations(&self, operations: impl Future + 'static) {
+        self.pending_operations.borrow_mut().push(operations.map(drop).boxed_local());
+    }
+
+    pub async fn wait_for_pending_operations(&self) {
+        join_all(self.pending_operations.take()).await;
+    }
+
+    /// Intercepts the store requests that match `filter`.
+    pub fn intercept_store(
+        &self,
+        phase: Phase,
+        effect: Effect,
+        filter: impl FnMut(&StoreRequest) -> bool + Send + 'static,
+    ) -> Interception {
+        self.store.interceptor.add_rule(phase, effect, filter)
+    }
+
+    /// Drops the packets for which `is_cut(sender, receiver)` holds, requests and replies alike.
+    pub fn cut_links(
+        &self,
+        effect: Effect,
+        is_cut: impl Fn(usize, usize) -> bool + Clone + Send + 'static,
+    ) -> Vec<Interception> {
+        let (interceptor, is_reply_cut) = (&self.network.interceptor, is_cut.clone());
+        vec![
+            interceptor.add_rule(Phase::Request, effect, move |r| is_cut(r.source, r.target)),
+            interceptor
+                .add_rule(Phase::Response, effect, move |r| is_reply_cut(r.target, r.source)),
+        ]
+    }
+
+    /// Cuts the machine from all its peers, in both directions.
+    pub fn cut_from_peers(&self, machine: usize) -> Vec<Interception> {
+        self.cut_links(Effect::Hold, move |source, target| source == machine || target == machine)
+    }
+
+    pub fn read_manifest(&self, shard: ShardId) -> Option<Manifest> {
+        self.read_value(&format_manifest_key(shard))
+    }
+
+    pub fn read_node_record(&self, incarnation: IncarnationId) -> Option<NodeRecord> {
+        self.read_value(&format_node_key(incarnation))
+    }
+
+    fn read_value<T: StoredFormat>(&self, key: &str) -> Option<T> {
+        let value = T::decode(&self.store.get_object(key)?.bytes);
+        Some(value.unwrap_or_else(|error| panic!("object {key} is unreadable: {error}")))
+    }
+}

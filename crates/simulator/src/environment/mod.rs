@@ -1,0 +1,15 @@
+//! Simulated implementations of everything that a node takes from its process.
+
+mod disk;
+mod interception;
+mod network;
+mod platform;
+mod store;
+mod store_request;
+
+pub use disk::Disk;
+pub use interception::{Effect, Interception, Phase};
+pub use network::{Network, NetworkProfile};
+pub use platform::SimulatedPlatform;
+pub use store::{Store, StoreProfile};
+pub use store_request::{Method, StoreRequest};

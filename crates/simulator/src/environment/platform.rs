@@ -1,0 +1,73 @@
+use std::pin::Pin;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use flotilla_runtime::{Platform, Pool};
+use futures::future::BoxFuture;
+
+use crate::executor::{self, ProcessId, random};
+
+/// The Unix time at which every run starts.
+const START_UNIX_TIME_MS: i64 = 1_800_000_000_000;
+const COARSE_TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+const PRECISE_TIMER_RESOLUTION: Duration = Duration::from_micros(50);
+
+/// The operating system of one process.
+pub struct SimulatedPlatform {
+    pub process: ProcessId,
+    wall_clock_error_ms: AtomicI64,
+}
+
+impl SimulatedPlatform {
+    pub fn new(process: ProcessId) -> Self {
+        Self { process, wall_clock_error_ms: AtomicI64::new(0) }
+    }
+
+    pub fn set_wall_clock_error(&self, error_ms: i64) {
+        self.wall_clock_error_ms.store(error_ms, Ordering::Relaxed);
+    }
+
+    fn sleep_inexactly(&self, duration: Duration, resolution: Duration) -> BoxFuture<'static, ()> {
+        let lateness = random::generate_duration(Duration::ZERO..resolution);
+        Box::pin(self.process.sleep(duration.saturating_add(lateness)))
+    }
+}
+
+impl Platform for SimulatedPlatform {
+    fn spawn(&self, _pool: Pool, task: BoxFuture<'static, ()>) {
+        self.process.spawn(task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        executor::spawn_job(self.process, job);
+    }
+
+    fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
+        executor::block_on(future);
+    }
+
+    fn yield_blocking(&self) {
+        executor::yield_job();
+    }
+
+    fn get_monotonic_time(&self) -> Duration {
+        self.process.read_clock()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        let origin_ms = START_UNIX_TIME_MS + self.wall_clock_error_ms.load(Ordering::Relaxed);
+        Duration::from_millis(origin_ms as u64) + executor::get_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_inexactly(duration, COARSE_TIMER_RESOLUTION)
+    }
+
+    fn sleep_precisely(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep_inexactly(duration, PRECISE_TIMER_RESOLUTION)
+    }
+
+    fn generate_random_u64(&self) -> u64 {
+        random::generate_u64()
+    }
+}

@@ -1,0 +1,274 @@
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_store::{
+    ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
+};
+use flotilla_teststore::object_map::{
+    ByteRange, Condition, ListQuery, Metadata, Object, ObjectMap,
+};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::interception::{Interceptor, Phase};
+use super::{Method, StoreRequest};
+use crate::executor::{self, ProcessId, random, sleep};
+use crate::statistics::count_event;
+
+const STALL_DURATION: Duration = Duration::from_millis(300);
+const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
+const LATE_LANDING_RANGE_MS: Range<u64> = 4..32_768;
+
+/// The latency, and the probabilities of faults that affect single requests.
+#[derive(Clone, Debug)]
+pub struct StoreProfile {
+    pub latency: Range<Duration>,
+    pub stall_probability: f64,
+    /// The request fails without effect: status 503, or 409 for a conditional write.
+    pub refusal_probability: f64,
+    /// The request takes effect and the caller gets an error.
+    pub lost_response_probability: f64,
+    /// The caller gets an error, and the request takes effect up to 30 s later.
+    pub late_landing_probability: f64,
+}
+
+impl Default for StoreProfile {
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_millis(5)..Duration::from_millis(10),
+            stall_probability: 0.001,
+            refusal_probability: 0.0,
+            lost_response_probability: 0.0,
+            late_landing_probability: 0.0,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub profile: Mutex<StoreProfile>,
+    pub interceptor: Interceptor<StoreRequest>,
+    objects: Mutex<ObjectMap>,
+}
+
+impl Store {
+    pub fn connect(self: &Arc<Self>, machine: usize, process: ProcessId) -> StoreBackends {
+        let client = Arc::new(Client { store: self.clone(), machine, process });
+        StoreBackends { foreground: client.clone(), log: client.clone(), background: client }
+    }
+
+    /// Reads an object at once, for checks and scripts.
+    pub fn get_object(&self, key: &str) -> Option<StoredObject> {
+        let object = self.objects.lock().get(key).ok()?.clone();
+        Some(StoredObject { bytes: object.content, version: get_version(&object.metadata) })
+    }
+
+    /// Lists objects at once, in key order.
+    pub fn list_objects(&self, prefix: &str) -> Vec<ObjectEntry> {
+        let query = ListQuery { prefix: prefix.to_owned(), ..ListQuery::default() };
+        let entries = self.objects.lock().list(&query).into_iter();
+        entries
+            .filter_map(|entry| Some(ObjectEntry { key: entry.name, size: entry.metadata?.size }))
+            .collect()
+    }
+
+    fn put_object(
+        &self,
+        key: &str,
+        content: Bytes,
+        condition: PutCondition,
+    ) -> Result<ObjectVersion, StoreError> {
+        let condition = match condition {
+            PutCondition::None => Condition::None,
+            PutCondition::Absent => Condition::Absent,
+            PutCondition::Matches(version) => Condition::Matches(version.e_tag.unwrap_or_default()),
+        };
+        let metadata = Metadata::from_content(&content, 0);
+        let result = self.objects.lock().put(key, Object { metadata, content }, &condition);
+        result.map(|_| get_version(&metadata)).map_err(|_| StoreError::Rejected)
+    }
+
+    fn get_range(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        let mut object = self.get_object(key).ok_or(StoreError::NotFound)?;
+        if let Some(range) = range {
+            let range = ByteRange::Bounded(range).resolve(object.bytes.len() as u64);
+            let range = range.map_err(|error| create_error(&error.to_string()))?;
+            object.bytes = object.bytes.slice(range.start as usize..range.end as usize);
+        }
+        Ok(object)
+    }
+
+    /// Returns a shuffled listing that is no snapshot: its two pages are read at different times.
+    async fn list_in_pages(&self, prefix: &str) -> Vec<ObjectEntry> {
+        let mut entries = self.list_objects(prefix);
+        entries.truncate(random::generate_integer(0..entries.len() + 1));
+        sleep(random::generate_duration(Duration::ZERO..Duration::from_millis(3))).await;
+        let last_key = entries.last().map(|entry| entry.key.clone()).unwrap_or_default();
+        entries.extend(self.list_objects(prefix).into_iter().filter(|entry| entry.key > last_key));
+        random::shuffle_items(&mut entries);
+        entries
+    }
+}
+
+fn get_version(metadata: &Metadata) -> ObjectVersion {
+    ObjectVersion { e_tag: Some(metadata.e_tag.to_string()), generation: None }
+}
+
+fn create_error(message: &str) -> StoreError {
+    StoreError::Failed(message.to_owned())
+}
+
+fn draw_fault(name: &str, probability: f64) -> bool {
+    let is_drawn = random::generate_bool(probability);
+    if is_drawn {
+        count_event(name);
+    }
+    is_drawn
+}
+
+struct Client {
+    store: Arc<Store>,
+    machine: usize,
+    process: ProcessId,
+}
+
+impl Client {
+    fn describe_request(&self, method: Method, key: &str, body: Bytes) -> StoreRequest {
+        StoreRequest { machine: self.machine, method, key: key.to_owned(), body }
+    }
+
+    /// Sends `request`, whose `effect` happens in a task that outlives the caller and its process.
+    async fn send_request<T: Send + 'static>(
+        &self,
+        request: StoreRequest,
+        refusal: StoreError,
+        effect: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        if self.process.is_killed() {
+            return Err(create_error("the process was killed"));
+        }
+        count_event(&format!("store.{}.{}", request.method, request.get_directory()));
+        executor::record_event(&request);
+        let (sender, receiver) = oneshot::channel();
+        let exchange = Exchange { store: self.store.clone(), process: self.process, request };
+        executor::spawn(exchange.run(refusal, effect, sender));
+        match executor::run_with_timeout(CLIENT_TIMEOUT, receiver).await {
+            Some(response) => response.unwrap_or_else(|_| Err(create_error("connection reset"))),
+            None => Err(create_error("timed out")),
+        }
+    }
+}
+
+/// One request in flight.
+struct Exchange {
+    store: Arc<Store>,
+    process: ProcessId,
+    request: StoreRequest,
+}
+
+impl Exchange {
+    async fn run<T>(
+        self,
+        refusal: StoreError,
+        effect: impl Future<Output = Result<T, StoreError>>,
+        sender: oneshot::Sender<Result<T, StoreError>>,
+    ) {
+        let Self { store, process, request } = self;
+        let start_time = executor::get_time();
+        let profile = store.profile.lock().clone();
+        let mut latency = random::generate_duration(profile.latency)
+            + TRANSFER_TIME_PER_BYTE * request.body.len() as u32;
+        if draw_fault("fault.store_stall", profile.stall_probability) {
+            latency += STALL_DURATION;
+        }
+        let request_delay = random::generate_duration(Duration::ZERO..latency);
+        sleep(request_delay).await;
+
+        if draw_fault("fault.store_refusal", profile.refusal_probability) {
+            return drop(sender.send(Err(refusal)));
+        }
+        // Of a killed process's requests, some were never sent and some land much later.
+        if process.is_killed() && random::generate_bool(0.3) {
+            return;
+        }
+        let mut sender = Some(sender);
+        if draw_fault("fault.store_late_landing", profile.late_landing_probability)
+            || process.is_killed() && draw_fault("fault.store_landing_after_death", 0.4)
+        {
+            sender = None;
+            sleep(random::generate_log_uniform_duration(LATE_LANDING_RANGE_MS)).await;
+        }
+        if !store.interceptor.apply_rules(Phase::Request, &request).await {
+            return;
+        }
+        let response = effect.await;
+        tracing::debug!(
+            "node-{}: {} {} ({} bytes, sent at {start_time:.6?}): {:?}",
+            request.machine,
+            request.method,
+            request.key,
+            request.body.len(),
+            response.as_ref().map(drop),
+        );
+        sleep(latency - request_delay).await;
+        if !draw_fault("fault.store_lost_response", profile.lost_response_probability)
+            && store.interceptor.apply_rules(Phase::Response, &request).await
+            && let Some(sender) = sender
+        {
+            drop(sender.send(response));
+        }
+    }
+}
+
+#[async_trait]
+impl StoreBackend for Client {
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ObjectVersion, StoreError> {
+        let request = self.describe_request(Method::Put, key, bytes.clone());
+        let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
+        let refusal = if is_conflict { StoreError::Rejected } else { create_error("status 503") };
+        let (store, key) = (self.store.clone(), key.to_owned());
+        let effect = async move { store.put_object(&key, bytes, condition) };
+        self.send_request(request, refusal, effect).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        let request = self.describe_request(Method::Get, key, Bytes::new());
+        let (store, key) = (self.store.clone(), key.to_owned());
+        let effect = async move { store.get_range(&key, range) };
+        self.send_request(request, create_error("status 503"), effect).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
+        let request = self.describe_request(Method::List, prefix, Bytes::new());
+        let (store, prefix) = (self.store.clone(), prefix.to_owned());
+        let effect = async move { Ok(store.list_in_pages(&prefix).await) };
+        self.send_request(request, create_error("status 503"), effect).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let Some(first_key) = keys.first() else { return Ok(()) };
+        let request = self.describe_request(Method::Delete, first_key, Bytes::new());
+        let (store, mut keys) = (self.store.clone(), keys.to_vec());
+        // A bulk deletion is not atomic: it may fail after any subset of its keys.
+        let is_partial =
+            draw_fault("fault.store_partial_deletion", store.profile.lock().refusal_probability);
+        if is_partial {
+            keys.retain(|_| random::generate_bool(0.5));
+        }
+        let effect = async move {
+            tracing::debug!("deleting {keys:?}");
+            keys.iter().for_each(|key| drop(store.objects.lock().delete(key)));
+            if is_partial { Err(create_error("some keys were not deleted")) } else { Ok(()) }
+        };
+        self.send_request(request, create_error("status 503"), effect).await
+    }
+}

@@ -1,0 +1,32 @@
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Method {
+    Get,
+    Put,
+    List,
+    Delete,
+}
+
+/// What an interception rule sees of a store request.
+#[derive(Clone, Debug, Hash)]
+pub struct StoreRequest {
+    pub machine: usize,
+    pub method: Method,
+    /// The key, the prefix of a listing, or the first key of a bulk deletion.
+    pub key: String,
+    /// The body of a PUT.
+    pub body: Bytes,
+}
+
+impl StoreRequest {
+    pub fn is_request_for(&self, method: Method, prefix: &str) -> bool {
+        self.method == method && self.key.starts_with(prefix)
+    }
+
+    /// Returns the key's first component, which names the kind of object.
+    pub fn get_directory(&self) -> &str {
+        self.key.split_once('/').map_or(&self.key, |(directory, _)| directory)
+    }
+}

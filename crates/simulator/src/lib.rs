@@ -1,0 +1,22 @@
+//! Runs production nodes, SQLite included, on a seeded scheduler, clock, network and object store,
+//! injects faults, and checks what the clients saw. `docs/simulator.md` describes its use.
+
+#![allow(dead_code)]
+
+mod client;
+mod cluster;
+mod environment;
+mod executor;
+mod failure;
+mod faults;
+mod machine;
+mod runner;
+mod scenarios;
+mod statistics;
+mod verification;
+
+pub use executor::get_log_prefix;
+pub use failure::Failure;
+pub use runner::{Experiment, SeedResult, Summary};
+pub use scenarios::Scenario;
+pub use statistics::Statistics;

@@ -1,0 +1,113 @@
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Parser};
+use flotilla_runtime::mutation::Mutation;
+use flotilla_simulator::{Experiment, Scenario, get_log_prefix};
+use strum::VariantNames;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+
+const PROGRESS_INTERVAL_SEEDS: u64 = 10_000;
+
+/// Runs Flotilla's nodes in a deterministic simulation with faults, and checks the guarantees.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds in parallel, and prints each failure and the number of events of each kind.
+    Run {
+        #[command(flatten)]
+        experiment: ExperimentArgs,
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        #[arg(long, default_value_t = 1000)]
+        seed_count: u64,
+        /// Defaults to the number of cores.
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+        /// Stops after this many failed seeds.
+        #[arg(long, default_value_t = 20)]
+        max_failures: u64,
+    },
+    /// Repeats one seed exactly, with logs.
+    Replay {
+        seed: u64,
+        #[command(flatten)]
+        experiment: ExperimentArgs,
+        /// A log filter. `debug` adds every client request and store request.
+        #[arg(long, default_value = "info")]
+        log: String,
+    },
+}
+
+#[derive(Args)]
+struct ExperimentArgs {
+    #[arg(long, value_enum, default_value_t = Scenario::RandomFaults)]
+    scenario: Scenario,
+    /// Breaks one rule of the protocol, to show that the checks notice.
+    #[arg(long, value_parser = PossibleValuesParser::new(Mutation::VARIANTS).try_map(|name| name.parse::<Mutation>()))]
+    mutation: Option<Mutation>,
+}
+
+impl From<ExperimentArgs> for Experiment {
+    fn from(ExperimentArgs { scenario, mutation }: ExperimentArgs) -> Self {
+        Self { scenario, mutation }
+    }
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Run { experiment, first_seed, seed_count, threads, max_failures } => {
+            let threads = threads.or(std::thread::available_parallelism().ok());
+            let seeds = first_seed..first_seed.saturating_add(seed_count);
+            run_seeds(experiment.into(), seeds, threads.map_or(1, NonZeroUsize::get), max_failures)
+        }
+        Command::Replay { seed, experiment, log } => replay_seed(experiment.into(), seed, &log),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_seeds(
+    experiment: Experiment,
+    seeds: std::ops::Range<u64>,
+    thread_count: usize,
+    max_failure_count: u64,
+) -> bool {
+    let start_time = Instant::now();
+    let (mut seed_count, mut failure_count) = (0u64, 0);
+    let summary = experiment.run_seeds(seeds, thread_count, |seed, result| {
+        seed_count += 1;
+        if seed_count.is_multiple_of(PROGRESS_INTERVAL_SEEDS) {
+            eprintln!("{seed_count} seeds in {:.0?}", start_time.elapsed());
+        }
+        if let Some(failure) = &result.failure {
+            println!("seed {seed} failed: {failure}");
+            failure_count += 1;
+        }
+        failure_count < max_failure_count
+    });
+    println!("{:<48}{:>14}{:>10}", "event", "count", "seeds");
+    for (name, count) in &summary.statistics.0 {
+        println!("{name:<48}{count:>14}{:>10}", summary.coverage.get_count(name));
+    }
+    let elapsed_time = start_time.elapsed();
+    println!("{failure_count} of {seed_count} seeds failed, in {elapsed_time:.1?}");
+    summary.failures.is_empty()
+}
+
+fn replay_seed(experiment: Experiment, seed: u64, log_filter: &str) -> bool {
+    let write_prefix: fn(&mut Writer<'_>) -> std::fmt::Result =
+        |writer| writer.write_str(&get_log_prefix().unwrap_or_default());
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::new(log_filter))
+        .with_timer(write_prefix)
+        .with_ansi(false)
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+    let result = experiment.run_seed(seed);
+    let verdict = result.failure.as_ref().map_or("passed".to_owned(), |f| format!("failed: {f}"));
+    println!("seed {seed} (trace {:016x}) {verdict}", result.trace_hash);
+    result.failure.is_none()
+}

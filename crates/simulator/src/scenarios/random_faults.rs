@@ -1,0 +1,103 @@
+//! Random faults under load. Each seed draws its own settings and its own subset of the faults,
+//! which finds more than one average mix does.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use flotilla_node::NodeConfig;
+use futures::future::{join, join_all};
+use strum::VariantArray;
+
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{NetworkProfile, StoreProfile};
+use crate::executor::random::{self, choose_item};
+use crate::executor::{self, sleep};
+use crate::failure::Failure;
+use crate::faults::Fault;
+
+const FAULT_PHASE_DURATION: Duration = Duration::from_secs(6);
+const BURST_COUNT: u32 = 20;
+
+pub async fn run_random_faults() -> Result<(), Failure> {
+    let cluster = Cluster::new(draw_cluster_config());
+    draw_background_faults(&cluster);
+    let spare_count = random::generate_integer(0..cluster.machines.len().min(2));
+    cluster.machines[spare_count..].iter().for_each(|machine| machine.start());
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+
+    let mut faults = Fault::VARIANTS.to_vec();
+    random::shuffle_items(&mut faults);
+    faults.truncate(random::generate_integer(1..Fault::VARIANTS.len()));
+    let end_time = executor::get_time() + FAULT_PHASE_DURATION;
+    let injectors = (0..choose_item(&[1, 2, 2, 3])).map(async |_| {
+        while executor::get_time() < end_time {
+            sleep(random::generate_log_uniform_duration(16..1024)).await;
+            cluster.inject_fault(choose_item(&faults)).await;
+        }
+    });
+    join(join_all(injectors), start_bursts(&cluster)).await;
+    cluster.verify().await
+}
+
+async fn start_bursts(cluster: &Rc<Cluster>) {
+    for _ in 0..BURST_COUNT {
+        let max_gap = 2 * FAULT_PHASE_DURATION / BURST_COUNT;
+        sleep(random::generate_duration(Duration::ZERO..max_gap)).await;
+        let duration = random::generate_log_uniform_duration(1..256);
+        let burst = cluster.run_burst(Target::Any, random::generate_integer(1..10), duration);
+        cluster.add_pending_operations(burst);
+    }
+}
+
+fn choose_duration(milliseconds: &[u64]) -> Duration {
+    Duration::from_millis(choose_item(milliseconds))
+}
+
+fn draw_cluster_config() -> ClusterConfig {
+    let machine_count = choose_item(&[1, 2, 2, 3, 3, 3, 4, 5]);
+    let shard_count = choose_item(&[1, 2, 3, 4, 8]);
+    let mut config = ClusterConfig::new(machine_count, shard_count, random::generate_integer(1..6));
+    let memory_cache_bytes = choose_item(&[0, 64 << 10, 256 << 20, 256 << 20]);
+    // Without a cache, one request makes dozens of store requests in sequence.
+    let short_timeout_ms = if memory_cache_bytes < 1 << 20 { 10_000 } else { 1000 };
+    config.node = NodeConfig {
+        batch_interval: choose_duration(&[1, 3, 3, 10]),
+        read_lease: choose_duration(&[0, 0, 0, 0, 0, 30, 300, 2000]),
+        segment_period: choose_duration(&[20, 100, 500, 2000]),
+        snapshot_period: choose_duration(&[100, 400, 2000, 40_000]),
+        max_backlog_bytes: choose_item(&[64 << 10, 1 << 20, 768 << 20]),
+        memory_cache_bytes,
+        disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
+        request_timeout: choose_duration(&[short_timeout_ms, 60_000]),
+        ..config.node
+    };
+    config.client_timeout = choose_duration(&[2 * short_timeout_ms, 90_000]);
+    for (_, weight) in &mut config.workload.mix {
+        *weight *= choose_item(&[1, 1, 4]);
+    }
+    config
+}
+
+fn draw_background_faults(cluster: &Cluster) {
+    let draw_probability = || choose_item(&[0.0, 0.0, 0.002, 0.02]);
+    let (min_latency_ms, max_latency_ms) = choose_item(&[(0, 2), (5, 10), (5, 10), (1, 40)]);
+    let store_profile = StoreProfile {
+        latency: Duration::from_millis(min_latency_ms)..Duration::from_millis(max_latency_ms),
+        stall_probability: choose_item(&[0.001, 0.01, 0.05]),
+        refusal_probability: draw_probability(),
+        lost_response_probability: draw_probability(),
+        late_landing_probability: draw_probability(),
+    };
+    let network_profile = NetworkProfile {
+        delay_probability: draw_probability(),
+        reset_probability: draw_probability(),
+    };
+    tracing::info!("{store_profile:?} {network_profile:?}");
+    *cluster.store.profile.lock() = store_profile;
+    *cluster.network.profile.lock() = network_profile;
+    executor::set_preemption_probability(choose_item(&[0.0, 0.001, 0.01]));
+    for machine in &cluster.machines {
+        machine.disk.set_fault_probability(choose_item(&[0.0, 0.05, 0.5]));
+    }
+}
