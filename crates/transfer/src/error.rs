@@ -18,8 +18,8 @@ pub enum TransferError {
     Idle(Duration),
     #[error("the transfer was cancelled")]
     Cancelled,
-    #[error("the node's limit of {0} concurrent transfers is reached; retry later")]
-    Busy(usize),
+    #[error("the node has too many concurrent transfers; retry later")]
+    Busy,
     #[error("the volume for temporary files has too little free space")]
     DiskFull,
     #[error("reading or writing a file failed: {0}")]
@@ -79,7 +79,7 @@ impl From<TransferError> for NodeError {
             TransferError::Invalid(_) => (400, "TRANSFER_INVALID"),
             TransferError::TooLarge(_) => (413, "TRANSFER_TOO_LARGE"),
             TransferError::Timeout(_) | TransferError::Idle(_) => (408, "TRANSFER_TIMEOUT"),
-            TransferError::Busy(_) => (429, "TOO_MANY_TRANSFERS"),
+            TransferError::Busy => (429, "TOO_MANY_TRANSFERS"),
             TransferError::Cancelled => (503, "TRANSFER_CANCELLED"),
             TransferError::DiskFull => (507, "DISK_FULL"),
             TransferError::Io(_) => (500, "TRANSFER_FAILED"),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, DatabaseInfo, NodeError, Operation};
+use flotilla_node::{Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, NodeError, Operation};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tempfile::NamedTempFile;
@@ -88,7 +88,7 @@ async fn run_import(
     options: ImportOptions,
     input: BoxStream<'static, io::Result<Bytes>>,
 ) -> Result<DatabaseInfo, NodeError> {
-    let max_bytes = options.max_size_bytes.unwrap_or(job.config.default_max_size_bytes);
+    let max_bytes = options.max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES);
     let file = create_temporary_file(&job.config.directory)?;
     let supervisor = job.create_supervisor(file.path().to_owned(), max_bytes);
     let reception = job.runtime.run_blocking({

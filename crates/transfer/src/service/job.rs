@@ -22,7 +22,8 @@ pub(super) struct Job {
     /// The task group of this transfer alone.
     pub runtime: Runtime,
     pub config: Arc<TransferConfig>,
-    process_runtime: Runtime,
+    /// For the requests that must outlive a cancellation.
+    pub process_runtime: Runtime,
     executor: Arc<dyn RequestExecutor>,
     credential: Credential,
     start_time: Duration,
@@ -50,12 +51,16 @@ impl Transfers {
         executor: Arc<dyn RequestExecutor>,
         credential: Credential,
     ) -> Result<JobGuard, TransferError> {
-        let busy_error = || TransferError::Busy(self.config.max_running_count);
-        let admission = self.admission_permits.clone().try_acquire_owned().or(Err(busy_error()))?;
+        let admission_permits = match credential {
+            Credential::Admin => &self.admin_admission_permits,
+            Credential::Token { .. } => &self.token_admission_permits,
+        };
+        let admission =
+            admission_permits.clone().try_acquire_owned().or(Err(TransferError::Busy))?;
         let turn = self.running_permits.clone().acquire_owned();
         let Some(Ok(turn)) = self.runtime.run_with_timeout(self.config.idle_timeout, turn).await
         else {
-            return Err(busy_error());
+            return Err(TransferError::Busy);
         };
         let job = Arc::new(Job {
             runtime: self.runtime.create_child(),
@@ -95,12 +100,6 @@ impl Job {
             operation,
             body,
         })
-    }
-
-    /// Sends a request that outlives the job, and ignores its result.
-    pub fn send_detached_request(&self, database: &DatabaseName, operation: Operation) {
-        let request = self.send_request(database, operation, Bytes::new());
-        self.process_runtime.spawn(Pool::Background, async move { drop(request.await) });
     }
 
     /// Sends a request that has no visible effect, so that an unknown outcome is only a failure.

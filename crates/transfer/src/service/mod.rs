@@ -39,8 +39,6 @@ pub struct TransferConfig {
     pub max_running_count: usize,
     /// How many more transfers may wait for their turn, each for at most `idle_timeout`.
     pub max_waiting_count: usize,
-    /// The size limit of an imported database for which the request sets none.
-    pub default_max_size_bytes: u64,
     /// A transfer fails rather than leave less free space than this in `directory`.
     pub min_free_bytes: u64,
     pub timeout: Duration,
@@ -54,7 +52,6 @@ impl TransferConfig {
             directory,
             max_running_count: 4,
             max_waiting_count: 256,
-            default_max_size_bytes: 4 << 30,
             min_free_bytes: 256 << 20,
             timeout: Duration::from_secs(3600),
             idle_timeout: Duration::from_secs(60),
@@ -66,7 +63,9 @@ impl TransferConfig {
 pub struct Transfers {
     runtime: Runtime,
     config: Arc<TransferConfig>,
-    admission_permits: Arc<Semaphore>,
+    admin_admission_permits: Arc<Semaphore>,
+    /// Half of the running transfers, so that tenants with slow downloads cannot block the admin.
+    token_admission_permits: Arc<Semaphore>,
     running_permits: Arc<Semaphore>,
 }
 
@@ -75,7 +74,8 @@ impl Transfers {
         let admitted_count = config.max_running_count + config.max_waiting_count;
         Self {
             runtime,
-            admission_permits: Arc::new(Semaphore::new(admitted_count)),
+            admin_admission_permits: Arc::new(Semaphore::new(admitted_count)),
+            token_admission_permits: Arc::new(Semaphore::new(config.max_running_count.div_ceil(2))),
             running_permits: Arc::new(Semaphore::new(config.max_running_count)),
             config: Arc::new(config),
         }

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_format::{DatabaseName, REGION_BYTES};
 use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, TransferId};
+use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::job::Job;
@@ -75,10 +76,33 @@ struct OwnerTransfer {
     id: TransferId,
 }
 
+impl OwnerTransfer {
+    /// Sends `BeginExport` or `BeginImport`. The request completes even if the job is cancelled, since
+    /// the transfer could not be ended without its id, and would count against the owner's limits.
+    async fn begin_transfer(
+        job: &Arc<Job>,
+        database: &DatabaseName,
+        operation: Operation,
+    ) -> Result<(Self, Reply), NodeError> {
+        let (task_job, database) = (job.clone(), database.clone());
+        let task = async move {
+            let reply =
+                task_job.send_repeatable_request(&database, operation, Bytes::new()).await?;
+            let (Reply::Export { transfer: id, .. } | Reply::Import { transfer: id }) = reply
+            else {
+                return Err(create_reply_error("BeginExport or BeginImport"));
+            };
+            Ok((Self { job: task_job, database, id }, reply))
+        };
+        job.process_runtime.run_on(Pool::Background, task).await
+    }
+}
+
 impl Drop for OwnerTransfer {
     fn drop(&mut self) {
-        self.job
-            .send_detached_request(&self.database, Operation::EndTransfer { transfer: self.id });
+        let operation = Operation::EndTransfer { transfer: self.id };
+        let request = self.job.send_request(&self.database, operation, Bytes::new());
+        self.job.process_runtime.spawn(Pool::Background, async move { drop(request.await) });
     }
 }
 
@@ -91,13 +115,13 @@ pub(super) struct ExportSource {
 
 impl ExportSource {
     pub async fn begin_export(job: &Arc<Job>, database: &DatabaseName) -> Result<Self, NodeError> {
-        let reply =
-            job.send_repeatable_request(database, Operation::BeginExport, Bytes::new()).await?;
-        let Reply::Export { transfer: id, page_size, page_count } = reply else {
+        let (transfer, reply) =
+            OwnerTransfer::begin_transfer(job, database, Operation::BeginExport).await?;
+        let Reply::Export { page_size, page_count, .. } = reply else {
             return Err(create_reply_error("BeginExport"));
         };
         Ok(Self {
-            transfer: OwnerTransfer { job: job.clone(), database: database.clone(), id },
+            transfer,
             dimensions: Dimensions { page_size, page_count: page_count.max(1) },
             has_pages: page_count > 0,
         })
@@ -156,12 +180,7 @@ async fn begin_import(
     page_size: u32,
 ) -> Result<OwnerTransfer, NodeError> {
     let operation = Operation::BeginImport { page_size };
-    match job.send_repeatable_request(database, operation, Bytes::new()).await? {
-        Reply::Import { transfer: id } => {
-            Ok(OwnerTransfer { job: job.clone(), database: database.clone(), id })
-        }
-        _ => Err(create_reply_error("BeginImport")),
-    }
+    Ok(OwnerTransfer::begin_transfer(job, database, operation).await?.0)
 }
 
 /// Returns the error of an import into `database`, if that can be known before its input is read.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -63,6 +64,15 @@ impl OwnerState {
 #[async_trait]
 impl RequestExecutor for MemoryOwner {
     async fn execute_request(self: Arc<Self>, request: Request) -> Result<Reply, NodeError> {
+        let reply = self.apply_request(request);
+        // A transfer may be cancelled while a reply is in flight.
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        reply
+    }
+}
+
+impl MemoryOwner {
+    fn apply_request(&self, request: Request) -> Result<Reply, NodeError> {
         let state = &mut *self.0.lock().unwrap();
         let name = request.database;
         Ok(match request.operation {

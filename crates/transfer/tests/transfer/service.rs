@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, NodeError};
+use flotilla_node::{Credential, NodeError, TokenScope};
 use flotilla_runtime::Runtime;
 use flotilla_system::SystemPlatform;
 use flotilla_transfer::{Export, ExportFormat, ImportOptions, TransferConfig, Transfers};
@@ -264,8 +264,31 @@ fn transfers_past_the_limit_are_refused_and_cancellation_frees_resources() {
         let mut endless_import = Box::pin(fixture.import_bytes("app", dump, Default::default()));
         assert!((&mut endless_import).now_or_never().is_none());
         fixture.runtime.sleep(Duration::from_millis(100)).await;
-        fixture.expect_refusal(SAMPLE_SQL, Default::default(), "limit of 1 concurrent").await;
+        fixture.expect_refusal(SAMPLE_SQL, Default::default(), "too many concurrent").await;
     });
+}
+
+#[test]
+fn tokens_cannot_occupy_all_transfers() {
+    run_test(
+        |config| config.max_running_count = 2,
+        async |fixture| {
+            fixture.import_bytes("app", LARGE_SQL, Default::default()).await.unwrap();
+            let begin_token_export = || {
+                let scope = TokenScope::IssuedAt { unix_time_ms: 0 };
+                let credential = Credential::Token { is_read_only: true, scope };
+                fixture.transfers.export_database(
+                    fixture.owner.clone(),
+                    credential,
+                    parse_name("app"),
+                    ExportFormat::Sqlite,
+                )
+            };
+            let _stalled_export = begin_token_export().await.unwrap();
+            assert_eq!(begin_token_export().await.err().unwrap().code, "TOO_MANY_TRANSFERS");
+            fixture.export_bytes("app", ExportFormat::Sqlite).await.unwrap();
+        },
+    );
 }
 
 #[test]
