@@ -29,6 +29,10 @@ enum Command {
     Node(Box<node::NodeArguments>),
     #[command(flatten)]
     Client(commands::ClientCommand),
+    /// Export a database from the bucket alone, without a node
+    Export(commands::BucketExportArguments),
+    /// Check a bucket's references and checksums, without a node
+    Verify(commands::BucketArguments),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(flotilla completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -43,6 +47,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Node(arguments) => node::run_node(*arguments),
         Command::Client(command) => commands::run_client_command(command),
+        Command::Export(arguments) => commands::export_from_bucket(&arguments),
+        Command::Verify(arguments) => commands::verify_bucket(&arguments),
         Command::Completions { shell } => commands::print_completions(shell, Arguments::command()),
         Command::TestStore(arguments) => dev::run_test_store(arguments),
     }

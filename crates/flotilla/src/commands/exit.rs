@@ -15,6 +15,8 @@ Exit codes:
 pub enum Failure {
     #[error("the outcome is unknown, so check whether the change was made")]
     OutcomeUnknown,
+    #[error("the bucket is damaged; problems: {0}")]
+    BucketDamaged(usize),
     #[error("interrupted")]
     Interrupted,
     /// The reader of standard output, such as `head`, has exited.
@@ -27,6 +29,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let code = match error.downcast_ref() {
         None => 1,
         Some(Failure::OutcomeUnknown) => 3,
+        Some(Failure::BucketDamaged(_)) => 4,
         Some(Failure::Interrupted) => 130,
         Some(Failure::OutputClosed) => return ExitCode::from(141),
     };

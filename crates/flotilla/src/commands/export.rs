@@ -103,6 +103,10 @@ impl Write for Output<'_> {
 }
 
 impl Output<'_> {
+    pub fn can_restart(&self) -> bool {
+        self.file.is_some() || self.size_bytes == 0
+    }
+
     /// The indicator is hidden if it would mix with the output.
     pub fn start_progress(&self, total_bytes: Option<u64>) -> ProgressBar {
         if self.file.is_none() && io::stdout().is_terminal() {
@@ -139,7 +143,7 @@ pub async fn export_from_cluster(
             return output.commit_output(is_json);
         };
         if !error.is::<reqwest::Error>()
-            || output.file.is_none()
+            || !output.can_restart()
             || attempt_count == MAX_ATTEMPT_COUNT
         {
             return Err(error);

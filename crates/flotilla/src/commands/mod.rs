@@ -1,6 +1,7 @@
 //! The commands that use a running cluster or its bucket.
 
 mod api;
+mod bucket;
 mod cluster;
 mod database;
 mod exit;
@@ -13,6 +14,7 @@ mod token;
 use anyhow::{Result, bail};
 
 use api::ApiArguments;
+pub use bucket::{BucketArguments, BucketExportArguments, export_from_bucket, verify_bucket};
 pub use exit::{EXIT_CODE_HELP, report_error};
 
 #[derive(clap::Subcommand)]

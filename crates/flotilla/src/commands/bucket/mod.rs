@@ -1,0 +1,104 @@
+//! The commands that read the bucket itself. They need no node, and send only GET and LIST.
+
+mod export;
+mod verify;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use flotilla_format::keys::CLUSTER_KEY;
+use flotilla_format::{DatabaseName, ShardId};
+use flotilla_pages::{PageError, Version};
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_shard::DatabaseView;
+use flotilla_shard::inspect::BucketReader;
+use flotilla_store::{Store, StoreError};
+use flotilla_system::SystemPlatform;
+
+pub use export::{BucketExportArguments, export_from_bucket};
+pub use verify::verify_bucket;
+
+use super::run_until_signal;
+use crate::store_arguments::{connect_store, describe_store};
+
+/// `Store` retries forever, so each step has a timeout.
+const READ_TIMEOUT: Duration = Duration::from_secs(300);
+/// A running node may delete the layers of a state that is being read, which is then read anew.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Environment:
+  AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
+  configure the store, as for `flotilla node`. Read permission is enough.")]
+pub struct BucketArguments {
+    /// Location of the cluster
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    store: String,
+
+    /// Use the machine's or pod's AWS role instead of AWS_ACCESS_KEY_ID
+    #[arg(long)]
+    instance_credentials: bool,
+
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+struct Bucket {
+    runtime: Runtime,
+    store: Store,
+    reader: Arc<BucketReader>,
+}
+
+impl Bucket {
+    async fn read_shard(&self, shard: ShardId) -> Result<BTreeMap<DatabaseName, DatabaseView>> {
+        let reader = self.reader.clone();
+        self.run_read(async move { reader.read_shard(shard).await }).await
+    }
+
+    async fn read_region(&self, version: &Arc<Version>, region: u32) -> Result<Vec<u8>> {
+        let (reader, version) = (self.reader.clone(), version.clone());
+        self.run_read(async move { reader.read_region(&version, region).await }).await
+    }
+
+    /// Runs `read` on the threads that own the store's connections.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T, PageError>> + Send + 'static,
+    ) -> Result<T> {
+        let read = self.runtime.run_on(Pool::Background, read);
+        let output = self.runtime.run_with_timeout(READ_TIMEOUT, read).await;
+        Ok(output
+            .with_context(|| format!("the store's requests failed for {READ_TIMEOUT:?}"))??)
+    }
+}
+
+fn run_on_bucket(
+    arguments: &BucketArguments,
+    command: impl AsyncFnOnce(Bucket) -> Result<()>,
+) -> Result<()> {
+    let platform = SystemPlatform::new().context("cannot start threads")?;
+    let runtime = Runtime::new(platform.clone());
+    platform.run_main(run_until_signal(async {
+        let backends = connect_store(&arguments.store, arguments.instance_credentials)?;
+        let store = Store::new(runtime.clone(), &backends, Pool::Background);
+        let reader = runtime.run_on(Pool::Background, open_reader(store.clone())).await;
+        let reader =
+            reader.with_context(|| format!("cannot read {}", describe_store(&arguments.store)))?;
+        command(Bucket { runtime, store, reader: Arc::new(reader) }).await
+    }))
+}
+
+async fn open_reader(store: Store) -> Result<BucketReader> {
+    // A single request, so that a wrong endpoint or wrong credentials are reported at once.
+    match store.get_backend().get(CLUSTER_KEY, None).await {
+        Err(StoreError::NotFound) => {
+            bail!("it has no cluster: the object {CLUSTER_KEY:?} does not exist")
+        }
+        result => result?,
+    };
+    Ok(BucketReader::open(store).await?)
+}

@@ -1,0 +1,168 @@
+//! The `verify` command.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use flotilla_format::keys::{HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, parse_key_id};
+use flotilla_format::{DatabaseName, IncarnationId, NodeRecord, ShardId};
+use flotilla_pages::{PageError, Version};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use super::{Bucket, BucketArguments, MAX_ATTEMPT_COUNT, run_on_bucket};
+use crate::commands::exit::Failure;
+use crate::commands::output::{format_size, print_result, start_progress};
+
+const CONCURRENT_SHARD_COUNT: usize = 32;
+const CONCURRENT_REGION_COUNT: usize = 32;
+
+#[derive(Default, Serialize)]
+struct Report {
+    shard_count: u32,
+    /// The databases without a problem, and their size.
+    database_count: u64,
+    size_bytes: u64,
+    problems: Vec<Problem>,
+}
+
+#[derive(Serialize)]
+struct Problem {
+    /// `None` for a node record.
+    shard: Option<ShardId>,
+    /// `None` unless a single database is affected.
+    database: Option<DatabaseName>,
+    message: String,
+}
+
+struct Verifier {
+    bucket: Bucket,
+    region_permits: Semaphore,
+    progress: ProgressBar,
+}
+
+pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
+    run_on_bucket(arguments, async |bucket| {
+        let shard_count = bucket.reader.shard_count;
+        let region_permits = Semaphore::new(CONCURRENT_REGION_COUNT);
+        let verifier =
+            Verifier { bucket, region_permits, progress: start_progress(None, "verifying") };
+        let mut report = Report {
+            shard_count,
+            problems: verifier.verify_node_records().await?,
+            ..Report::default()
+        };
+        let mut shards = stream::iter(0..shard_count)
+            .map(|shard| verifier.verify_shard(ShardId(shard)))
+            .buffer_unordered(CONCURRENT_SHARD_COUNT);
+        while let Some(shard_report) = shards.try_next().await? {
+            report.database_count += shard_report.database_count;
+            report.size_bytes += shard_report.size_bytes;
+            report.problems.extend(shard_report.problems);
+        }
+        verifier.progress.finish_and_clear();
+        report.problems.sort_by_key(|problem| problem.shard);
+        print_result(arguments.json, &report, format_report)?;
+        ensure!(report.problems.is_empty(), Failure::BucketDamaged(report.problems.len()));
+        Ok(())
+    })
+}
+
+impl Verifier {
+    /// Checks every node record, and that each incarnation with a heartbeat has one.
+    async fn verify_node_records(&self) -> Result<Vec<Problem>> {
+        let store = self.bucket.store.clone();
+        let list_objects = async move {
+            Ok([store.list(NODE_PREFIX).await, store.list(HEARTBEAT_PREFIX).await].concat())
+        };
+        let objects = self.bucket.run_read(list_objects).await?;
+        let ids =
+            BTreeSet::from_iter(objects.iter().filter_map(|object| parse_key_id(&object.key)));
+        let verify_record = async |id| {
+            let (store, key) = (self.bucket.store.clone(), format_node_key(IncarnationId(id)));
+            let read = async move { Ok(store.read_value::<NodeRecord>(&key).await?) };
+            let message = describe_damage(self.bucket.run_read(read).await)?.err();
+            anyhow::Ok(message.map(|message| Problem { shard: None, database: None, message }))
+        };
+        let results = stream::iter(ids).map(verify_record).buffered(CONCURRENT_SHARD_COUNT);
+        Ok(results.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    async fn verify_shard(&self, shard: ShardId) -> Result<Report> {
+        let mut report = Report::default();
+        for attempt in 0..MAX_ATTEMPT_COUNT {
+            let previous_problems = std::mem::take(&mut report.problems);
+            let databases = match describe_damage(self.bucket.read_shard(shard).await)? {
+                Ok(databases) => databases,
+                Err(message) => {
+                    report.problems.push(Problem { shard: Some(shard), database: None, message });
+                    break;
+                }
+            };
+            for (name, database) in databases {
+                let database_name = Some(name);
+                if attempt > 0
+                    && !previous_problems.iter().any(|problem| problem.database == database_name)
+                {
+                    continue;
+                }
+                match describe_damage(self.verify_database(&database.version).await)? {
+                    Ok(()) => {
+                        report.database_count += 1;
+                        report.size_bytes += database.version.get_size();
+                    }
+                    Err(message) => report.problems.push(Problem {
+                        shard: Some(shard),
+                        database: database_name,
+                        message,
+                    }),
+                }
+            }
+            if report.problems.is_empty() {
+                break;
+            }
+        }
+        Ok(report)
+    }
+
+    async fn verify_database(&self, version: &Arc<Version>) -> Result<()> {
+        stream::iter((0..version.get_region_count()).map(Ok))
+            .try_for_each_concurrent(CONCURRENT_REGION_COUNT, async |region| {
+                let _permit = self.region_permits.acquire().await?;
+                self.progress.inc(self.bucket.read_region(version, region).await?.len() as u64);
+                Ok(())
+            })
+            .await
+    }
+}
+
+/// Separates damage, as the inner error, from a failure to reach the store.
+fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(error) => match error.downcast_ref() {
+            None | Some(PageError::Timeout(_)) => Err(error),
+            Some(damage) => Ok(Err(damage.to_string())),
+        },
+    }
+}
+
+fn format_report(report: &Report) -> String {
+    let problems = report.problems.iter().map(|Problem { shard, database, message }| {
+        match (shard, database) {
+            (_, Some(name)) => format!("database {name}: {message}\n"),
+            (Some(shard), None) => format!("shard {shard}: {message}\n"),
+            (None, None) => format!("{message}\n"),
+        }
+    });
+    format!(
+        "{}Shards: {}. Intact databases: {} ({}). Problems: {}.",
+        String::from_iter(problems),
+        report.shard_count,
+        report.database_count,
+        format_size(report.size_bytes),
+        report.problems.len()
+    )
+}

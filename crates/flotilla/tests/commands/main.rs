@@ -1,0 +1,8 @@
+//! Tests of the command line against a cluster of real processes.
+
+mod admin;
+mod bucket;
+mod fixture;
+mod harness;
+mod shell;
+mod transfer;

@@ -1,0 +1,211 @@
+use std::fs;
+use std::time::Duration;
+
+use anyhow::ensure;
+use flotilla_testkit::{CacheState, wait_until};
+use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::harness::{Harness, Outcome, format_items_sql, query_file};
+
+const SAMPLE_SQL: &str = include_str!("../../../transfer/tests/transfer/sample.sql");
+const COUNT_SQL: &str = "SELECT count(*) FROM items";
+
+/// Returns a name that is unused, and whose shard belongs to the node `owner_index`.
+async fn find_name(harness: &Harness, prefix: &str, owner_index: usize) -> String {
+    let client = harness.cluster.get_client(0);
+    for number in 0.. {
+        let name = format!("{prefix}-{number}");
+        client.create_database(&name).await.unwrap();
+        let owner = harness.cluster.find_owner(&name, 0).await.unwrap();
+        client.delete_database(&name).await.unwrap();
+        if owner.index == owner_index {
+            return name;
+        }
+    }
+    unreachable!()
+}
+
+/// Runs a command, and kills the node `owner_index` while that node uploads a layer.
+async fn run_with_killed_owner(harness: &Harness, arguments: &str, owner_index: usize) -> Outcome {
+    let (store, owner) = (harness.cluster.get_store(), harness.cluster.get_node(owner_index));
+    let fault = Fault::new(FaultEffect::Hang)
+        .with_caller(&owner.access_key_id)
+        .with_class(KeyClass::Layers)
+        .with_kind(RequestKind::Put)
+        .with_skip_count(1);
+    let fault = store.add_fault(fault).await.unwrap();
+    let process = harness.spawn_command(arguments);
+    let check_upload = || async {
+        ensure!(store.get_trigger_count(fault).await? > 0);
+        Ok(())
+    };
+    wait_until("the owner uploads a layer", check_upload).await.unwrap();
+    owner.kill();
+    Outcome::wait_for_process(process).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_and_dumps_round_trip_and_forks_are_independent() {
+    let harness = Harness::start(2).await;
+    let client = harness.cluster.get_client(1);
+    for (page_size, encoding) in [(512, "UTF-16le"), (4096, "UTF-8"), (65536, "UTF-8")] {
+        let name = format!("app-{page_size}");
+        let items_sql = format_items_sql(10_000);
+        let sql = format!(
+            "PRAGMA page_size = {page_size}; PRAGMA encoding = '{encoding}'; {SAMPLE_SQL} {items_sql}"
+        );
+        harness.create_file(&name, &sql);
+        for command in [
+            format!("db import {name} {name}"),
+            format!("db fork {name} {name}-fork"),
+            format!("db export {name} first.sql --force"),
+            format!("db import {name}-sql first.sql"),
+            format!("db export {name}-sql second.sql --force"),
+        ] {
+            harness.run_command(&command).await.expect_success();
+        }
+        harness.assert_equal_files("first.sql", "second.sql");
+
+        let search = "SELECT rowid FROM search('fox')";
+        assert_eq!(client.query_integer(&format!("{name}-sql"), search).await.unwrap(), 5);
+        client.execute_sql(&name, &["DELETE FROM items WHERE id > 9"]).await.unwrap();
+        assert_eq!(client.query_integer(&name, COUNT_SQL).await.unwrap(), 9);
+        client.delete_database(&name).await.unwrap();
+        harness
+            .run_command(&format!("db export {name}-fork fork.db --force"))
+            .await
+            .expect_success();
+        harness.assert_equal_files(&name, "fork.db");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wal_is_merged_and_failed_imports_leave_nothing() {
+    let harness = Harness::start(1).await;
+    let _writer = harness
+        .create_file("app.db", &format!("PRAGMA journal_mode = WAL; {}", format_items_sql(50)));
+    let main_file = fs::read(harness.get_path("app.db")).unwrap();
+    harness.run_with_input("db import app -", &main_file).await.expect_failure(1, "WAL mode");
+    let large_dump = "CREATE TABLE t(a);\nINSERT INTO u VALUES (1);\n".to_owned()
+        + &"SELECT 1;\n".repeat(5_000_000);
+    harness
+        .run_with_input("db import app -", large_dump)
+        .await
+        .expect_failure(1, "line 2: no such table");
+    harness
+        .run_command("db import app app.db --max-size 10KB")
+        .await
+        .expect_failure(1, "size limit");
+    harness
+        .run_command("db import app missing.db")
+        .await
+        .expect_failure(1, "cannot read missing.db");
+    harness.run_command("db import app .").await.expect_failure(1, "cannot read .");
+    harness.run_command("db show app").await.expect_failure(1, "does not exist");
+
+    harness.run_command("db import app app.db").await.expect_success();
+    assert_eq!(harness.cluster.get_client(0).query_integer("app", COUNT_SQL).await.unwrap(), 50);
+    harness.run_command("db import app app.db").await.expect_failure(1, "already exists");
+    harness.run_command("db fork app app").await.expect_failure(1, "already exists");
+    harness.run_command("db export app app.db").await.expect_failure(1, "--force");
+    harness.run_command("db export app app.db --force").await.expect_failure(1, "app.db-wal");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_is_consistent_while_writes_go_on() {
+    let harness = Harness::start(2).await;
+    harness.create_file(
+        "app.db",
+        &(format_items_sql(30_000) + "UPDATE items SET label = 0 WHERE id % 3000 = 0;"),
+    );
+    harness.run_command("db import app app.db").await.expect_success();
+    let client = harness.cluster.get_client(1);
+    let update = ["UPDATE items SET label = label + 1 WHERE id IN (3000, 15000, 30000)"];
+    client.execute_sql("app", &update).await.unwrap();
+    let write_forever = async {
+        loop {
+            client.execute_sql("app", &update).await.unwrap();
+        }
+    };
+    let export_repeatedly = async {
+        let mut previous_label = 0;
+        for _ in 0..4 {
+            harness.run_command("db export app copy.db --force").await.expect_success();
+            let sql = "SELECT iif(min(label) = max(label), label + 0, -1) FROM items WHERE id IN (3000, 15000, 30000)";
+            let label = query_file(&harness.get_path("copy.db"), sql);
+            assert!(label > 0 && label >= previous_label, "label {label} after {previous_label}");
+            previous_label = label;
+        }
+    };
+    tokio::select! {
+        () = write_forever => {}
+        () = export_repeatedly => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transfers_survive_the_death_of_the_owner() {
+    let harness = Harness::start(4).await;
+    harness.create_file("app.db", &format_items_sql(70_000));
+    let name = find_name(&harness, "app", 1).await;
+    run_with_killed_owner(&harness, &format!("db import {name} app.db"), 1).await.expect_success();
+    harness.cluster.wait_until_balanced().await.unwrap();
+    let fork = find_name(&harness, "fork", 2).await;
+    run_with_killed_owner(&harness, &format!("db fork {name} {fork}"), 2).await.expect_success();
+    harness.cluster.wait_until_balanced().await.unwrap();
+
+    // The owner dies while a piped export waits for its reader, and an export to a file for the store.
+    let owner = harness.cluster.find_owner(&fork, 0).await.unwrap();
+    let url = harness.cluster.get_client(if owner.index == 0 { 3 } else { 0 }).get_url().to_owned();
+    let mut piped_export =
+        harness.spawn_command(&format!("db export {fork} - --format sqlite --url {url}"));
+    let mut pipe = piped_export.stdout.take().unwrap();
+    pipe.read_exact(&mut [0; 100]).await.unwrap();
+    let store = harness.cluster.get_store();
+    let fault = Fault::new(FaultEffect::Hang)
+        .with_caller(&owner.access_key_id)
+        .with_class(KeyClass::Layers);
+    let fault = store.add_fault(fault).await.unwrap();
+    let file_export = harness.spawn_command(&format!("db export {fork} fork.db --url {url}"));
+    let check_download = || async {
+        ensure!(store.get_trigger_count(fault).await? > 0);
+        Ok(())
+    };
+    wait_until("the owner downloads a layer", check_download).await.unwrap();
+    owner.kill();
+    tokio::io::copy(&mut pipe, &mut tokio::io::sink()).await.unwrap();
+    Outcome::wait_for_process(piped_export).await.expect_failure(1, "the export is incomplete");
+    Outcome::wait_for_process(file_export).await.expect_success();
+    harness.assert_equal_files("app.db", "fork.db");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_import_leaves_no_database_and_no_file() {
+    let harness = Harness::start(1).await;
+    let node = harness.cluster.get_node(0);
+    let check_file_count = async |expected_count: usize| {
+        let names = fs::read_dir(&node.cache_directory)?.map(|entry| entry.unwrap().file_name());
+        ensure!(
+            names.filter(|name| name.to_string_lossy().contains("transfer")).count()
+                == expected_count
+        );
+        Ok(())
+    };
+    for kills_node in [false, true] {
+        let mut import = harness.spawn_command("db import app -");
+        // Any prefix of this input that ends after a line is a valid script.
+        let script = "CREATE TABLE t(a);\n".to_owned() + &"SELECT 1;     \n".repeat(200_000);
+        import.stdin.as_mut().unwrap().write_all(script.as_bytes()).await.unwrap();
+        wait_until("the import has a file", || check_file_count(1)).await.unwrap();
+        if kills_node {
+            node.kill();
+            node.start(CacheState::Kept).await.unwrap();
+            node.wait_until_healthy().await.unwrap();
+        }
+        import.kill().await.unwrap();
+        wait_until("the file is deleted", || check_file_count(0)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        harness.run_command("db show app").await.expect_failure(1, "does not exist");
+    }
+}
