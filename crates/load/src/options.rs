@@ -114,6 +114,10 @@ pub struct RunOptions {
     /// The measured time [default: 180s; 30m for soak]
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     pub duration: Option<Duration>,
+    /// A pause before the run, in which the nodes write the set-up's data to snapshots
+    /// [default: none; 90s for the cold scenarios]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub idle_time: Option<Duration>,
     /// The time after which a request counts as failed
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_period)]
     pub timeout: Duration,

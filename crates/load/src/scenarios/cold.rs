@@ -7,11 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
-use humantime::parse_duration;
 
 use crate::data::content::SeededRng;
 use crate::data::dataset::GroupSpec;
-use crate::environment::Environment;
 use crate::run::Run;
 use crate::run::recorder::Class;
 use crate::run::worker::{Request, RowChoice, Worker};
@@ -27,26 +25,11 @@ pub struct ColdDatabases {
     cold_databases: u32,
     #[arg(long, value_name = "SIZE", default_value = "1MB")]
     cold_size: ByteSize,
-    /// With --local: the time for snapshots between the set-up and the restart with empty caches
-    #[arg(long, value_name = "DURATION", default_value = "90s", value_parser = parse_duration)]
-    idle_time: Duration,
 }
 
 impl ColdDatabases {
     pub fn get_group(&self) -> GroupSpec {
         GroupSpec::new("cold", self.cold_databases, Some(self.cold_size.as_u64()))
-    }
-
-    pub async fn empty_caches(&self, environment: &Environment) -> Result<()> {
-        let Some(cluster) = environment.get_local_cluster() else {
-            eprintln!(
-                "Databases are cold only if the nodes restarted with empty caches after the set-up"
-            );
-            return Ok(());
-        };
-        eprintln!("Waiting {:?} for snapshots", self.idle_time);
-        tokio::time::sleep(self.idle_time).await;
-        environment.restart_with_empty_caches(cluster).await
     }
 }
 

@@ -22,6 +22,8 @@ use crate::run::Run;
 use crate::run::recorder::{Class, Sample};
 use crate::run::worker::Worker;
 
+/// Over two default snapshot periods, so that a restart loads no database by replaying the log.
+const COLD_IDLE_TIME: Duration = Duration::from_secs(90);
 /// The time in which an interference opens its connections before it starts.
 const PREPARATION_TIME: Duration = Duration::from_secs(2);
 
@@ -119,12 +121,24 @@ impl Scenario {
     }
 
     /// Runs between the set-up and the measurement.
-    pub async fn prepare_cluster(&self, environment: &Environment) -> Result<()> {
-        match self {
-            Self::ColdQuery(scenario) => scenario.databases.empty_caches(environment).await,
-            Self::ColdBurst(scenario) => scenario.databases.empty_caches(environment).await,
-            _ => Ok(()),
+    pub async fn prepare_cluster(
+        &self,
+        options: &Options,
+        environment: &Environment,
+    ) -> Result<()> {
+        let needs_empty_caches = matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_));
+        let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
+        if let Some(idle_time) = options.run.idle_time.or(restarted_cluster.map(|_| COLD_IDLE_TIME))
+        {
+            eprintln!("Waiting {idle_time:?} for snapshots");
+            tokio::time::sleep(idle_time).await;
         }
+        if let Some(cluster) = restarted_cluster {
+            environment.restart_with_empty_caches(cluster).await?;
+        } else if needs_empty_caches {
+            eprintln!("Databases are cold only if the nodes have restarted since the set-up");
+        }
+        Ok(())
     }
 
     /// Returns when the run is to end.
