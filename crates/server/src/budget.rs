@@ -10,28 +10,35 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::error::ApiError;
-use crate::limits::CHUNK_BYTES;
 
 /// The cost of a request apart from its body, so that the budget also bounds the request count.
 const OVERHEAD_BYTES: usize = 4 << 10;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The usage up to which a class of buffers is admitted. Each class leaves headroom for the next,
-/// so requests do not exclude responses, and large buffers do not exclude small ones.
+/// A request above this size waits for memory. A smaller one is refused at once.
+const LARGE_REQUEST_BYTES: usize = 1 << 20;
+
+/// A buffer is within a ceiling if both totals, with the buffer, are.
 #[derive(Clone, Copy)]
 struct Ceiling {
     database_bytes: usize,
     node_bytes: usize,
 }
 
-const LARGE_REQUEST: Ceiling = Ceiling { database_bytes: 96 << 20, node_bytes: 384 << 20 };
-const LARGE_RESPONSE: Ceiling = Ceiling { database_bytes: 160 << 20, node_bytes: 512 << 20 };
-const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 224 << 20, node_bytes: 640 << 20 };
-const SMALL_RESPONSE: Ceiling = Ceiling { database_bytes: 288 << 20, node_bytes: 768 << 20 };
+/// A buffer must be within one of these. The more a database holds, the earlier it is stopped, so
+/// over a hundred databases at their limits still leave memory for those with ordinary traffic.
+const FAIRNESS_TIERS: [Ceiling; 4] = [
+    Ceiling { database_bytes: 256 << 10, node_bytes: 768 << 20 },
+    Ceiling { database_bytes: 2 << 20, node_bytes: 704 << 20 },
+    Ceiling { database_bytes: 48 << 20, node_bytes: 448 << 20 },
+    Ceiling { database_bytes: 192 << 20, node_bytes: 256 << 20 },
+];
 
-/// A database that holds more than this may use only half of a class's `node_bytes`, so that a few
-/// databases cannot exclude all others.
-const HEAVY_USAGE_BYTES: usize = 16 << 20;
+// It must also be within the ceiling of its kind. Large requests leave room for small ones, and
+// both leave room for responses, whose refusal makes the outcome of a write unknown.
+const LARGE_REQUEST: Ceiling = Ceiling { database_bytes: 96 << 20, node_bytes: 320 << 20 };
+const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 128 << 20, node_bytes: usize::MAX };
+const RESPONSE: Ceiling = Ceiling { database_bytes: usize::MAX, node_bytes: usize::MAX };
 
 #[derive(Default)]
 struct Usage {
@@ -63,7 +70,7 @@ impl MemoryBudget {
         database: &DatabaseName,
         body_bytes: usize,
     ) -> Result<Reservation, ApiError> {
-        let reservation = if body_bytes <= CHUNK_BYTES {
+        let reservation = if body_bytes <= LARGE_REQUEST_BYTES {
             self.try_reserve(database, body_bytes + OVERHEAD_BYTES, SMALL_REQUEST)
         } else {
             tokio::time::timeout(WAIT_TIMEOUT, self.reserve_large(database, body_bytes)).await.ok()
@@ -87,8 +94,7 @@ impl MemoryBudget {
         if body.len() <= OVERHEAD_BYTES {
             return Ok(body);
         }
-        let ceiling = if body.len() <= CHUNK_BYTES { SMALL_RESPONSE } else { LARGE_RESPONSE };
-        let Some(reservation) = self.try_reserve(database, body.len(), ceiling) else {
+        let Some(reservation) = self.try_reserve(database, body.len(), RESPONSE) else {
             let message = format!(
                 "the request was executed, but no buffer is free for its response of {} bytes: \
                  too many unread responses are in progress",
@@ -122,11 +128,11 @@ impl MemoryBudget {
     ) -> Option<Reservation> {
         let mut usage = self.usage.lock();
         let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
-        let is_heavy = database_bytes > HEAVY_USAGE_BYTES;
-        let max_node_bytes = if is_heavy { ceiling.node_bytes / 2 } else { ceiling.node_bytes };
-        if database_bytes + byte_count > ceiling.database_bytes
-            || usage.node_bytes + byte_count > max_node_bytes
-        {
+        let is_within = |ceiling: &Ceiling| {
+            database_bytes + byte_count <= ceiling.database_bytes
+                && usage.node_bytes + byte_count <= ceiling.node_bytes
+        };
+        if !is_within(&ceiling) || !FAIRNESS_TIERS.iter().any(is_within) {
             return None;
         }
         usage.node_bytes += byte_count;
@@ -146,7 +152,7 @@ impl Drop for Reservation {
             usage.database_bytes.remove(&self.database);
         }
         drop(usage);
-        if self.byte_count > CHUNK_BYTES {
+        if self.byte_count > LARGE_REQUEST_BYTES {
             self.budget.large_release.notify_waiters();
         }
     }
@@ -203,7 +209,7 @@ mod tests {
         let reservations: Vec<_> =
             (0..100).flat_map(|index| exhaust_budget(&budget, index, MAX_REQUEST_BYTES)).collect();
         assert_eq!(budget.get_used_bytes(), LARGE_REQUEST.node_bytes);
-        assert!(budget.reserve_request(&build_name(100), CHUNK_BYTES).await.is_ok());
+        assert!(budget.reserve_request(&build_name(100), LARGE_REQUEST_BYTES).await.is_ok());
 
         drop(reservations);
         assert_eq!(budget.get_used_bytes(), 0);
@@ -211,12 +217,24 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn small_requests_of_few_databases_do_not_exclude_others() {
-        let budget = Arc::default();
-        let _reservations: Vec<_> =
-            (0..10).map(|index| exhaust_budget(&budget, index, 0)).collect();
-        assert!(budget.reserve_request(&build_name(0), 0).await.is_err());
-        assert!(budget.reserve_request(&build_name(10), CHUNK_BYTES).await.is_ok());
+    async fn hundred_databases_at_their_limits_leave_room_for_others() {
+        let budget = Arc::<MemoryBudget>::default();
+        let mut held_responses = Vec::new();
+        let mut reservations = Vec::new();
+        for size in [MAX_REQUEST_BYTES, LARGE_REQUEST_BYTES, 0] {
+            let body = Bytes::from(vec![0; size + 2 * OVERHEAD_BYTES]);
+            for index in 0..100 {
+                reservations.extend(exhaust_budget(&budget, index, size));
+                let hold_body = || budget.hold_response(&build_name(index), body.clone()).ok();
+                held_responses.extend(std::iter::from_fn(hold_body));
+            }
+        }
+        assert!(budget.get_used_bytes() <= 768 << 20);
+        let other_reservations: Vec<_> = (100..1100)
+            .map(|index| budget.try_reserve(&build_name(index), 32 << 10, SMALL_REQUEST))
+            .collect();
+        assert!(other_reservations.iter().all(Option::is_some));
+        assert!(budget.reserve_request(&build_name(1100), LARGE_REQUEST_BYTES).await.is_ok());
     }
 
     #[test]
@@ -224,7 +242,7 @@ mod tests {
         let (budget, database) = (Arc::<MemoryBudget>::default(), build_name(0));
         let body = Bytes::from(vec![0; 16 << 20]);
         let hold_body = || budget.hold_response(&database, body.clone());
-        let slices: Vec<_> = (0..10).map(|_| hold_body().unwrap().slice(..1)).collect();
+        let slices: Vec<_> = (0..12).map(|_| hold_body().unwrap().slice(..1)).collect();
         assert_eq!(hold_body().unwrap_err().0.code, "OUTCOME_UNKNOWN");
         drop(slices);
         assert_eq!(hold_body().unwrap(), body);

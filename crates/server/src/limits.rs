@@ -8,7 +8,7 @@ pub const MAX_CONTROL_REQUEST_BYTES: usize = 16 << 10;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 
 /// The most that a foreground task copies or parses before it yields. Also the limit on a request's
-/// headers, and the size above which a buffer counts as large.
+/// headers.
 pub const CHUNK_BYTES: usize = 64 << 10;
 
 /// Longer than the idle timeout of common clients and load balancers, so that they close first.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use flotilla_node::Node;
 use flotilla_runtime::{Pool, Runtime};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -79,26 +79,31 @@ impl Server {
 
 async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
     let router = build_routes().with_state(state.clone());
-    while !state.stop_accepting.is_cancelled() {
-        if state.connection_tasks.len() >= state.config.max_connection_count {
-            sleep(ACCEPT_RETRY_DELAY).await;
-            continue;
-        }
-        match state.stop_accepting.run_until_cancelled(listener.accept()).await {
-            None => break,
-            Some(Ok((stream, _))) => {
-                let (task_state, router) = (state.clone(), router.clone());
-                state.spawn_connection(async move {
-                    if let Err(error) = http::serve_connection(&task_state, &router, stream).await {
-                        tracing::debug!(%error, "a client connection failed");
-                    }
-                });
+    loop {
+        // Connections in the backlog come first, since closing the listener would reset them.
+        let stream = tokio::select! {
+            biased;
+            stream = accept_connection(&state, &listener) => stream,
+            () = state.stop_accepting.cancelled() => return,
+        };
+        let (task_state, router) = (state.clone(), router.clone());
+        state.spawn_connection(async move {
+            if let Err(error) = http::serve_connection(&task_state, &router, stream).await {
+                tracing::debug!(%error, "a client connection failed");
             }
-            Some(Err(error)) => {
-                tracing::warn!(%error, "cannot accept a client connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
+        });
+    }
+}
+
+async fn accept_connection(state: &ServerState, listener: &TcpListener) -> TcpStream {
+    loop {
+        if state.connection_tasks.len() < state.config.max_connection_count {
+            match listener.accept().await {
+                Ok((stream, _)) => return stream,
+                Err(error) => tracing::warn!(%error, "cannot accept a client connection"),
             }
         }
+        sleep(ACCEPT_RETRY_DELAY).await;
     }
 }
 
