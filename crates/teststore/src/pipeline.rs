@@ -12,7 +12,7 @@ use crate::key_class::KeyClass;
 use crate::latency::{Latency, get_unix_time};
 use crate::object_map::Condition;
 use crate::s3::{Action, MultipartUploads, Response, S3Error, S3Request, apply_action};
-use crate::timer::sleep_until;
+use crate::timer::{sleep_until, sleep_until_approximately};
 
 const LATE_RESPONSE_THRESHOLD: Duration = Duration::from_millis(1);
 
@@ -81,7 +81,7 @@ impl Pipeline {
         }
 
         let effect_window = duration.saturating_sub(self.get_forwarding_allowance(&action));
-        sleep_until(started_at + effect_window.mul_f64(rand::random())).await;
+        sleep_until_approximately(started_at + effect_window.mul_f64(rand::random())).await;
         let result = apply_action(&self.cluster, &self.uploads, action).await;
         let download_size = result.as_ref().map_or(0, |response| response.body().len());
         let respond_at = started_at + duration + latency.get_transfer_time(download_size);
