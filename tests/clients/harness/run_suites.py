@@ -18,7 +18,7 @@ from pathlib import Path
 from fixture import STREAM_IDLE_TIMEOUT_SECONDS
 
 ROOT = Path(__file__).resolve().parent.parent
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 NODE_OPTIONS = ["--stream-idle-timeout", f"{STREAM_IDLE_TIMEOUT_SECONDS}s"]
 SUITE_TIMEOUT_SECONDS = 600
 LOG_TAIL_LINE_COUNT = 20
@@ -53,7 +53,7 @@ class SuiteResult:
 def start_cluster(binary: Path, data_directory: Path) -> Iterator[dict[str, str]]:
     """Yields the environment through which `fixture.py` finds the cluster."""
     environment = os.environ | {"FLOTILLA_ADMIN_TOKEN": secrets.token_hex(16)}
-    command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--port", "0"]
+    command = [str(binary), "dev", "--nodes", str(CLUSTER_SIZE), "--port", "0"]
     command += ["--data-dir", str(data_directory), "--", *NODE_OPTIONS]
     with subprocess.Popen(
         command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -61,7 +61,7 @@ def start_cluster(binary: Path, data_directory: Path) -> Iterator[dict[str, str]
         try:
             assert process.stdout is not None
             output = ""
-            while len(nodes := re.findall(r"(http://\S+) \(pid (\d+)\)", output)) < NODE_COUNT:
+            while len(nodes := re.findall(r"(http://\S+) \(pid (\d+)\)", output)) < CLUSTER_SIZE:
                 if not (line := process.stdout.readline()):
                     raise RuntimeError(f"flotilla dev did not start:\n{output}")
                 output += line

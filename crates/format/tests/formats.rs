@@ -1,0 +1,289 @@
+//! Golden files for every stored format, and property tests for every decoder.
+
+use std::fmt::Debug;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use flotilla_format::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use xxhash_rust::xxh3::xxh3_64;
+
+const INCARNATION: IncarnationId = IncarnationId(0x0123_4567_89ab_cdef);
+const DATABASE: DatabaseId = DatabaseId(0x0011_2233_4455_6677_8899_aabb_ccdd_eeff);
+const PACK: PackId = PackId { epoch: 3, id: 0xfeed };
+const SETTINGS: DatabaseSettings =
+    DatabaseSettings { max_size_bytes: 1 << 30, token_generation: 2, tokens_valid_from_ms: 1234 };
+const PAGE_SIZE: u32 = 512;
+
+fn create_page(seed: u8, period: usize) -> Vec<u8> {
+    (0..PAGE_SIZE as usize).map(|index| xxh3_64(&[seed, (index % period) as u8]) as u8).collect()
+}
+
+fn create_layer(pages: &[(u32, Vec<u8>)]) -> (LayerRef, Vec<u8>) {
+    let (mut builder, mut bytes) = (LayerBuilder::default(), Vec::new());
+    pages.iter().for_each(|(page_number, page)| builder.add_page(*page_number, page));
+    (builder.finish(0, PACK, &mut bytes), bytes)
+}
+
+fn read_layer(layer: &LayerRef, bytes: &[u8]) -> Result<Vec<(u32, Vec<u8>)>, FormatError> {
+    let index = layer.decode_index(&bytes[..layer.index_length as usize])?;
+    let read_page = |page: &LayerPage| {
+        Ok((page.page_number, page.decode(&bytes[page.get_range(layer)], PAGE_SIZE)?.to_vec()))
+    };
+    index.0.iter().map(read_page).collect()
+}
+
+fn read_segment(bytes: &[u8], index_length: u32) -> Vec<LogEntry> {
+    let index = SegmentIndex::decode(&bytes[..index_length as usize]).unwrap();
+    let sections = index.locate_sections(INCARNATION, SegmentRef { id: 1, index_length });
+    let read_section = |(shard, section): (ShardId, SectionRef)| {
+        let range = section.get_range();
+        let entries = Section::decode(&bytes[range.start as usize..range.end as usize]).unwrap().0;
+        assert!(entries.iter().all(|entry| entry.shard == shard));
+        assert_eq!(entries.last().unwrap().sequence, section.last_sequence);
+        entries
+    };
+    sections.flat_map(read_section).collect()
+}
+
+fn create_sample_pages() -> Vec<(u32, Vec<u8>)> {
+    vec![(1, create_page(1, 4)), (7, create_page(2, 255))]
+}
+
+fn create_receipts() -> Vec<Receipt> {
+    let keys = [
+        ReceiptKey::Forwarded { sender: INCARNATION, request_id: 9 },
+        ReceiptKey::Client { database_id: DATABASE, key: "order-17".to_owned() },
+    ];
+    let response = Bytes::from_static(b"{}");
+    keys.map(|key| Receipt { key, request_hash: 5, unix_time_ms: 6, response: response.clone() })
+        .into()
+}
+
+fn create_records() -> Vec<Record> {
+    let layers = vec![create_layer(&create_sample_pages()).0];
+    let (base, mut page) = (create_page(1, 255), create_page(1, 255));
+    page[100..110].fill(7);
+    let diffs = vec![PageDiff::compute(1, Some(&base), &page), PageDiff::compute(2, None, &page)];
+    let changes = [
+        Change::Create { settings: SETTINGS, page_size: PAGE_SIZE, page_count: 7, layers },
+        Change::Commit { transaction_id: 1, page_count: 7, diffs },
+        Change::Configure { settings: SETTINGS },
+        Change::Delete,
+    ];
+    let mut receipts = create_receipts().into_iter();
+    let create_record = |change| Record {
+        name: "app".parse().unwrap(),
+        database_id: DATABASE,
+        unix_time_ms: 1_800_000_000_000,
+        change,
+        receipt: receipts.next(),
+    };
+    changes.map(create_record).into()
+}
+
+fn create_entries() -> Vec<LogEntry> {
+    let blob = BlobRef { incarnation: INCARNATION, id: 77, part_count: 3 };
+    let payloads = [Payload::Inline(Bytes::from_static(b"record")), Payload::Blob(blob)];
+    let create_entry = |(shard, payload)| LogEntry { shard: ShardId(shard), sequence: 11, payload };
+    (4..).zip(payloads).map(create_entry).collect()
+}
+
+fn create_manifest() -> Manifest {
+    let metadata = DatabaseMetadata {
+        id: DATABASE,
+        settings: SETTINGS,
+        created_at_ms: 1,
+        last_commit_at_ms: 2,
+        written_bytes: 3,
+    };
+    let section = SectionRef {
+        incarnation: INCARNATION,
+        segment_id: 8,
+        offset: 40,
+        length: 50,
+        last_sequence: 12,
+    };
+    Manifest {
+        version: 5,
+        writer: Some(INCARNATION),
+        owner: None,
+        epoch: 3,
+        checkpoint: 10,
+        inherited: vec![section],
+        databases: vec![DatabaseEntry {
+            name: "app".parse().unwrap(),
+            metadata,
+            transaction_id: 4,
+            page_size: PAGE_SIZE,
+            page_count: 7,
+            layers: vec![create_layer(&create_sample_pages()).0],
+        }],
+        pack_sizes: vec![(PACK, 999)],
+        receipts: create_receipts(),
+    }
+}
+
+fn create_node_record() -> NodeRecord {
+    NodeRecord {
+        version: 7,
+        writer: INCARNATION,
+        status: NodeStatus::Sealing,
+        peer_address: "192.0.2.1:7000".to_owned(),
+        read_lease_ms: 500,
+        slot_window: 64,
+        first_slot: 300,
+        segmented_lsn: 4000,
+        segments: vec![SegmentRef { id: 8, index_length: 40 }],
+    }
+}
+
+/// With `WRITE_GOLDEN_FILES=1`, a missing file is written. An existing one is never replaced.
+fn read_golden_file(name: &str, encoded: &[u8]) -> Vec<u8> {
+    let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
+    let path = directory.join(format!("{name}-v{FORMAT_VERSION}.bin"));
+    if std::env::var_os("WRITE_GOLDEN_FILES").is_some() && !path.exists() {
+        std::fs::write(&path, encoded).unwrap();
+    }
+    std::fs::read(&path).unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()))
+}
+
+fn check_golden_file<T: StoredFormat + PartialEq>(name: &str, value: T) {
+    let golden = read_golden_file(name, &value.encode());
+    assert!(T::decode(&golden).unwrap() == value, "{name} decodes to another value");
+    assert_eq!(value.encode(), golden, "{name} encodes to other bytes");
+}
+
+#[test]
+fn golden_files_decode_to_the_same_values() {
+    check_golden_file("cluster", ClusterRecord { shard_count: 1024, secret: [7; 32] });
+    check_golden_file("heartbeat", Heartbeat(42));
+    check_golden_file("node", create_node_record());
+    check_golden_file("manifest", create_manifest());
+    check_golden_file("batch", SlotContent::Batch((20..).zip(create_entries()).collect()));
+    check_golden_file("seal", SlotContent::Seal);
+    check_golden_file("blob", BlobPart(Bytes::from_static(b"part")));
+    for (index, record) in create_records().into_iter().enumerate() {
+        let golden = read_golden_file(&format!("record{index}"), &record.encode());
+        assert_eq!(Record::decode(&golden).unwrap(), record);
+    }
+    let (segment, index_length) = encode_segments(create_entries(), 1 << 20).next().unwrap();
+    assert_eq!(
+        read_segment(&read_golden_file("segment", &segment), index_length),
+        create_entries()
+    );
+    let (layer, bytes) = create_layer(&create_sample_pages());
+    assert_eq!(read_layer(&layer, &read_golden_file("layer", &bytes)), Ok(create_sample_pages()));
+}
+
+#[test]
+fn keys_and_shards_are_stable() {
+    assert_eq!(keys::format_slot_key(INCARNATION, 255), "log/0123456789abcdef/00000000000000ff");
+    assert_eq!(keys::format_pack_key(ShardId(9), PACK), "layers/9/3/000000000000feed");
+    assert_eq!(keys::parse_pack_key("layers/9/3/000000000000feed"), Some(PACK));
+    assert_eq!(keys::parse_key_id("blobs/0123456789abcdef/000000000000004d-2"), Some(77));
+    assert_eq!("app".parse::<DatabaseName>().unwrap().get_shard(1024), ShardId(800));
+}
+
+/// Gives changed bytes a valid checksum, so that they reach the decoder behind it.
+fn repair_checksum(bytes: &mut [u8]) {
+    let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
+    *checksum = xxh3_64(content).to_le_bytes();
+}
+
+#[test]
+fn newer_version_and_wrong_kind_are_named() {
+    let mut bytes = Heartbeat(1).encode().to_vec();
+    assert!(Manifest::decode(&bytes).unwrap_err().to_string().contains("BEAT, expected SHRD"));
+    bytes[8] = 2;
+    repair_checksum(&mut bytes);
+    assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(2)));
+}
+
+fn check_damage<T: StoredFormat + PartialEq + Debug>(value: T, position: usize, mask: u8) {
+    let mut bytes = value.encode().to_vec();
+    let position = position % bytes.len();
+    assert!(T::decode(&bytes[..position]).is_err());
+    bytes[position] ^= mask;
+    assert!(T::decode(&bytes).is_err());
+    repair_checksum(&mut bytes);
+    if let Ok(decoded) = T::decode(&bytes) {
+        assert_eq!(T::decode(&decoded.encode()), Ok(decoded));
+    }
+}
+
+fn generate_page() -> impl Strategy<Value = Vec<u8>> {
+    (any::<u8>(), 1..256usize).prop_map(|(seed, period)| create_page(seed, period))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn damaged_objects_are_refused(position: usize, mask in 1..=255u8) {
+        check_damage(create_manifest(), position, mask);
+        check_damage(create_node_record(), position, mask);
+        check_damage(SlotContent::Batch((20..).zip(create_entries()).collect()), position, mask);
+        check_damage(Section(create_entries()), position, mask);
+    }
+
+    #[test]
+    fn damaged_record_decodes_consistently_or_fails(index in 0..4usize, position: usize, mask: u8) {
+        let mut bytes = create_records()[index].encode().to_vec();
+        let position = position % bytes.len();
+        bytes[position] ^= mask;
+        if let Ok(record) = Record::decode(&bytes) {
+            prop_assert_eq!(Record::decode(&record.encode()), Ok(record));
+        }
+    }
+
+    #[test]
+    fn diff_reproduces_the_page_only_on_its_base(
+        base in generate_page(),
+        edits in prop::collection::vec((0..512usize, 0..80usize, any::<u8>()), 0..6),
+    ) {
+        let mut page = base.clone();
+        for (start, length, byte) in edits {
+            page[start..(start + length).min(512)].fill(byte);
+        }
+        let mut replayed = vec![0; 512];
+        PageDiff::compute(1, None, &page).apply(&mut replayed).unwrap();
+        prop_assert_eq!(&replayed, &page);
+        let diff = PageDiff::compute(1, Some(&base), &page);
+        replayed.clone_from(&base);
+        diff.apply(&mut replayed).unwrap();
+        prop_assert_eq!(&replayed, &page);
+        let mut wrong_base: Vec<u8> = base.iter().map(|byte| !byte).collect();
+        prop_assert!(diff.apply(&mut wrong_base).is_err() || wrong_base == page);
+    }
+
+    #[test]
+    fn layer_returns_its_pages_or_reports_damage(
+        pages in prop::collection::btree_map(1..100u32, generate_page(), 1..8),
+        position: usize,
+        mask in 1..=255u8,
+    ) {
+        let pages: Vec<_> = pages.into_iter().collect();
+        let (layer, mut bytes) = create_layer(&pages);
+        prop_assert_eq!(&read_layer(&layer, &bytes).unwrap(), &pages);
+        let position = position % bytes.len();
+        bytes[position] ^= mask;
+        prop_assert!(read_layer(&layer, &bytes).ok().is_none_or(|read_pages| read_pages == pages));
+    }
+
+    #[test]
+    fn segments_keep_the_order_within_each_shard(
+        entries in prop::collection::vec((0..5u32, 0..300usize), 0..60),
+        segment_bytes in 1..3000usize,
+    ) {
+        let create_entry = |(sequence, (shard, size))| {
+            LogEntry { shard: ShardId(shard), sequence, payload: Payload::Inline(vec![1; size].into()) }
+        };
+        let mut entries: Vec<_> = (1..).zip(entries).map(create_entry).collect();
+        let segments = encode_segments(entries.clone(), segment_bytes);
+        let decoded: Vec<_> = segments.flat_map(|(bytes, length)| read_segment(&bytes, length)).collect();
+        entries.sort_by_key(|entry| (entry.shard, entry.sequence));
+        prop_assert_eq!(decoded, entries);
+    }
+}
