@@ -137,7 +137,8 @@ impl PageStore {
 
     fn write_to_disk(&self, position: PackPosition, bytes: &[u8]) {
         match self.disk.write_block(bytes) {
-            Ok(disk_block) => self.disk_blocks.insert(position, Arc::new(disk_block)),
+            Ok(Some(disk_block)) => self.disk_blocks.insert(position, Arc::new(disk_block)),
+            Ok(None) => {}
             Err(_) => metrics::counter!("flotilla_cache_disk_errors_total").increment(1),
         }
     }

@@ -9,11 +9,14 @@ use foldhash::fast::FixedState;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
+use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
 use crate::{CacheDevice, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
+/// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
+const MIN_FETCHED_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {
@@ -67,13 +70,20 @@ impl PageStore {
     pub fn new(store: Store, device: Arc<dyn CacheDevice>, config: CacheConfig) -> Arc<Self> {
         let get_index_size =
             |index: &Arc<LayerIndex>| (index.0.len() * size_of::<LayerPage>()) as u64;
+        let fetched_bytes = (config.memory_bytes / 8).max(MIN_FETCHED_BYTES);
+        // A block is written before its insertion evicts another.
+        let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
         Arc::new(Self {
             store,
             pages: create_cache(config.memory_bytes / 8 * 5, 4096, |page| page.len() as u64),
             indexes: create_cache(config.memory_bytes / 4, 2048, get_index_size),
-            fetched_blocks: create_cache(config.memory_bytes / 8, 64 << 10, |b| b.len() as u64),
-            disk_blocks: create_cache(config.disk_bytes, 128 << 10, |block| block.get_size()),
-            disk: Disk::new(device),
+            fetched_blocks: create_cache(fetched_bytes, 64 << 10, |b| b.len() as u64),
+            disk_blocks: create_cache(
+                config.disk_bytes.saturating_sub(reserve_bytes),
+                128 << 10,
+                |block| block.get_size(),
+            ),
+            disk: Disk::new(device, config.disk_bytes),
         })
     }
 

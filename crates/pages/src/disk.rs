@@ -18,6 +18,7 @@ struct Slots {
 
 pub(crate) struct Disk {
     device: Arc<dyn CacheDevice>,
+    max_slot_count: u64,
     slots: Mutex<Slots>,
 }
 
@@ -28,25 +29,34 @@ pub(crate) struct DiskBlock {
 }
 
 impl Disk {
-    pub fn new(device: Arc<dyn CacheDevice>) -> Arc<Self> {
-        Arc::new(Self { device, slots: Mutex::default() })
+    pub fn new(device: Arc<dyn CacheDevice>, max_bytes: u64) -> Arc<Self> {
+        let max_slot_count = max_bytes / SLOT_BYTES as u64;
+        Arc::new(Self { device, max_slot_count, slots: Mutex::default() })
     }
 
-    pub fn write_block(self: &Arc<Self>, bytes: &[u8]) -> io::Result<DiskBlock> {
-        let slots = bytes.chunks(SLOT_BYTES).map(|_| self.allocate_slot()).collect();
+    /// Returns `None` if the file would exceed its limit.
+    pub fn write_block(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Option<DiskBlock>> {
+        let slot_count = bytes.len().div_ceil(SLOT_BYTES);
+        let slots = (0..slot_count).map_while(|_| self.allocate_slot()).collect();
         let block = DiskBlock { disk: self.clone(), slots };
+        if block.slots.len() < slot_count {
+            return Ok(None);
+        }
         for (chunk, &slot) in bytes.chunks(SLOT_BYTES).zip(&block.slots) {
             self.device.write_at(chunk, get_slot_offset(slot))?;
         }
-        Ok(block)
+        Ok(Some(block))
     }
 
     /// The most recently freed slot is used first, since it is likely still in the kernel's cache.
-    fn allocate_slot(&self) -> u32 {
+    fn allocate_slot(&self) -> Option<u32> {
         let mut slots = self.slots.lock();
-        slots.free.pop().unwrap_or_else(|| {
-            slots.allocated_count += 1;
-            slots.allocated_count - 1
+        slots.free.pop().or_else(|| {
+            let slot = slots.allocated_count;
+            (u64::from(slot) < self.max_slot_count).then(|| {
+                slots.allocated_count += 1;
+                slot
+            })
         })
     }
 }
