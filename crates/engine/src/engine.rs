@@ -76,6 +76,7 @@ impl Engine {
         committer: Committer,
     ) -> Result<SqlOutcome, SqlError> {
         let SqlRequest { endpoint, access, max_size_bytes, .. } = request;
+        let abandonment = request.abandonment.clone();
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
         let arrival_time = self.runtime.get_monotonic_time();
@@ -97,8 +98,12 @@ impl Engine {
             Err(error) => return execution::reject(endpoint, &plan, &error, &self.config),
         };
         let mut job = Job { volume, plan, endpoint, access, max_size_bytes, baton, stream };
-        let admission = match self.admit(&database, &mut job, &mut reservation, arrival_time).await
-        {
+        let admission = self.admit(&database, &mut job, &mut reservation, arrival_time);
+        // A transaction that began for a caller that has left would block writers until its timeout.
+        let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
+            Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
+        });
+        let admission = match admission {
             Ok(admission) => admission,
             Err(error) => {
                 if let Some(baton) = &job.baton {

@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use flotilla_sqlite::MemoryLimitError;
+use tokio_util::sync::CancellationToken;
 
 use crate::VolumeError;
 
@@ -24,6 +25,8 @@ pub struct SqlRequest {
     pub max_size_bytes: u64,
     /// The HTTP request body.
     pub body: Bytes,
+    /// Cancelled once nobody waits for the response. The request then leaves the queue of writers.
+    pub abandonment: CancellationToken,
 }
 
 /// A response with status 200, and the conditions on which it may be sent.

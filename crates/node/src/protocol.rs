@@ -21,6 +21,8 @@ pub(crate) enum PeerRequest {
     ClaimShard(ShardId),
     /// The reply's body is a `Listing`.
     ListDatabases,
+    /// The sender no longer waits for the forwarded request with this id.
+    Abandon(u64),
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -82,6 +84,10 @@ async fn dispatch_request(
             }
             reply => encode_reply(&reply, Bytes::new()),
         },
+        PeerRequest::Abandon(request_id) => {
+            node.abandon_forwarded_request(sender, request_id);
+            encode_reply(&(), Bytes::new())
+        }
         PeerRequest::OfferShards(count) => encode_reply(&node.accept_offer(count), Bytes::new()),
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())

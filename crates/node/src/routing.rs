@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_cluster::{CallError, Member, Route};
 use flotilla_format::{IncarnationId, ShardId};
+use flotilla_runtime::Pool;
 use parking_lot::Mutex;
 
 use crate::errors::{Failure, report_unavailability, report_unknown_outcome};
@@ -21,6 +22,7 @@ use crate::{Node, NodeError, Reply, Request};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// After this many failed attempts, the request checks in the store who owns the shard.
 const ATTEMPTS_PER_LOOKUP: u32 = 4;
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The forwarded requests that may still be repeated.
 #[derive(Default)]
@@ -43,6 +45,25 @@ impl OpenRequests {
 impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
         self.requests.0.lock().1.remove(&self.id);
+    }
+}
+
+/// Tells the owner if the client disconnects or the request times out during a call.
+struct PendingCall<'a> {
+    node: &'a Arc<Node>,
+    /// `None` once the call has ended.
+    member: Option<&'a Arc<Member>>,
+    request_id: u64,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        let Some(member) = self.member.cloned() else { return };
+        let (node, request) = (self.node.clone(), PeerRequest::Abandon(self.request_id));
+        self.node.runtime.spawn(Pool::Foreground, async move {
+            let call = node.cluster.call::<()>(&member, &request, Bytes::new());
+            node.runtime.run_with_timeout(ABANDON_TIMEOUT, call).await;
+        });
     }
 }
 
@@ -163,7 +184,7 @@ impl Node {
         self: &'a Arc<Self>,
         request: &Request,
         delivery: &mut Delivery<'a>,
-        member: &Member,
+        member: &Arc<Member>,
         route: Route,
     ) -> Option<Result<Reply, NodeError>> {
         delivery.open_request.get_or_insert_with(|| self.open_requests.open());
@@ -173,7 +194,10 @@ impl Node {
             ForwardedRequest { attempt, route, database, credential, idempotency_key, operation };
         metrics::counter!("flotilla_forwarded_requests_total").increment(1);
         delivery.unknown_count += 1;
+        let mut pending =
+            PendingCall { node: self, member: Some(member), request_id: attempt.request_id };
         let result = self.cluster.call(member, &PeerRequest::Forward(forwarded), body).await;
+        pending.member = None;
         if !matches!(result, Err(CallError::Unknown)) {
             delivery.unknown_count -= 1;
         }

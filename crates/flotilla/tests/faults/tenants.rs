@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use flotilla_checker::{OperationKind, Outcome, get_database_name};
 use flotilla_testkit::build_execute_request;
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use serde_json::json;
 
-use crate::fixture::{Fixture, configure_cluster};
+use crate::fixture::{Fixture, configure_cluster, configure_workload};
 use crate::sql::create_items;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -35,4 +36,23 @@ async fn other_databases_commit_during_endless_queries_and_an_abandoned_transact
     fixture.verify().await?;
     ensure!(client.query_integer("busy", "SELECT count(*) FROM items").await? == 10);
     Ok(())
+}
+
+/// Otherwise each would get the write lock in turn, and hold it until the transaction timeout.
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_whose_clients_gave_up_in_the_queue_never_begin() -> Result<()> {
+    let mut fixture = Fixture::start_idle(configure_cluster(2), configure_workload()).await?;
+    let (database, nodes) = (&get_database_name(0), fixture.cluster.get_nodes());
+    let begin = &json!({"requests": [build_execute_request("BEGIN IMMEDIATE")]});
+    nodes[0].client.send_pipeline(database, begin).await?.require_success()?;
+
+    // One of the nodes forwards. The queue timeout is as long as six transaction timeouts.
+    let clients = nodes.iter().map(|node| node.client.with_timeout(Duration::from_secs(1)));
+    let clients = clients.flat_map(|client| std::iter::repeat_n(client, 10));
+    let results =
+        join_all(clients.map(async |client| client.send_pipeline(database, begin).await)).await;
+    ensure!(results.iter().filter(|result| result.is_err()).count() >= 19, "{results:?}");
+    let outcomes = fixture.run_concurrently(&fixture.client, OperationKind::Write, 1).await;
+    ensure!(outcomes == [Outcome::Succeeded], "the write ended with {outcomes:?}");
+    fixture.verify().await.map(drop)
 }

@@ -3,13 +3,15 @@
 //! A change is logged together with a receipt. Attempts with the same key run one at a time, and each
 //! first looks for the receipt. `journal/exactly-once.md` has the argument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey};
 use flotilla_shard::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Execution, Origin};
@@ -20,7 +22,8 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Duplicates {
-    running: Mutex<BTreeSet<ReceiptKey>>,
+    /// The value is the execution's `abandonment`.
+    running: Mutex<BTreeMap<ReceiptKey, CancellationToken>>,
     /// For each repeated request, the `unknown_count` of its latest attempt.
     latest_attempts: Mutex<BTreeMap<(IncarnationId, u64), u32>>,
 }
@@ -42,15 +45,28 @@ pub(super) enum Check<'a> {
 }
 
 impl Node {
-    async fn lock_key(&self, key: &ReceiptKey) -> Result<KeyLock<'_>, Failure> {
+    async fn lock_key(
+        &self,
+        key: &ReceiptKey,
+        abandonment: &CancellationToken,
+    ) -> Result<KeyLock<'_>, Failure> {
         let start_time = self.runtime.get_monotonic_time();
-        while !self.duplicates.running.lock().insert(key.clone()) {
+        loop {
+            if let Entry::Vacant(entry) = self.duplicates.running.lock().entry(key.clone()) {
+                entry.insert(abandonment.clone());
+                return Ok(KeyLock { duplicates: &self.duplicates, key: key.clone() });
+            }
             if self.runtime.get_elapsed_time(start_time) > self.config.request_timeout {
                 return Err(report_unknown_outcome("an earlier attempt is still running").into());
             }
             self.runtime.sleep(LOCK_POLL_INTERVAL).await;
         }
-        Ok(KeyLock { duplicates: &self.duplicates, key: key.clone() })
+    }
+
+    pub(crate) fn abandon_forwarded_request(&self, sender: IncarnationId, request_id: u64) {
+        let key = ReceiptKey::Forwarded { sender, request_id };
+        let abandonment = self.duplicates.running.lock().get(&key).cloned();
+        abandonment.inspect(CancellationToken::cancel);
     }
 
     pub(crate) fn forget_finished_attempts(&self) {
@@ -135,7 +151,7 @@ impl Execution {
         key: ReceiptKey,
         request_hash: u64,
     ) -> Result<Check<'a>, Failure> {
-        let lock = node.lock_key(&key).await?;
+        let lock = node.lock_key(&key, &self.abandonment).await?;
         if let Some(receipt) = self.check(self.shard.find_receipt(&key)).await? {
             return Ok(Check::Repeated(receipt));
         }

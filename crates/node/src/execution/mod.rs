@@ -13,6 +13,7 @@ use flotilla_format::{DatabaseMetadata, IncarnationId, Receipt};
 use flotilla_log::ConfirmationTicket;
 use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, Shard, ShardError};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use admin::describe_database;
 pub(crate) use duplicates::Duplicates;
@@ -37,10 +38,13 @@ struct Execution {
     ticket: ConfirmationTicket,
     /// What to log with a change, apart from the response.
     receipt: Option<Receipt>,
+    /// Cancelled once nobody waits for the reply.
+    abandonment: CancellationToken,
 }
 
 impl Node {
-    /// The execution continues if the future is dropped, so that a repetition finds its receipt.
+    /// An execution that has begun continues if the future is dropped, so that a repetition finds its
+    /// receipt.
     pub(crate) async fn execute_on_shard(
         self: &Arc<Self>,
         shard: Arc<Shard>,
@@ -49,8 +53,13 @@ impl Node {
     ) -> Result<Reply, Failure> {
         shard.count_request();
         let ticket = self.context.log.begin_read();
-        let execution = Execution { node: self.clone(), shard, request, ticket, receipt: None };
-        self.runtime.run_on(Pool::Foreground, execution.run(origin)).await
+        let abandonment = CancellationToken::new();
+        let guard = abandonment.clone().drop_guard();
+        let execution =
+            Execution { node: self.clone(), shard, request, ticket, receipt: None, abandonment };
+        let result = self.runtime.run_on(Pool::Foreground, execution.run(origin)).await;
+        guard.disarm();
+        result
     }
 }
 

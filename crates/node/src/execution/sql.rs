@@ -37,6 +37,7 @@ impl Execution {
             },
             max_size_bytes: database.metadata.settings.max_size_bytes,
             body: std::mem::take(&mut self.request.body),
+            abandonment: self.abandonment.clone(),
         };
         let name = self.request.database.clone();
         let volume = ShardVolume::new(node.context.clone(), self.shard.clone(), name, database);
