@@ -1,5 +1,6 @@
 //! The `flotilla` command.
 
+mod allocator;
 mod commands;
 mod dev;
 mod node;
@@ -9,9 +10,6 @@ mod store_arguments;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A SQLite database service whose only durable state is in object storage.
 #[derive(Parser)]
@@ -55,6 +53,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => commands::report_error(&error),
