@@ -21,8 +21,6 @@ use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, V
 
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
-/// Bounds the memory of a body and its decoded form, as a multiple of the body.
-const DECODING_MEMORY_FACTOR: usize = 5;
 const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
 /// A database is throttled for one to two of these periods after it exceeds a limit.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
@@ -80,8 +78,7 @@ impl Engine {
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
         let arrival_time = self.runtime.get_monotonic_time();
-        let mut reservation = database.account.create_reservation();
-        let plan = self.decode(&database, request, &mut reservation, arrival_time).await?;
+        let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
         let baton = plan.pipeline.baton.as_ref().map(|text| {
             Baton::decode(text, volume_id.database_id, access).ok_or_else(|| {
                 let message = "the baton was not issued for this database and access level";
@@ -167,21 +164,24 @@ impl Engine {
         &self,
         database: &Database,
         request: SqlRequest,
-        reservation: &mut Reservation,
         arrival_time: Duration,
-    ) -> Result<Plan, SqlError> {
+    ) -> Result<(Plan, Reservation), SqlError> {
         let SqlRequest { endpoint, body, .. } = request;
+        let mut reservation = database.account.create_reservation();
         if body.len() <= MAX_INLINE_BODY_BYTES {
-            return Plan::decode(endpoint, &body);
+            return Ok((Plan::decode(endpoint, &body)?, reservation));
         }
         reservation.resize(body.len())?;
         let deadline = arrival_time + self.config.queue_timeout;
         let _permit =
             database.acquire_permit(&database.decoder_permits, deadline, "a thread").await?;
-        reservation.resize(body.len() * DECODING_MEMORY_FACTOR)?;
-        let plan = self.runtime.run_blocking(move || Plan::decode(endpoint, &body)).await?;
-        reservation.shrink(plan.size_bytes);
-        Ok(plan)
+        let decode_body = move || {
+            reservation.resize(Plan::estimate_decoding_bytes(&body))?;
+            let plan = Plan::decode(endpoint, &body)?;
+            reservation.shrink(plan.size_bytes);
+            Ok((plan, reservation))
+        };
+        self.runtime.run_blocking(decode_body).await
     }
 
     /// Waits until `job` may run. An open transaction is not refused for load, because some clients

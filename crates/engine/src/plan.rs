@@ -17,6 +17,14 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    /// Estimates the memory of `body` and its decoded form. Each element starts with a bracket, and takes
+    /// at most four times its JSON text.
+    pub fn estimate_decoding_bytes(body: &[u8]) -> usize {
+        let count_byte = |byte| memchr::memchr_iter(byte, body).count();
+        let element_bytes = (count_byte(b'{') + count_byte(b'[')) * size_of::<BatchStep>();
+        (2 * body.len() + element_bytes).min(5 * body.len())
+    }
+
     pub fn decode(endpoint: Endpoint, body: &[u8]) -> Result<Self, SqlError> {
         let pipeline = match endpoint {
             Endpoint::Pipeline => Pipeline::decode(body),

@@ -2,7 +2,7 @@
 //! text. Unlike libSQL, it checks and converts the existing rows, so the database stays consistent.
 
 use flotilla_hrana::Error;
-use flotilla_sqlite::{Connection, Value, ValueRef};
+use flotilla_sqlite::{Connection, Error as SqliteError, Preparation, Value, ValueRef};
 
 use super::failure::{Failure, convert_to_request_error};
 use crate::sql::{ColumnAlteration, quote_identifier, replace_column_definition};
@@ -76,15 +76,15 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
             connection.query(&format!("PRAGMA main.schema_version = {}", schema_version + 1), &[])
         })??;
         connection.reset_schema()?;
-        let new_structure = get_structure().map_err(|error| match error.get_code_name() {
-            "SQLITE_CORRUPT" => create_error(format!("invalid column definition: {error}")),
-            _ => error.into(),
-        })?;
+        let new_structure = get_structure().map_err(explain_corruption)?;
         if new_structure != old_structure {
             return Err(create_error(
                 "ALTER COLUMN cannot change a column's name, PRIMARY KEY, UNIQUE or GENERATED clause",
             ));
         }
+        // This fails if AUTOINCREMENT was added to a database without `sqlite_sequence`.
+        let insert = format!("INSERT INTO {table} DEFAULT VALUES");
+        connection.prepare(&insert, Preparation::Description).map_err(explain_corruption)?;
         // The first REINDEX applies a new collation, and the second the converted values.
         let reindex = format!("REINDEX {table}");
         for sql in [&reindex, &rewrite_rows, &reindex] {
@@ -92,6 +92,14 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         }
         Ok(())
     })?
+}
+
+/// SQLite reports schema text that it cannot parse as corruption.
+fn explain_corruption(error: SqliteError) -> Failure {
+    match error.get_code_name() {
+        "SQLITE_CORRUPT" => create_error(format!("invalid column definition: {error}")),
+        _ => error.into(),
+    }
 }
 
 fn create_error(message: impl Into<String>) -> Failure {

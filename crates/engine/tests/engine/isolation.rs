@@ -1,0 +1,67 @@
+//! SQL cannot reach the file system, affect the process, or switch off page capture.
+
+use crate::support::*;
+
+#[test]
+fn sql_cannot_reach_the_file_system() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("target.db").display().to_string();
+    let mut client = Client::with_table();
+    for sql in [
+        format!("ATTACH '{path}' AS other"),
+        format!("ATTACH 'file:{path}?vfs=unix' AS other"),
+        format!("ATTACH '' || '{path}' AS other"),
+        "ATTACH '' AS other".to_owned(),
+        format!("VACUUM INTO '{path}'"),
+        format!("VACUUM INTO 'file:{path}?vfs=unix'"),
+        format!("SELECT load_extension('{path}')"),
+        format!("PRAGMA temp_store_directory = '{}'", directory.path().display()),
+    ] {
+        assert!(client.execute_error(&sql).contains("not authorized"), "{sql}");
+    }
+    assert_eq!(std::fs::read_dir(directory).unwrap().count(), 0);
+}
+
+#[test]
+fn sql_cannot_corrupt_the_database_or_affect_the_process() {
+    let mut client = Client::new();
+    client.execute("CREATE VIRTUAL TABLE documents USING fts5(body)");
+    for sql in [
+        "PRAGMA writable_schema = ON",
+        "PRAGMA main.\"SCHEMA_VERSION\"(1)",
+        "PRAGMA hard_heap_limit = 1",
+        "DELETE FROM sqlite_master",
+        "DELETE FROM documents_data",
+        "SELECT fts3_tokenizer('custom', zeroblob(8))",
+    ] {
+        client.execute_error(sql);
+    }
+    assert_eq!(client.execute("SELECT fts3_tokenizer('simple')"), "null");
+}
+
+#[test]
+fn storage_pragmas_leave_capture_intact() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "PRAGMA page_size = 512",
+        "PRAGMA locking_mode = EXCLUSIVE",
+        "PRAGMA synchronous = FULL",
+        "PRAGMA mmap_size = 1000000",
+        "PRAGMA busy_timeout = 5000",
+        "PRAGMA journal_mode = OFF",
+        "EXPLAIN PRAGMA journal_mode = OFF",
+        "PRAGMA wal_checkpoint(TRUNCATE)",
+    ]);
+    assert_eq!(client.execute("PRAGMA journal_mode=WAL"), "wal");
+    client.execute_all(&[
+        "CREATE TABLE items(value)",
+        "SAVEPOINT point",
+        "INSERT INTO items VALUES (zeroblob(1000000))",
+        "ROLLBACK TO point",
+        "INSERT INTO items VALUES (1)",
+        "RELEASE point",
+        "VACUUM",
+    ]);
+    client.simulate_takeover();
+    assert_eq!(client.execute("SELECT * FROM items, pragma_page_size, pragma_integrity_check"), "1,4096,ok");
+}

@@ -1,0 +1,225 @@
+//! The limits of docs/limits.md.
+
+use std::time::Duration;
+
+use flotilla_engine::{EngineConfig, MemoryLimits, Volume};
+use futures::FutureExt;
+use serde_json::json;
+
+use crate::support::*;
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const COUNT: &str = "SELECT count(*) FROM items";
+const ENDLESS_ROWS: &str = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)";
+const MIB: usize = 1 << 20;
+
+fn create_client(config: EngineConfig) -> Client {
+    let client = Client::with_config(config);
+    client.create_table();
+    client
+}
+
+fn create_client_with_little_memory() -> Client {
+    let memory = MemoryLimits { max_bytes_per_database: 16 * MIB, burst_pool_bytes: 32 * MIB, ..Default::default() };
+    create_client(EngineConfig { memory, ..Default::default() })
+}
+
+/// Sends `statements`, and advances the clock past the time limit while they run.
+fn send_until_timeout(client: &mut Client, statements: &[&str]) -> Response {
+    let yield_count = client.platform.get_yield_count();
+    let response = client.start(build_requests(statements));
+    wait_until(|| client.platform.get_yield_count() > yield_count + 10);
+    client.platform.advance_clock(EngineConfig::default().statement_timeout);
+    wait_for(response).inspect(|response| client.baton = response.baton.clone()).unwrap()
+}
+
+#[track_caller]
+fn assert_transaction_is_aborted(client: &mut Client, expected_code: &str) {
+    for sql in [INSERT, "COMMIT", "ROLLBACK TO point", INSERT] {
+        assert_starts_with(client.execute_error(sql), expected_code);
+    }
+    let response = client.send(json!([{"type": "get_autocommit"}]));
+    assert_eq!(response.results[0]["response"]["is_autocommit"], false);
+    client.execute("ROLLBACK");
+}
+
+#[test]
+fn database_cannot_grow_past_its_size() {
+    let mut client = Client { max_size_bytes: MIB as u64, ..Client::with_table() };
+    client.execute("INSERT INTO items VALUES (zeroblob(900000))");
+    let large_insert = "INSERT INTO items VALUES (zeroblob(900000))";
+    let error = client.execute_error(large_insert);
+    assert_eq!(error, "SQLITE_FULL: database or disk is full: the size limit is 1048576 bytes");
+    client.execute_all(&["BEGIN", INSERT]);
+    assert_starts_with(client.execute_error(large_insert), "SQLITE_FULL");
+    assert_transaction_is_aborted(&mut client, "SQLITE_FULL");
+    // A database over a lowered limit can still shrink.
+    client.max_size_bytes = 100_000;
+    client.execute_all(&["DELETE FROM items", "VACUUM"]);
+    assert_eq!(client.volume.get_latest_snapshot().get_page_count(), 2);
+}
+
+#[test]
+fn oversized_result_fails_its_statement_and_undoes_its_write() {
+    let mut client = create_client(EngineConfig { max_response_bytes: MIB, ..Default::default() });
+    let endless_select = format!("{ENDLESS_ROWS} SELECT n FROM numbers");
+    let returning = "INSERT INTO items VALUES (1), (2) RETURNING zeroblob(500000)";
+    let escaped_text = "SELECT printf('%.*c', 200000, char(1))";
+    let response = client.send_statements(&[&endless_select, returning, escaped_text, COUNT]);
+    for result in &response.results[..3] {
+        assert_starts_with(format_error(result), "RESPONSE_TOO_LARGE");
+    }
+    assert_eq!(format_rows(&response.results[3]), "0");
+    client.execute_all(&["BEGIN", INSERT]);
+    assert_starts_with(client.execute_error(returning), "RESPONSE_TOO_LARGE");
+    assert_transaction_is_aborted(&mut client, "RESPONSE_TOO_LARGE");
+
+    let statements = [&[INSERT][..], &["SELECT missing"; 30_000]].concat();
+    assert_eq!(get_refusal(client.try_send(build_requests(&statements))), (413, "RESPONSE_TOO_LARGE"));
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn statement_timeout_ends_the_request() {
+    let mut client = Client::with_table();
+    let response = send_until_timeout(&mut client, &[INSERT, ENDLESS_QUERY, INSERT]);
+    for result in &response.results[1..] {
+        assert_starts_with(format_error(result), "STATEMENT_TIMEOUT");
+    }
+    let endless_insert = format!("INSERT INTO items {ENDLESS_QUERY}");
+    send_until_timeout(&mut client, &["BEGIN", INSERT, &endless_insert]);
+    assert_transaction_is_aborted(&mut client, "STATEMENT_TIMEOUT");
+    assert_eq!(client.execute(COUNT), "1");
+}
+
+#[test]
+fn abandoned_transaction_yields_to_a_waiting_writer() {
+    for setup in ["SELECT 1", "CREATE TEMP TABLE scratch(value)"] {
+        let mut client = Client::with_table();
+        client.execute_all(&[setup, "BEGIN", INSERT]);
+        client.platform.advance_clock(Duration::from_secs(20));
+        client.execute(INSERT);
+        let writer = client.open_stream().start(build_requests(&[INSERT])).map(Result::unwrap);
+        client.advance_clock_until(|| !client.engine.has_open_transaction(client.volume.get_id()));
+        format_rows(&wait_for(writer).results[0]);
+        assert_transaction_is_aborted(&mut client, "TRANSACTION_TIMEOUT");
+        assert_eq!(client.execute(COUNT), "1");
+    }
+}
+
+#[test]
+fn active_transaction_ends_at_its_time_limit() {
+    let mut client = Client::with_table();
+    client.execute("BEGIN");
+    for _ in 0..6 {
+        client.execute(COUNT);
+        client.platform.advance_clock(Duration::from_secs(50));
+    }
+    assert_transaction_is_aborted(&mut client, "TRANSACTION_TIMEOUT");
+}
+
+#[test]
+fn waiting_request_times_out() {
+    let client = Client::with_table();
+    client.volume.has_write_capacity.send_replace(false);
+    let writer = client.start(build_requests(&[INSERT]));
+    client.platform.advance_clock(EngineConfig::default().queue_timeout);
+    assert_eq!(get_refusal(wait_for(writer)), (503, "QUEUE_TIMEOUT"));
+}
+
+#[test]
+fn every_kind_of_memory_counts_against_the_database() {
+    let mut client = create_client_with_little_memory();
+    for sql in [
+        "SELECT length(randomblob(20000000))".to_owned(),
+        format!("{ENDLESS_ROWS} SELECT group_concat(hex(zeroblob(100))) FROM (SELECT n FROM numbers LIMIT 100000)"),
+        format!("{ENDLESS_ROWS} SELECT n, zeroblob(1000) FROM numbers ORDER BY -n"),
+        format!("{ENDLESS_ROWS} SELECT zeroblob(1000) FROM numbers"),
+        format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(1000) FROM numbers"),
+        format!("CREATE TEMP TABLE scratch AS {ENDLESS_ROWS} SELECT zeroblob(1000) FROM numbers"),
+    ] {
+        let expected = "SQLITE_NOMEM: out of memory: the database's requests need more than 16777216 bytes";
+        assert_eq!(client.execute_error(&sql), expected, "{sql}");
+        assert_eq!(client.execute(COUNT), "0");
+        client.send(json!([{"type": "close"}]));
+    }
+    let request = build_requests(&[&format!("SELECT '{}'", "x".repeat(9 * MIB))]);
+    assert_eq!(get_refusal(client.try_send(request)), (429, "OUT_OF_MEMORY"));
+    assert_starts_with(client.execute_error("SELECT zeroblob(40000000)"), "SQLITE_TOOBIG");
+    assert!(client.engine.get_memory_bytes() < MIB);
+}
+
+#[test]
+fn databases_that_exceed_limits_leave_memory_to_others() {
+    let mut client = create_client_with_little_memory();
+    let endless_insert = format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(10000) FROM numbers");
+    for database_id in 2..22 {
+        let mut other_client = client.open_database(database_id);
+        other_client.create_table();
+        assert_starts_with(other_client.execute_error(&endless_insert), "SQLITE_NOMEM");
+        // Each abandons a transaction with 7 MB, if it gets that much.
+        other_client.send_statements(&["BEGIN", "INSERT INTO items VALUES (zeroblob(7000000))"]);
+    }
+    assert!(client.engine.get_memory_bytes() > 14 * MIB);
+    client.execute("INSERT INTO items VALUES (zeroblob(12000000))");
+}
+
+#[test]
+fn streams_with_connections_are_limited() {
+    let client = create_client(EngineConfig { max_streams_per_database: 2, ..Default::default() });
+    let mut streams = [client.open_stream(), client.open_stream()];
+    streams.iter_mut().for_each(|stream| stream.execute_all(&["BEGIN", COUNT]));
+    let result = client.open_stream().try_send(build_requests(&[INSERT, "BEGIN"]));
+    assert_eq!(get_refusal(result), (429, "TOO_MANY_STREAMS"));
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+    streams[0].execute("COMMIT");
+    client.open_stream().execute("BEGIN");
+}
+
+#[test]
+fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
+    let mut client = create_client(EngineConfig { max_requests_per_database: 3, ..Default::default() });
+    client.execute("BEGIN IMMEDIATE");
+    let start_writer = || client.open_stream().start(build_requests(&[INSERT]));
+    let writers = [start_writer(), start_writer(), start_writer()];
+    assert_eq!(get_refusal(wait_for(start_writer())), (429, "TOO_MANY_REQUESTS"));
+    client.open_database(2).create_table();
+    client.execute("COMMIT");
+    wait_for(futures::future::try_join_all(writers)).unwrap();
+    assert_eq!(client.execute(COUNT), "3");
+}
+
+#[test]
+fn burst_after_takeover_fits() {
+    let mut client = Client::with_table();
+    client.volume.has_write_capacity.send_replace(false);
+    let insert = format!("INSERT INTO items VALUES (length('{}'))", "x".repeat(11_000));
+    let writers: Vec<_> = (0..6000).map(|_| client.start(build_requests(&[&insert]))).collect();
+    client.platform.advance_clock(Duration::from_secs(2));
+    client.volume.has_write_capacity.send_replace(true);
+    wait_for(futures::future::try_join_all(writers)).unwrap();
+    assert_eq!(client.execute(COUNT), "6000");
+}
+
+#[test]
+fn overloaded_node_refuses_the_busiest_database_first() {
+    let mut client = Client::with_table();
+    let mut busy_client = client.open_database(2);
+    busy_client.volume.has_write_capacity.send_replace(false);
+    let _waiting_writer = busy_client.start(build_requests(&["CREATE TABLE items(value)"]));
+    *client.platform.dispatch_delay.lock() = Duration::from_millis(50);
+    for _ in 0..110 {
+        client.execute(COUNT);
+    }
+    assert_eq!(get_refusal(busy_client.try_send(build_requests(&["SELECT 1"]))), (429, "OVERLOADED"));
+    *client.platform.dispatch_delay.lock() = Duration::ZERO;
+    client.execute(COUNT);
+    assert_eq!(busy_client.execute("SELECT 1"), "1");
+}
+
+#[test]
+fn connection_pool_stays_within_its_size() {
+    let client = Client::with_config(EngineConfig { connection_pool_bytes: MIB, ..Default::default() });
+    (1..100).for_each(|database_id| client.open_database(database_id).create_table());
+    assert!((MIB / 2..=MIB).contains(&client.engine.get_memory_bytes()));
+}

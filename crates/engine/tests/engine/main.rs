@@ -1,0 +1,10 @@
+//! Tests of the engine's public interface, on an in-memory volume.
+
+mod differential;
+mod isolation;
+mod limits;
+mod protocol;
+mod sql_features;
+mod streams;
+mod support;
+mod transactions;

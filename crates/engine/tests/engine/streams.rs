@@ -1,0 +1,154 @@
+//! Batons, and the state that a stream keeps.
+
+use flotilla_engine::Access;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const COUNT: &str = "SELECT count(*) FROM items";
+const SESSION_QUERY: &str = "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', *
+    FROM pragma_foreign_keys, pragma_recursive_triggers";
+
+fn expire_streams(client: &Client) {
+    client.advance_clock_until(|| client.engine.get_database_count() == 0);
+}
+
+#[track_caller]
+fn assert_stream_is_lost(client: &mut Client, expected_code: &str) {
+    let response = client.send_statements(&[INSERT, "COMMIT"]);
+    assert_eq!((response.results.len(), &response.baton), (2, &Value::Null));
+    for result in &response.results {
+        assert_starts_with(format_error(result), expected_code);
+    }
+}
+
+#[test]
+fn idle_database_holds_no_memory() {
+    let mut client = Client::with_table();
+    client.execute_all(&["CREATE TEMP TABLE scratch(value)", "BEGIN", INSERT]);
+    client.open_stream().execute(COUNT);
+    assert!(client.engine.get_memory_bytes() > 0);
+    expire_streams(&client);
+    wait_until(|| client.engine.get_memory_bytes() == 0);
+}
+
+#[test]
+fn session_survives_expiry_and_takeover() {
+    let mut client = Client::with_table();
+    client.execute_all(&[
+        INSERT,
+        "INSERT INTO items VALUES (1), (2)",
+        "PRAGMA foreign_keys = OFF",
+        "PRAGMA recursive_triggers = ON",
+        "PRAGMA case_sensitive_like = ON",
+    ]);
+    assert_eq!(client.execute(SESSION_QUERY), "3,2,3,0,0,1");
+    expire_streams(&client);
+    assert_eq!(client.execute(SESSION_QUERY), "3,2,3,0,0,1");
+    client.simulate_takeover();
+    assert_eq!(client.execute(SESSION_QUERY), "3,2,3,0,0,1");
+    client.execute("DELETE FROM items WHERE 0");
+    assert_eq!(client.execute(SESSION_QUERY), "3,0,3,0,0,1");
+}
+
+#[test]
+fn no_state_leaks_to_the_next_stream() {
+    let client = Client::with_table();
+    let query = format!(
+        "{SESSION_QUERY}, pragma_query_only, pragma_secure_delete, pragma_defer_foreign_keys,
+         pragma_count_changes, pragma_analysis_limit, (SELECT count(*) FROM temp.sqlite_master)"
+    );
+    let read_state = || {
+        let response = client.open_stream().send_statements(&[&query, "PRAGMA temp.user_version"]);
+        response.results.iter().map(format_rows).collect::<Vec<_>>()
+    };
+    let initial_state = read_state();
+    for sql in [
+        INSERT,
+        "PRAGMA foreign_keys = OFF",
+        "EXPLAIN PRAGMA recursive_triggers = ON",
+        "PRAGMA case_sensitive_like = ON",
+        "PRAGMA query_only = ON",
+        "PRAGMA secure_delete = ON",
+        "PRAGMA defer_foreign_keys = ON",
+        "PRAGMA count_changes = ON",
+        "PRAGMA analysis_limit = 5",
+        "PRAGMA temp.user_version = 5",
+        "CREATE TEMP VIEW items AS SELECT 1",
+        "CREATE TABLE TEMP.scratch(value)",
+        "CREATE VIRTUAL TABLE temp.scratch USING fts5(value)",
+        "CREATE TEMP TRIGGER scratch AFTER INSERT ON items BEGIN SELECT 1; END",
+        "CREATE TRIGGER temp.scratch AFTER INSERT ON main.items BEGIN SELECT 1; END",
+        "ANALYZE temp",
+    ] {
+        let response = client.open_stream().send(json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]));
+        format_rows(&response.results[0]);
+        assert_eq!(read_state(), initial_state, "{sql}");
+    }
+}
+
+#[test]
+fn lost_transaction_never_autocommits() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    client.execute("BEGIN");
+    expire_streams(&client);
+    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn lost_temporary_table_does_not_uncover_the_main_one() {
+    let mut client = Client::with_table();
+    client.execute_all(&["CREATE TEMP TABLE items(value)", INSERT]);
+    assert_eq!(client.execute(COUNT), "1");
+    client.simulate_takeover();
+    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    client.execute_all(&["CREATE TEMP TABLE items(value)", "DROP TABLE temp.items"]);
+    client.simulate_takeover();
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn consumed_baton_never_runs_again() {
+    let mut client = Client::with_table();
+    for requests in [
+        build_requests(&[INSERT]),
+        build_requests(&["BEGIN", INSERT]),
+        build_requests(&[INSERT]),
+        json!([{"type": "execute", "stmt": {"sql": "COMMIT"}}, {"type": "close"}]),
+    ] {
+        client.execute("SELECT 1");
+        let mut replay = client.clone();
+        client.send(requests);
+        assert_stream_is_lost(&mut replay, "BATON_REUSED");
+    }
+    assert_eq!(client.execute(COUNT), "3");
+}
+
+#[test]
+fn baton_is_bound_to_its_database_and_access() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    for mut other_client in [
+        Client { baton: client.baton.clone(), ..client.open_database(2) },
+        Client { access: Access::ReadOnly, ..client.clone() },
+        Client { baton: json!("invalid"), ..client.clone() },
+    ] {
+        let result = other_client.try_send(build_requests(&["COMMIT"]));
+        assert_eq!(get_refusal(result), (400, "BATON_INVALID"));
+    }
+    client.execute("ROLLBACK");
+}
+
+#[test]
+fn refused_request_does_not_consume_its_baton() {
+    let mut client = Client { access: Access::ReadOnly, ..Client::with_table() };
+    client.send(json!([{"type": "store_sql", "sql_id": 1, "sql": COUNT}]));
+    assert_eq!(get_refusal(client.try_send(build_requests(&[INSERT]))).0, 403);
+    let response = client.send(json!([{"type": "execute", "stmt": {"sql_id": 1}}]));
+    assert_eq!(format_rows(&response.results[0]), "0");
+}

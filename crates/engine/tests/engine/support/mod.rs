@@ -1,0 +1,207 @@
+//! A Hrana client that calls the engine directly.
+
+pub mod platform;
+pub mod volume;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flotilla_engine::{Access, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, SqlRequest};
+use flotilla_runtime::Runtime;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde_json::{Value, json};
+
+use self::platform::{ManualClockPlatform, TOKIO};
+use self::volume::MemoryVolume;
+
+pub const ENDLESS_QUERY: &str = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT max(n) FROM numbers";
+
+/// One stream. A clone shares the engine and the database.
+#[derive(Clone)]
+pub struct Client {
+    pub platform: Arc<ManualClockPlatform>,
+    pub engine: Arc<Engine>,
+    pub volume: Arc<MemoryVolume>,
+    pub access: Access,
+    pub max_size_bytes: u64,
+    pub baton: Value,
+}
+
+pub struct Response {
+    pub results: Vec<Value>,
+    pub baton: Value,
+    pub transaction_id: u64,
+    pub needs_confirmation: bool,
+}
+
+impl Client {
+    pub fn new() -> Self {
+        Self::with_config(EngineConfig::default())
+    }
+
+    pub fn with_config(config: EngineConfig) -> Self {
+        let platform = Arc::new(ManualClockPlatform::default());
+        Self {
+            engine: Engine::start(Runtime::new(platform.clone()), config),
+            platform,
+            volume: MemoryVolume::new(1, 4096),
+            access: Access::ReadWrite,
+            max_size_bytes: 1 << 30,
+            baton: Value::Null,
+        }
+    }
+
+    /// Returns a client of a database with the empty table `items(value)`.
+    pub fn with_table() -> Self {
+        let client = Self::new();
+        client.create_table();
+        client
+    }
+
+    pub fn create_table(&self) {
+        self.open_stream().execute("CREATE TABLE items(value)");
+    }
+
+    pub fn open_stream(&self) -> Self {
+        Self { baton: Value::Null, ..self.clone() }
+    }
+
+    pub fn open_database(&self, database_id: u128) -> Self {
+        Self { volume: MemoryVolume::new(database_id, 4096), ..self.open_stream() }
+    }
+
+    /// Moves the database to a new engine, and keeps the baton.
+    pub fn simulate_takeover(&mut self) {
+        self.engine = Engine::start(Runtime::new(self.platform.clone()), EngineConfig::default());
+        self.volume = self.volume.create_successor();
+    }
+
+    /// Starts a request, which has joined its queue when this call returns.
+    pub fn start_body(
+        &self,
+        endpoint: Endpoint,
+        body: String,
+    ) -> BoxFuture<'static, Result<SqlOutcome, SqlError>> {
+        let Self { engine, volume, access, max_size_bytes, .. } = self.clone();
+        let request = SqlRequest { endpoint, access, max_size_bytes, body: body.into() };
+        let mut future =
+            async move { engine.execute(volume.clone(), request, volume.create_committer()).await }
+                .boxed();
+        match future.as_mut().now_or_never() {
+            Some(result) => std::future::ready(result).boxed(),
+            None => TOKIO.spawn(future).map(Result::unwrap).boxed(),
+        }
+    }
+
+    pub fn start(&self, requests: Value) -> BoxFuture<'static, Result<Response, SqlError>> {
+        let body = json!({"baton": self.baton, "requests": requests}).to_string();
+        let decode_response = |outcome: SqlOutcome| {
+            let SqlOutcome { body, transaction_id, needs_confirmation } = outcome;
+            let mut body: Value = serde_json::from_slice(&body).unwrap();
+            assert_eq!(body.get("base_url"), Some(&Value::Null));
+            let Value::Array(results) = body["results"].take() else { panic!("no results") };
+            Response { results, baton: body["baton"].take(), transaction_id, needs_confirmation }
+        };
+        self.start_body(Endpoint::Pipeline, body)
+            .map(move |result| result.map(decode_response))
+            .boxed()
+    }
+
+    pub fn try_send(&mut self, requests: Value) -> Result<Response, SqlError> {
+        wait_for(self.start(requests)).inspect(|response| self.baton = response.baton.clone())
+    }
+
+    pub fn send(&mut self, requests: Value) -> Response {
+        self.try_send(requests).unwrap()
+    }
+
+    /// Sends one `execute` request for each statement, in one pipeline.
+    pub fn send_statements(&mut self, statements: &[&str]) -> Response {
+        self.send(build_requests(statements))
+    }
+
+    /// Returns the statement's rows, as `format_rows` does, and panics if it fails.
+    #[track_caller]
+    pub fn execute(&mut self, sql: &str) -> String {
+        format_rows(&self.send_statements(&[sql]).results[0])
+    }
+
+    #[track_caller]
+    pub fn execute_all(&mut self, statements: &[&str]) {
+        self.send_statements(statements)
+            .results
+            .iter()
+            .for_each(|result| drop(format_rows(result)));
+    }
+
+    /// Returns `CODE: message`, and panics if the statement succeeds.
+    #[track_caller]
+    pub fn execute_error(&mut self, sql: &str) -> String {
+        format_error(&self.send_statements(&[sql]).results[0])
+    }
+
+    /// Advances the clock in steps that let the engine's timers fire, until `condition` holds.
+    #[track_caller]
+    pub fn advance_clock_until(&self, condition: impl Fn() -> bool) {
+        wait_until(|| {
+            condition() || {
+                self.platform.advance_clock(Duration::from_millis(250));
+                false
+            }
+        });
+    }
+}
+
+pub fn wait_for<T>(future: impl Future<Output = T>) -> T {
+    futures::executor::block_on(future)
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not become true");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+pub fn build_requests(statements: &[&str]) -> Value {
+    statements.iter().map(|sql| json!({"type": "execute", "stmt": {"sql": sql}})).collect()
+}
+
+/// Formats the rows of a successful `execute` result, as in `1,a;2,null`.
+#[track_caller]
+pub fn format_rows(result: &Value) -> String {
+    assert_eq!(result["type"], "ok", "{result}");
+    let format_value = |value: &Value| match value.get("base64").unwrap_or(&value["value"]) {
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    };
+    let format_row = |row: &Value| {
+        row.as_array().unwrap().iter().map(format_value).collect::<Vec<_>>().join(",")
+    };
+    let rows = result["response"]["result"]["rows"].as_array().unwrap();
+    rows.iter().map(format_row).collect::<Vec<_>>().join(";")
+}
+
+#[track_caller]
+pub fn format_error(result: &Value) -> String {
+    assert_eq!(result["type"], "error", "{result}");
+    let get_field = |name| result["error"][name].as_str().unwrap();
+    format!("{}: {}", get_field("code"), get_field("message"))
+}
+
+#[track_caller]
+pub fn get_refusal<T>(result: Result<T, SqlError>) -> (u16, &'static str) {
+    match result {
+        Err(SqlError::Refused { status, code, .. }) => (status, code),
+        Err(error) => panic!("expected a refusal, got {error}"),
+        Ok(_) => panic!("expected a refusal, got a response"),
+    }
+}
+
+#[track_caller]
+pub fn assert_starts_with(actual: String, expected_prefix: &str) {
+    assert!(actual.starts_with(expected_prefix), "expected {expected_prefix:?}, got {actual:?}");
+}

@@ -1,0 +1,77 @@
+//! A platform whose clock only the test advances, so that no time limit depends on the machine's speed.
+
+use std::pin::Pin;
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flotilla_runtime::{Platform, Pool};
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+
+pub static TOKIO: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).build().unwrap());
+
+#[derive(Default)]
+pub struct ManualClockPlatform {
+    time: watch::Sender<Duration>,
+    yield_count: AtomicUsize,
+    /// Added to the clock between the submission and the start of each blocking job.
+    pub dispatch_delay: parking_lot::Mutex<Duration>,
+}
+
+impl ManualClockPlatform {
+    pub fn advance_clock(&self, duration: Duration) {
+        self.time.send_modify(|time| *time += duration);
+    }
+
+    pub fn get_yield_count(&self) -> usize {
+        self.yield_count.load(Relaxed)
+    }
+}
+
+impl Platform for ManualClockPlatform {
+    fn spawn(&self, _: Pool, task: BoxFuture<'static, ()>) {
+        TOKIO.spawn(task);
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let dispatch_delay = *self.dispatch_delay.lock();
+        if !dispatch_delay.is_zero() {
+            self.advance_clock(dispatch_delay);
+        }
+        TOKIO.spawn_blocking(job);
+    }
+
+    fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
+        futures::executor::block_on(future);
+    }
+
+    fn yield_blocking(&self) {
+        self.yield_count.fetch_add(1, Relaxed);
+    }
+
+    fn get_monotonic_time(&self) -> Duration {
+        *self.time.borrow()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        Duration::from_secs(1_800_000_000) + self.get_monotonic_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let (mut receiver, deadline) =
+            (self.time.subscribe(), self.get_monotonic_time() + duration);
+        Box::pin(async move { drop(receiver.wait_for(|time| *time >= deadline).await) })
+    }
+
+    fn sleep_precisely(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration)
+    }
+
+    fn generate_random_u64(&self) -> u64 {
+        rand::random()
+    }
+}
