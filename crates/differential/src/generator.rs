@@ -50,7 +50,9 @@ impl Generator {
                 "ROLLBACK TO large".to_owned(),
                 "RELEASE large".to_owned(),
             ],
-            10..20 if is_in_transaction => vec![self.choose(&["COMMIT", "COMMIT", "ROLLBACK"]).into()],
+            10..20 if is_in_transaction => {
+                vec![self.choose(&["COMMIT", "COMMIT", "ROLLBACK"]).into()]
+            }
             _ => (0..self.rng.random_range(1..6)).map(|_| self.generate_statement()).collect(),
         }
     }
@@ -94,23 +96,31 @@ impl Generator {
         let (table, filter) = (self.choose(&TABLES), self.generate_filter());
         let (id, number) = (self.generate_id(), self.rng.random_range(-1000..1000));
         let (word, payload) = (self.choose(&WORDS), self.generate_payload());
-        let row = format!("{table}(id, number, label, payload) VALUES ({id}, {number}, '{word}', {payload})");
+        let row = format!(
+            "{table}(id, number, label, payload) VALUES ({id}, {number}, '{word}', {payload})"
+        );
         match self.rng.random_range(0..8) {
             0..3 => {
                 let resolution = self.choose(&["ABORT", "REPLACE", "IGNORE", "ROLLBACK"]);
                 format!("INSERT OR {resolution} INTO {row}")
             }
-            3 => format!("INSERT INTO {row} ON CONFLICT DO UPDATE SET number = number + 1 RETURNING *"),
+            3 => format!(
+                "INSERT INTO {row} ON CONFLICT DO UPDATE SET number = number + 1 RETURNING *"
+            ),
             4 => format!("UPDATE {table} SET number = number + {number} WHERE {filter}"),
-            5 | 6 => format!("UPDATE {table} SET payload = {payload}, label = '{word}' WHERE {filter}"),
+            5 | 6 => {
+                format!("UPDATE {table} SET payload = {payload}, label = '{word}' WHERE {filter}")
+            }
             _ => format!("DELETE FROM {table} WHERE {filter}"),
         }
     }
 
     /// Often writes more pages than SQLite's cache holds, which it then spills before the commit.
     fn generate_bulk_insert(&mut self) -> String {
-        let (table, word, first_id) = (self.choose(&TABLES), self.choose(&WORDS), self.generate_id());
-        let (last_id, size) = (first_id + self.rng.random_range(1..150), self.rng.random_range(1..3000));
+        let (table, word, first_id) =
+            (self.choose(&TABLES), self.choose(&WORDS), self.generate_id());
+        let (last_id, size) =
+            (first_id + self.rng.random_range(1..150), self.rng.random_range(1..3000));
         format!(
             "INSERT OR REPLACE INTO {table}(id, number, label, payload) WITH RECURSIVE ids(id) AS \
              (SELECT {first_id} UNION ALL SELECT id + 1 FROM ids WHERE id < {last_id}) \
@@ -120,12 +130,17 @@ impl Generator {
 
     fn generate_auxiliary_change(&mut self) -> String {
         let (id, parent_id) = (self.generate_id(), self.rng.random_range(0..4));
-        let words: Vec<_> = (0..self.rng.random_range(1..200)).map(|_| self.choose(&WORDS)).collect();
+        let words: Vec<_> =
+            (0..self.rng.random_range(1..200)).map(|_| self.choose(&WORDS)).collect();
         let body = words.join(" ");
         match self.rng.random_range(0..12) {
-            0..4 => format!("INSERT OR REPLACE INTO documents(rowid, body) VALUES ({id}, '{body}')"),
+            0..4 => {
+                format!("INSERT OR REPLACE INTO documents(rowid, body) VALUES ({id}, '{body}')")
+            }
             4 => format!("DELETE FROM documents WHERE rowid BETWEEN {id} AND {id} + 20"),
-            5 | 6 => format!("INSERT OR REPLACE INTO ranges VALUES ({id}, {id}, {id} + {})", words.len()),
+            5 | 6 => {
+                format!("INSERT OR REPLACE INTO ranges VALUES ({id}, {id}, {id} + {})", words.len())
+            }
             7..10 => format!("INSERT OR IGNORE INTO parents VALUES ({parent_id})"),
             10 => format!("INSERT INTO children(parent_id) VALUES ({parent_id})"),
             _ => format!("DELETE FROM parents WHERE id = {parent_id}"),
@@ -139,9 +154,13 @@ impl Generator {
             0 => format!("SELECT * FROM {table} WHERE {filter} ORDER BY id"),
             // This text repeats, so it runs from the statement cache across schema changes.
             1 => format!("SELECT * FROM {table} ORDER BY id LIMIT 3"),
-            2 => format!("SELECT label, count(*), sum(length(payload)) FROM {table} GROUP BY 1 ORDER BY 1"),
+            2 => format!(
+                "SELECT label, count(*), sum(length(payload)) FROM {table} GROUP BY 1 ORDER BY 1"
+            ),
             3 => format!("SELECT id FROM {table} ORDER BY payload DESC, id LIMIT 20"),
-            4 => format!("SELECT count(*) FROM {table} AS x JOIN {other_table} AS y USING (number)"),
+            4 => {
+                format!("SELECT count(*) FROM {table} AS x JOIN {other_table} AS y USING (number)")
+            }
             5 => format!("SELECT rowid FROM documents('\"{word} {word}\"') ORDER BY rowid"),
             6 => format!("SELECT id FROM ranges WHERE low <= {id} AND high >= {id} ORDER BY id"),
             7 => format!("SELECT json_group_array(number ORDER BY id) FROM {table} WHERE {filter}"),

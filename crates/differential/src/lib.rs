@@ -13,7 +13,7 @@ use crate::reference::Reference;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Matched,
-    /// The server reported that the open transaction was lost. The reference has rolled it back too.
+    /// The server reported that the open transaction was lost. The next request rolls it back.
     TransactionLost,
 }
 
@@ -23,6 +23,7 @@ pub struct Comparison {
     baton: Value,
     /// The statements of the request in progress.
     statements: Vec<String>,
+    is_aborted: bool,
     pub success_count: usize,
     pub error_count: usize,
 }
@@ -34,6 +35,7 @@ impl Comparison {
             reference: Reference::open(page_size)?,
             baton: Value::Null,
             statements: Vec::new(),
+            is_aborted: false,
             success_count: 0,
             error_count: 0,
         })
@@ -45,13 +47,18 @@ impl Comparison {
 
     /// Returns the body of the next pipeline request.
     pub fn generate_request(&mut self) -> Value {
-        self.statements = self.generator.generate_statements(self.is_in_transaction());
+        self.statements = match self.is_aborted {
+            true => vec!["ROLLBACK".to_owned()],
+            false => self.generator.generate_statements(self.is_in_transaction()),
+        };
         self.build_request()
     }
 
-    /// Returns the body of a request that reads the whole database and checks its integrity.
+    /// Returns the body of a request that ends any transaction, reads the whole database and checks
+    /// its integrity.
     pub fn generate_full_read(&mut self) -> Value {
         self.statements = generator::build_full_read();
+        self.statements.insert(0, "ROLLBACK".to_owned());
         self.build_request()
     }
 
@@ -60,13 +67,25 @@ impl Comparison {
         let results = response["results"].as_array().context("the response has no results")?;
         ensure!(results.len() == self.statements.len(), "wrong number of results in {response}");
         self.baton = response["baton"].clone();
-        if self.baton.is_null() {
-            let is_lost = results.iter().all(|result| result["error"]["code"] == "STREAM_EXPIRED");
-            ensure!(is_lost && self.is_in_transaction(), "the stream was closed: {response}");
-            self.reference.roll_back()?;
+        ensure!(self.baton.is_string(), "the stream was closed: {response}");
+        // A ROLLBACK ends a lost transaction without an error, and is compared as usual.
+        if results[0]["error"]["code"] == "STREAM_EXPIRED" {
+            ensure!(self.is_in_transaction(), "no transaction was open: {response}");
+            let rollback_index = self.statements.iter().position(|sql| sql == "ROLLBACK");
+            let failed_count = rollback_index.unwrap_or(results.len());
+            let is_expired = |result: &Value| result["error"]["code"] == "STREAM_EXPIRED";
+            ensure!(results[..failed_count].iter().all(is_expired), "a statement ran: {response}");
+            self.is_aborted = rollback_index.is_none();
+            self.compare_results(results, failed_count)?;
             return Ok(Outcome::TransactionLost);
         }
-        for (sql, result) in self.statements.iter().zip(results) {
+        self.is_aborted = false;
+        self.compare_results(results, 0)?;
+        Ok(Outcome::Matched)
+    }
+
+    fn compare_results(&mut self, results: &[Value], first_index: usize) -> Result<()> {
+        for (sql, result) in self.statements.iter().zip(results).skip(first_index) {
             let expected = self.reference.execute(sql);
             let actual = match result["type"].as_str() {
                 Some("ok") => {
@@ -83,7 +102,7 @@ impl Comparison {
             );
             *if expected.is_ok() { &mut self.success_count } else { &mut self.error_count } += 1;
         }
-        Ok(Outcome::Matched)
+        Ok(())
     }
 
     fn build_request(&self) -> Value {

@@ -11,16 +11,13 @@ pub(crate) struct Reference(Connection);
 impl Reference {
     pub fn open(page_size: u32) -> rusqlite::Result<Self> {
         let connection = Connection::open_in_memory()?;
-        connection.execute_batch(&format!("PRAGMA page_size = {page_size}; PRAGMA foreign_keys = ON"))?;
+        connection
+            .execute_batch(&format!("PRAGMA page_size = {page_size}; PRAGMA foreign_keys = ON"))?;
         Ok(Self(connection))
     }
 
     pub fn is_in_transaction(&self) -> bool {
         !self.0.is_autocommit()
-    }
-
-    pub fn roll_back(&self) -> rusqlite::Result<()> {
-        self.0.execute_batch("ROLLBACK")
     }
 
     /// Returns the columns, the rows and the affected row count, or SQLite's error message.
@@ -42,7 +39,8 @@ impl Reference {
             (0..columns.len()).map(|index| row.get_ref(index).map(encode_value)).collect()
         };
         let rows: Value = statement.query_map([], encode_row)?.collect::<Result<_, _>>()?;
-        let changes_rows = ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
+        let changes_rows =
+            ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
         Ok(json!([columns, rows, if changes_rows { self.0.changes() } else { 0 }]))
     }
 }

@@ -6,6 +6,7 @@
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use flotilla_runtime::Runtime;
 use flotilla_sqlite::Session;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,11 @@ pub(crate) struct Baton {
 }
 
 pub(crate) type StreamId = [u8; 16];
+
+pub(crate) fn generate_stream_id(runtime: &Runtime) -> StreamId {
+    let generate_half = || u128::from(runtime.generate_random_u64());
+    (generate_half() << 64 | generate_half()).to_le_bytes()
+}
 
 impl Baton {
     pub fn encode(&self, database_id: u128, access: Access) -> String {

@@ -7,31 +7,24 @@ use std::time::Duration;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::admission::create_dispatch_monitor;
 use crate::baton::Baton;
 use crate::connection_pool::ConnectionPool;
-use crate::database::{CounterGuard, Database};
+use crate::database::Database;
 use crate::delay_monitor::DelayMonitor;
-use crate::execution::{self, Job};
+use crate::execution;
+use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
 use crate::stream_table::Garbage;
-use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
+use crate::{Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
 
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
 const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
 /// A database is throttled for one to two of these periods after it exceeds a limit.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
-
-/// The wait for a core above which the node may be overloaded, and how long a burst may cause it.
-const TARGET_DISPATCH_DELAY: Duration = Duration::from_millis(20);
-const MAX_DISPATCH_BURST_DURATION: Duration = Duration::from_secs(2);
-/// Above this delay, one request per database is still too much.
-const SEVERE_DISPATCH_DELAY: Duration = Duration::from_millis(250);
-/// The queue that a database keeps while it gets more requests than it can run.
-const OVERLOADED_QUEUE_LENGTH: usize = 256;
 
 /// The connections, streams and write locks of all databases of one node incarnation.
 pub struct Engine {
@@ -41,13 +34,7 @@ pub struct Engine {
     budget: Arc<MemoryBudget>,
     databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
     next_pool_key: AtomicU64,
-    dispatch_monitor: DelayMonitor,
-}
-
-/// What a request holds from its admission to its end.
-struct Admission {
-    _request_guard: Option<CounterGuard>,
-    _thread_permit: Option<OwnedSemaphorePermit>,
+    pub(crate) dispatch_monitor: DelayMonitor,
 }
 
 impl Engine {
@@ -60,7 +47,7 @@ impl Engine {
             config,
             databases: RwLock::default(),
             next_pool_key: AtomicU64::new(0),
-            dispatch_monitor: DelayMonitor::new(TARGET_DISPATCH_DELAY, MAX_DISPATCH_BURST_DURATION),
+            dispatch_monitor: create_dispatch_monitor(),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine
@@ -90,32 +77,26 @@ impl Engine {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, Session::default())),
         };
-        let stream = match stream {
+        let job = Job { volume, plan, endpoint, access, max_size_bytes, baton };
+        let mut stream = match stream {
             Ok(stream) => stream,
-            Err(error) => return execution::reject(endpoint, &plan, &error, &self.config),
+            Err(error) => return job.reject(self, &database, &error),
         };
-        let mut job = Job { volume, plan, endpoint, access, max_size_bytes, baton, stream };
-        let admission = self.admit(&database, &mut job, &mut reservation, arrival_time);
+        let admission = self.admit(&database, &job, &mut stream, &mut reservation, arrival_time);
         // A transaction that began for a caller that has left would block writers until its timeout.
         let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
             Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
         });
         let admission = match admission {
             Ok(admission) => admission,
-            Err(error) => {
-                if let Some(baton) = &job.baton {
-                    let now = self.runtime.get_monotonic_time();
-                    database.streams.lock().insert(baton, access, Some(job.stream), now);
-                }
-                return Err(error);
-            }
+            Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
         let engine = self.clone();
         let dispatch_time = self.runtime.get_monotonic_time();
         let run_job = move || {
             let now = engine.runtime.get_monotonic_time();
             engine.dispatch_monitor.record_delay(now.saturating_sub(dispatch_time), now);
-            let result = execution::run(&engine, &database, job, committer);
+            let result = execution::run(&engine, &database, &job, stream, committer);
             drop((admission, reservation));
             result
         };
@@ -182,74 +163,6 @@ impl Engine {
             Ok((plan, reservation))
         };
         self.runtime.run_blocking(decode_body).await
-    }
-
-    /// Waits until `job` may run. An open transaction is not refused for load, because some clients
-    /// react to any HTTP error by running the rest of the transaction in autocommit mode.
-    async fn admit(
-        &self,
-        database: &Database,
-        job: &mut Job,
-        reservation: &mut Reservation,
-        arrival_time: Duration,
-    ) -> Result<Admission, SqlError> {
-        let is_autocommit = job.stream.is_autocommit();
-        let mut is_write = job.plan.contains_write(&job.stream.stored_sql);
-        if is_write && job.access == Access::ReadOnly {
-            if is_autocommit {
-                let message = "the token is read-only, and the request contains a write";
-                return Err(SqlError::refuse(403, "FORBIDDEN", message));
-            }
-            is_write = false;
-        }
-        let mut request_guard = None;
-        if is_autocommit {
-            self.check_load(database, arrival_time)?;
-            reservation.resize(job.plan.size_bytes)?;
-            request_guard = Some(database.request_count.increment());
-        }
-        let deadline = arrival_time + self.config.queue_timeout;
-        if is_write && job.stream.write_lock.is_none() {
-            match database.acquire_write_lock(&*job.volume, deadline).await {
-                Ok(write_lock) => job.stream.write_lock = Some(write_lock),
-                Err(SqlError::Refused { .. }) if !is_autocommit => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let mut thread_permit = None;
-        if job.stream.write_lock.is_none() {
-            let (permits, deadline) = match is_autocommit {
-                true => (&database.reader_permits, deadline),
-                false => (&database.transaction_permits, deadline + self.config.queue_timeout),
-            };
-            thread_permit = Some(database.acquire_permit(permits, deadline, "a thread").await?);
-        }
-        if is_autocommit {
-            let now = self.runtime.get_monotonic_time();
-            database.queue_monitor.record_delay(now.saturating_sub(arrival_time), now);
-        }
-        Ok(Admission { _request_guard: request_guard, _thread_permit: thread_permit })
-    }
-
-    /// Under overload every database gets the same short queue, so the busiest lose the excess.
-    fn check_load(&self, database: &Database, now: Duration) -> Result<(), SqlError> {
-        let request_count = database.request_count.get_value();
-        let max_count = self.config.max_requests_per_database;
-        if request_count >= max_count {
-            let message = format!("the database already has {max_count} requests in progress");
-            return Err(SqlError::refuse(429, "TOO_MANY_REQUESTS", message));
-        }
-        let dispatch_delay = self.dispatch_monitor.get_overload_delay(now);
-        if dispatch_delay.is_some_and(|delay| request_count > 0 || delay > SEVERE_DISPATCH_DELAY) {
-            return Err(SqlError::refuse(429, "OVERLOADED", "the node is overloaded; retry later"));
-        }
-        if request_count >= OVERLOADED_QUEUE_LENGTH
-            && database.queue_monitor.get_overload_delay(now).is_some()
-        {
-            let message = "the database gets more requests than it can run; retry later";
-            return Err(SqlError::refuse(429, "OVERLOADED", message));
-        }
-        Ok(())
     }
 
     /// Enforces the time limits between requests, and frees the state of idle databases.

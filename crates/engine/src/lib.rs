@@ -3,6 +3,7 @@
 //! `Engine::execute` decodes a request into a `Plan`, takes its `Stream`, waits for the `Database`'s
 //! write lock or for a thread, and runs one `Execution` in a blocking job.
 
+mod admission;
 mod baton;
 mod config;
 mod connection_pool;
@@ -10,6 +11,7 @@ mod database;
 mod delay_monitor;
 mod engine;
 mod execution;
+mod job;
 mod plan;
 mod request;
 mod sql;

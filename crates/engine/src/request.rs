@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use flotilla_hrana::ResponseWriter;
 use flotilla_sqlite::MemoryLimitError;
 use tokio_util::sync::CancellationToken;
 
@@ -10,6 +11,15 @@ pub enum Endpoint {
     Pipeline,
     /// `v3/cursor`. The response is newline-delimited JSON.
     Cursor,
+}
+
+impl Endpoint {
+    pub(crate) fn create_writer(self) -> ResponseWriter {
+        match self {
+            Self::Pipeline => ResponseWriter::for_pipeline(),
+            Self::Cursor => ResponseWriter::for_cursor(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -52,9 +52,18 @@ impl Stream {
         matches!(self.transaction, Transaction::None)
     }
 
+    pub fn has_open_transaction(&self) -> bool {
+        matches!(self.transaction, Transaction::Open { .. })
+    }
+
     /// Returns whether the stream has state that its baton does not carry.
     pub fn has_state(&self) -> bool {
-        self.connection.is_some() || !self.is_autocommit() || !self.stored_sql.is_empty()
+        self.is_metered() || !self.is_autocommit()
+    }
+
+    /// Returns whether the stream counts against the database's memory.
+    pub fn is_metered(&self) -> bool {
+        self.connection.is_some() || !self.stored_sql.is_empty()
     }
 
     pub fn abort_transaction(&mut self, code: &'static str, reason: &str) {
@@ -90,4 +99,10 @@ impl Stream {
         self.permit = None;
         self.connection.take()
     }
+}
+
+pub(crate) fn create_temporary_objects_error() -> Error {
+    let message =
+        "the stream expired, failed or moved to another node, and lost its temporary objects";
+    Error::new("STREAM_EXPIRED", message)
 }

@@ -8,10 +8,10 @@ use flotilla_sqlite::Connection;
 
 use crate::baton::{Baton, StreamId};
 use crate::database::Database;
-use crate::stream::Stream;
+use crate::stream::{Stream, Transaction, create_temporary_objects_error};
 use crate::{Access, EngineConfig};
 
-/// Past this number of entries, the oldest that have no state are dropped before their timeout.
+/// Past this number of entries, the oldest that hold no metered memory are dropped before their timeout.
 const MAX_ENTRY_COUNT: usize = 16_384;
 
 struct Entry {
@@ -40,7 +40,7 @@ impl StreamTable {
     }
 
     /// Consumes `baton` and returns its stream. A stream that has expired or was on another node is
-    /// reopened, unless that would change the meaning of the statements that follow.
+    /// reopened, with its transaction aborted.
     pub fn take(
         &mut self,
         baton: &Baton,
@@ -50,22 +50,20 @@ impl StreamTable {
     ) -> Result<Stream, Error> {
         let entry = self.entries.get_mut(&baton.stream_id);
         if entry.as_ref().is_some_and(|entry| entry.expected_baton != Some((baton.nonce, access))) {
-            let message =
-                "the baton was already used, so the request did not run; open a new stream";
+            let message = "the baton was already used, so the request did not run";
             return Err(Error::new("BATON_REUSED", message));
         }
         let stream = match entry.and_then(|entry| entry.stream.take()) {
             Some(stream) => *stream,
             None if baton.has_transaction => {
-                let message = "the stream expired or its database moved to another node, and its \
-                               transaction was rolled back";
-                return Err(Error::new("STREAM_EXPIRED", message));
+                let mut stream = Stream::new(database, baton.session);
+                stream.has_temporary_objects = baton.has_temporary_objects;
+                let message = "the stream expired, failed or moved to another node, so its transaction \
+                               cannot continue; end it with ROLLBACK";
+                stream.transaction = Transaction::Aborted(Error::new("STREAM_EXPIRED", message));
+                stream
             }
-            None if baton.has_temporary_objects => {
-                let message = "the stream expired or its database moved to another node, and its \
-                               temporary objects were dropped";
-                return Err(Error::new("STREAM_EXPIRED", message));
-            }
+            None if baton.has_temporary_objects => return Err(create_temporary_objects_error()),
             None => Stream::new(database, baton.session),
         };
         let entry = Entry { expected_baton: None, stream: None, last_use_time: now };
@@ -98,7 +96,7 @@ impl StreamTable {
                 garbage.streams.extend(entry.stream.take().map(|stream| *stream));
                 return false;
             }
-            let Some(stream) = &mut entry.stream else {
+            let Some(stream) = entry.stream.as_mut().filter(|stream| stream.is_metered()) else {
                 return Some(entry.last_use_time) > eviction_time;
             };
             garbage.connections.extend(stream.enforce_timeouts(database, config, now));

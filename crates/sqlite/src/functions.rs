@@ -13,8 +13,9 @@ use rusqlite::types::ValueRef;
 use crate::meter::Charge;
 use crate::{MAX_VALUE_BYTES, scope};
 
-/// The limit on a compiled regular expression, and separately on its lazy DFA.
-const MAX_REGEX_BYTES: usize = 256 * 1024;
+/// The limits on a compiled regular expression, and separately on its lazy DFA. Each is charged in full, so
+/// the larger applies only to patterns that need it.
+const REGEX_SIZE_LIMITS: [usize; 2] = [128 << 10, 4 << 20];
 
 type Arguments = *mut *mut ffi::sqlite3_value;
 type Callback = unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, Arguments);
@@ -239,9 +240,14 @@ fn compile_regex(
         return Err("REGEXP pattern too complex".into());
     }
     let mut charge = scope::get_meter().map(Charge::new);
-    if let Some(charge) = &mut charge {
-        charge.grow(MAX_REGEX_BYTES)?;
-    }
-    let mut builder = RegexBuilder::new(pattern);
-    Ok((builder.size_limit(MAX_REGEX_BYTES).dfa_size_limit(MAX_REGEX_BYTES).build()?, charge))
+    let mut build = |size_limit| {
+        charge.as_mut().map_or(Ok(()), |charge| charge.grow(2 * size_limit)).map(|()| {
+            RegexBuilder::new(pattern).size_limit(size_limit).dfa_size_limit(size_limit).build()
+        })
+    };
+    let regex = match build(REGEX_SIZE_LIMITS[0])? {
+        Err(regex::Error::CompiledTooBig(_)) => build(REGEX_SIZE_LIMITS[1])?,
+        result => result,
+    };
+    Ok((regex?, charge))
 }

@@ -7,32 +7,17 @@ mod output;
 mod statement;
 mod transaction;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
-use crate::baton::Baton;
+use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
-use crate::plan::Plan;
+use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{
-    Access, Committer, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, Volume, VolumeError,
-    sql,
-};
-
-pub(crate) struct Job {
-    pub volume: Arc<dyn Volume>,
-    pub plan: Plan,
-    pub endpoint: Endpoint,
-    pub access: Access,
-    pub max_size_bytes: u64,
-    /// The baton that the request consumed.
-    pub baton: Option<Baton>,
-    pub stream: Stream,
-}
+use crate::{Access, Committer, Engine, SqlError, SqlOutcome, Volume, VolumeError, sql};
 
 struct Execution<'a> {
     engine: &'a Engine,
@@ -55,16 +40,17 @@ struct Execution<'a> {
 pub(crate) fn run(
     engine: &Engine,
     database: &Database,
-    job: Job,
+    job: &Job,
+    mut stream: Stream,
     committer: Committer,
 ) -> Result<SqlOutcome, SqlError> {
-    let Job { volume, plan, endpoint, access, max_size_bytes, baton, mut stream } = job;
+    let Job { ref volume, ref plan, endpoint, access, max_size_bytes, baton } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
     let mut execution = Execution {
         engine,
         database,
-        volume: &*volume,
+        volume: &**volume,
         access,
         max_size_bytes,
         stream,
@@ -78,33 +64,7 @@ pub(crate) fn run(
     };
     let result = execution.run_requests(&plan.pipeline.requests);
     let result = result.and_then(|()| execution.finish(baton.as_ref(), committer));
-    if let (Err(_), Some(baton)) = (&result, &baton) {
-        // The request had no effect, and the stream's state is lost, as after a takeover.
-        database.streams.lock().insert(baton, access, None, now);
-    }
-    result
-}
-
-/// Answers every request of `plan` with `error`, and closes the stream. Clients keep their baton after an
-/// HTTP error, but discard it after this response.
-pub(crate) fn reject(
-    endpoint: Endpoint,
-    plan: &Plan,
-    error: &Error,
-    config: &EngineConfig,
-) -> Result<SqlOutcome, SqlError> {
-    let mut writer = output::create_writer(endpoint);
-    for _ in &plan.pipeline.requests {
-        writer.write_error(error);
-        if writer.get_size() > config.max_response_bytes {
-            return Err(SqlError::refuse(400, error.code, &*error.message));
-        }
-    }
-    Ok(SqlOutcome {
-        body: writer.finish(None).into(),
-        transaction_id: 0,
-        needs_confirmation: false,
-    })
+    result.or_else(|error| job.refuse(engine, database, None, error))
 }
 
 impl Execution<'_> {
@@ -291,12 +251,11 @@ impl Execution<'_> {
     }
 
     fn create_baton(&self, previous_baton: Option<&Baton>) -> Baton {
-        let generate_random = || self.database.runtime.generate_random_u64();
-        let generate_stream_id =
-            || (u128::from(generate_random()) << 64 | u128::from(generate_random())).to_le_bytes();
+        let runtime = &self.database.runtime;
         Baton {
-            stream_id: previous_baton.map_or_else(generate_stream_id, |baton| baton.stream_id),
-            nonce: generate_random().to_le_bytes(),
+            stream_id: previous_baton
+                .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
+            nonce: runtime.generate_random_u64().to_le_bytes(),
             has_transaction: !self.stream.is_autocommit(),
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,

@@ -35,13 +35,6 @@ impl AsRef<[u8]> for ReservedBody {
     }
 }
 
-pub(super) fn create_writer(endpoint: Endpoint) -> ResponseWriter {
-    match endpoint {
-        Endpoint::Pipeline => ResponseWriter::for_pipeline(),
-        Endpoint::Cursor => ResponseWriter::for_cursor(),
-    }
-}
-
 pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
     let get_column = |index| Column {
         name: statement.get_column_name(index).unwrap_or_default(),
@@ -53,7 +46,7 @@ pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
 impl Output {
     pub fn new(endpoint: Endpoint, database: &Database, max_bytes: usize) -> Self {
         Self {
-            writer: create_writer(endpoint),
+            writer: endpoint.create_writer(),
             runtime: database.runtime.clone(),
             reservation: database.account.create_reservation(),
             max_bytes,

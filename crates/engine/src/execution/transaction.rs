@@ -7,7 +7,7 @@ use super::Execution;
 use super::failure::Failure;
 use super::output::Output;
 use crate::sql::StatementKind;
-use crate::stream::Transaction;
+use crate::stream::{Transaction, create_temporary_objects_error};
 use crate::{Access, SqlError, VolumeError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,6 +25,9 @@ impl Execution<'_> {
         is_transaction_control: bool,
         function: impl FnOnce(&Connection, &mut Output) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
+        if self.stream.has_temporary_objects && self.stream.connection.is_none() {
+            return Err(create_temporary_objects_error().into());
+        }
         let has_write_lock = self.stream.write_lock.is_some();
         let choice = if has_write_lock { SnapshotChoice::Latest } else { SnapshotChoice::Durable };
         let keeps_snapshot = self.stream.connection.as_ref().is_some_and(|connection| {

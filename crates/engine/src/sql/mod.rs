@@ -4,6 +4,8 @@
 mod column_definition;
 mod lexer;
 mod statement_kind;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
 pub(crate) use lexer::{quote_identifier, split_statements};

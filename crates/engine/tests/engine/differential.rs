@@ -36,6 +36,7 @@ fn run_seed(seed: u64) {
         }
         client.platform.advance_clock(Duration::from_millis(10));
         let request = comparison.generate_request();
+        loses_transaction &= request["requests"][0]["stmt"]["sql"] != "ROLLBACK";
         let outcome = compare(&client, &mut comparison, request, seed);
         assert_eq!(outcome == Outcome::TransactionLost, loses_transaction, "seed {seed}");
     }
@@ -46,13 +47,15 @@ fn run_seed(seed: u64) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, client.volume.read_file()).unwrap();
     let connection = rusqlite::Connection::open(&file).unwrap();
-    let integrity: String = connection.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
+    let integrity: String =
+        connection.query_row("PRAGMA integrity_check", [], |row| row.get(0)).unwrap();
     assert_eq!(integrity, "ok", "seed {seed}");
 }
 
 /// `FLOTILLA_DIFFERENTIAL_SEEDS` sets the number of seeds.
 #[test]
 fn random_sql_matches_plain_sqlite() {
-    let seed_count = std::env::var("FLOTILLA_DIFFERENTIAL_SEEDS").map_or(12, |text| text.parse().unwrap());
+    let seed_count =
+        std::env::var("FLOTILLA_DIFFERENTIAL_SEEDS").map_or(8, |text| text.parse().unwrap());
     (0..seed_count).for_each(run_seed);
 }

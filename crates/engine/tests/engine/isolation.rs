@@ -63,5 +63,8 @@ fn storage_pragmas_leave_capture_intact() {
         "VACUUM",
     ]);
     client.simulate_takeover();
-    assert_eq!(client.execute("SELECT * FROM items, pragma_page_size, pragma_integrity_check"), "1,4096,ok");
+    assert_eq!(
+        client.execute("SELECT * FROM items, pragma_page_size, pragma_integrity_check"),
+        "1,4096,ok"
+    );
 }

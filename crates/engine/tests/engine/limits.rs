@@ -8,9 +8,8 @@ use serde_json::json;
 
 use crate::support::*;
 
-const INSERT: &str = "INSERT INTO items VALUES (1)";
-const COUNT: &str = "SELECT count(*) FROM items";
-const ENDLESS_ROWS: &str = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)";
+const ENDLESS_ROWS: &str =
+    "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)";
 const MIB: usize = 1 << 20;
 
 fn create_client(config: EngineConfig) -> Client {
@@ -20,7 +19,11 @@ fn create_client(config: EngineConfig) -> Client {
 }
 
 fn create_client_with_little_memory() -> Client {
-    let memory = MemoryLimits { max_bytes_per_database: 16 * MIB, burst_pool_bytes: 32 * MIB, ..Default::default() };
+    let memory = MemoryLimits {
+        max_bytes_per_database: 16 * MIB,
+        burst_pool_bytes: 32 * MIB,
+        ..Default::default()
+    };
     create_client(EngineConfig { memory, ..Default::default() })
 }
 
@@ -31,16 +34,6 @@ fn send_until_timeout(client: &mut Client, statements: &[&str]) -> Response {
     wait_until(|| client.platform.get_yield_count() > yield_count + 10);
     client.platform.advance_clock(EngineConfig::default().statement_timeout);
     wait_for(response).inspect(|response| client.baton = response.baton.clone()).unwrap()
-}
-
-#[track_caller]
-fn assert_transaction_is_aborted(client: &mut Client, expected_code: &str) {
-    for sql in [INSERT, "COMMIT", "ROLLBACK TO point", INSERT] {
-        assert_starts_with(client.execute_error(sql), expected_code);
-    }
-    let response = client.send(json!([{"type": "get_autocommit"}]));
-    assert_eq!(response.results[0]["response"]["is_autocommit"], false);
-    client.execute("ROLLBACK");
 }
 
 #[test]
@@ -75,7 +68,10 @@ fn oversized_result_fails_its_statement_and_undoes_its_write() {
     assert_transaction_is_aborted(&mut client, "RESPONSE_TOO_LARGE");
 
     let statements = [&[INSERT][..], &["SELECT missing"; 30_000]].concat();
-    assert_eq!(get_refusal(client.try_send(build_requests(&statements))), (413, "RESPONSE_TOO_LARGE"));
+    assert_eq!(
+        get_refusal(client.try_send(build_requests(&statements))),
+        (413, "RESPONSE_TOO_LARGE")
+    );
     assert_eq!(client.execute(COUNT), "0");
 }
 
@@ -128,17 +124,30 @@ fn waiting_request_times_out() {
 }
 
 #[test]
+fn abandoned_request_leaves_the_queue() {
+    let mut client = Client::with_table();
+    client.execute("BEGIN IMMEDIATE");
+    let other_client = Client { abandonment: Default::default(), ..client.open_stream() };
+    let writer = other_client.start(build_requests(&["BEGIN IMMEDIATE"]));
+    other_client.abandonment.cancel();
+    assert_eq!(get_refusal(wait_for(writer)), (503, "QUEUE_TIMEOUT"));
+}
+
+#[test]
 fn every_kind_of_memory_counts_against_the_database() {
     let mut client = create_client_with_little_memory();
     for sql in [
         "SELECT length(randomblob(20000000))".to_owned(),
-        format!("{ENDLESS_ROWS} SELECT group_concat(hex(zeroblob(100))) FROM (SELECT n FROM numbers LIMIT 100000)"),
+        format!(
+            "{ENDLESS_ROWS} SELECT group_concat(hex(zeroblob(100))) FROM (SELECT n FROM numbers LIMIT 100000)"
+        ),
         format!("{ENDLESS_ROWS} SELECT n, zeroblob(1000) FROM numbers ORDER BY -n"),
         format!("{ENDLESS_ROWS} SELECT zeroblob(1000) FROM numbers"),
         format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(1000) FROM numbers"),
         format!("CREATE TEMP TABLE scratch AS {ENDLESS_ROWS} SELECT zeroblob(1000) FROM numbers"),
     ] {
-        let expected = "SQLITE_NOMEM: out of memory: the database's requests need more than 16777216 bytes";
+        let expected =
+            "SQLITE_NOMEM: out of memory: the database's requests need more than 16777216 bytes";
         assert_eq!(client.execute_error(&sql), expected, "{sql}");
         assert_eq!(client.execute(COUNT), "0");
         client.send(json!([{"type": "close"}]));
@@ -152,7 +161,8 @@ fn every_kind_of_memory_counts_against_the_database() {
 #[test]
 fn databases_that_exceed_limits_leave_memory_to_others() {
     let mut client = create_client_with_little_memory();
-    let endless_insert = format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(10000) FROM numbers");
+    let endless_insert =
+        format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(10000) FROM numbers");
     for database_id in 2..22 {
         let mut other_client = client.open_database(database_id);
         other_client.create_table();
@@ -178,7 +188,8 @@ fn streams_with_connections_are_limited() {
 
 #[test]
 fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
-    let mut client = create_client(EngineConfig { max_requests_per_database: 3, ..Default::default() });
+    let mut client =
+        create_client(EngineConfig { max_requests_per_database: 3, ..Default::default() });
     client.execute("BEGIN IMMEDIATE");
     let start_writer = || client.open_stream().start(build_requests(&[INSERT]));
     let writers = [start_writer(), start_writer(), start_writer()];
@@ -211,7 +222,10 @@ fn overloaded_node_refuses_the_busiest_database_first() {
     for _ in 0..110 {
         client.execute(COUNT);
     }
-    assert_eq!(get_refusal(busy_client.try_send(build_requests(&["SELECT 1"]))), (429, "OVERLOADED"));
+    assert_eq!(
+        get_refusal(busy_client.try_send(build_requests(&["SELECT 1"]))),
+        (429, "OVERLOADED")
+    );
     *client.platform.dispatch_delay.lock() = Duration::ZERO;
     client.execute(COUNT);
     assert_eq!(busy_client.execute("SELECT 1"), "1");
@@ -219,7 +233,8 @@ fn overloaded_node_refuses_the_busiest_database_first() {
 
 #[test]
 fn connection_pool_stays_within_its_size() {
-    let client = Client::with_config(EngineConfig { connection_pool_bytes: MIB, ..Default::default() });
+    let client =
+        Client::with_config(EngineConfig { connection_pool_bytes: MIB, ..Default::default() });
     (1..100).for_each(|database_id| client.open_database(database_id).create_table());
     assert!((MIB / 2..=MIB).contains(&client.engine.get_memory_bytes()));
 }

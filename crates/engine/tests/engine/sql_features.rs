@@ -10,9 +10,15 @@ fn math_functions_follow_sqlite() {
     for (expressions, expected) in [
         ("ceil(1.2), floor(-1.2), trunc(-1.7), ceiling(5), floor('2.5')", "2.0,-2.0,-1.0,5,2.0"),
         ("ln(1), log(100), log10(1000), log2(8), log(2, 64), exp(0)", "0.0,2.0,3.0,3.0,6.0,1.0"),
-        ("sqrt(16), pow(2, 10), power('3', 2), mod(-7, 3), degrees(pi())", "4.0,1024.0,9.0,-1.0,180.0"),
+        (
+            "sqrt(16), pow(2, 10), power('3', 2), mod(-7, 3), degrees(pi())",
+            "4.0,1024.0,9.0,-1.0,180.0",
+        ),
         ("sin(0), cos(0), atan2(0, 1), acos(1), radians(180) = pi()", "0.0,1.0,0.0,0.0,1"),
-        ("sqrt(-1), ln(0), log(1, 2), mod(1, 0), sin('x'), ceil(NULL)", "null,null,null,null,null,null"),
+        (
+            "sqrt(-1), ln(0), log(1, 2), mod(1, 0), sin('x'), ceil(NULL)",
+            "null,null,null,null,null,null",
+        ),
     ] {
         assert_eq!(client.execute(&format!("SELECT {expressions}")), expected);
     }
@@ -26,14 +32,17 @@ fn regexp_matches_text_and_numbers() {
     assert_eq!(client.execute(sql), "1,1,0,1,null");
     assert_eq!(client.execute(r"SELECT 'a.b@example.com' REGEXP '^[\w.]+@\w+(\.\w{2,10})+$'"), "1");
     assert!(client.execute_error("SELECT 'a' REGEXP '('").contains("unclosed group"));
-    assert!(client.execute_error("SELECT 'a' REGEXP '((a{100}){100}){100}'").contains("size limit"));
+    assert!(
+        client.execute_error("SELECT 'a' REGEXP '((a{100}){100}){100}'").contains("size limit")
+    );
 }
 
 #[test]
 fn time_and_randomness_come_from_the_runtime() {
     let mut client = Client::new();
     assert_eq!(client.execute("SELECT unixepoch()"), "1800000000");
-    let sql = "SELECT random() != random(), randomblob(16) != randomblob(16), length(randomblob(0))";
+    let sql =
+        "SELECT random() != random(), randomblob(16) != randomblob(16), length(randomblob(0))";
     assert_eq!(client.execute(sql), "1,1,1");
 }
 
@@ -52,7 +61,9 @@ fn incremental_vacuum_shrinks_the_volume() {
 fn utf16_text_is_converted() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let connection = rusqlite::Connection::open(&file).unwrap();
-    connection.execute_batch("PRAGMA encoding = 'UTF-16le'; CREATE TABLE items AS SELECT 'é'").unwrap();
+    connection
+        .execute_batch("PRAGMA encoding = 'UTF-16le'; CREATE TABLE items AS SELECT 'é'")
+        .unwrap();
     let mut client = Client::new();
     client.volume.write_file(&std::fs::read(&file).unwrap());
     client.execute("INSERT INTO items VALUES ('😀')");
@@ -75,11 +86,15 @@ fn create_users() -> Client {
 #[test]
 fn alter_column_converts_rows_and_keeps_old_defaults() {
     let mut client = create_users();
-    client.execute(r#"ALTER TABLE `users` ALTER COLUMN "age" TO "age" integer NOT NULL DEFAULT 18;"#);
+    client
+        .execute(r#"ALTER TABLE `users` ALTER COLUMN "age" TO "age" integer NOT NULL DEFAULT 18;"#);
     client.execute_all(&["BEGIN", "alter table main.USERS alter role to role DEFAULT 'new'"]);
     client.execute_all(&["INSERT INTO users(id) VALUES (3)", "COMMIT"]);
     for _ in 0..2 {
-        assert_eq!(client.execute("SELECT age, role FROM users ORDER BY age"), "9,old;10,old;18,new");
+        assert_eq!(
+            client.execute("SELECT age, role FROM users ORDER BY age"),
+            "9,old;10,old;18,new"
+        );
         assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
         assert!(client.execute_error("UPDATE users SET age = 1").contains("immutable"));
         client.execute_error("DELETE FROM sqlite_master");
@@ -100,8 +115,8 @@ fn invalid_alter_column_changes_nothing() {
             ("name TO name UNIQUE NOT NULL", "NOT NULL constraint failed"),
             ("age TO age CHECK (age < 0)", "CHECK constraint failed"),
             ("age TO age REFERENCES teams(id)", "FOREIGN KEY constraint failed"),
-            ("age TO years TEXT", "cannot change"),
-            ("age TO age UNIQUE", "invalid column definition"),
+            ("role TO title TEXT", "cannot change"),
+            ("age TO age UNIQUE", "cannot change"),
             ("name TO name TEXT", "invalid column definition"),
             ("id TO id INTEGER", "cannot change"),
             ("id TO id INTEGER PRIMARY KEY AUTOINCREMENT", "invalid column definition"),
@@ -110,9 +125,13 @@ fn invalid_alter_column_changes_nothing() {
             ("age TO age COLLATE missing", "no such collation"),
             ("age TO age TEXT, other TEXT", "syntax error"),
         ] {
-            let error = client.execute_error(&format!("ALTER TABLE users ALTER COLUMN {alteration}"));
+            let error =
+                client.execute_error(&format!("ALTER TABLE users ALTER COLUMN {alteration}"));
             assert!(error.contains(expected_text), "{alteration}: {error}");
-            assert_eq!(client.execute("SELECT * FROM sqlite_master, pragma_table_info('users')"), schema);
+            assert_eq!(
+                client.execute("SELECT * FROM sqlite_master, pragma_table_info('users')"),
+                schema
+            );
         }
     }
     client.execute("COMMIT");

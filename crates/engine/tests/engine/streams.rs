@@ -1,13 +1,12 @@
 //! Batons, and the state that a stream keeps.
 
-use flotilla_engine::Access;
+use flotilla_engine::{Access, VolumeError};
 use serde_json::{Value, json};
 
 use crate::support::*;
 
-const INSERT: &str = "INSERT INTO items VALUES (1)";
-const COUNT: &str = "SELECT count(*) FROM items";
-const SESSION_QUERY: &str = "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', *
+const SESSION_QUERY: &str =
+    "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', *
     FROM pragma_foreign_keys, pragma_recursive_triggers";
 
 fn expire_streams(client: &Client) {
@@ -82,7 +81,9 @@ fn no_state_leaks_to_the_next_stream() {
         "CREATE TRIGGER temp.scratch AFTER INSERT ON main.items BEGIN SELECT 1; END",
         "ANALYZE temp",
     ] {
-        let response = client.open_stream().send(json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]));
+        let response = client
+            .open_stream()
+            .send(json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]));
         format_rows(&response.results[0]);
         assert_eq!(read_state(), initial_state, "{sql}");
     }
@@ -92,11 +93,24 @@ fn no_state_leaks_to_the_next_stream() {
 fn lost_transaction_never_autocommits() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", INSERT]);
-    client.simulate_takeover();
-    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    for _ in 0..2 {
+        client.simulate_takeover();
+        assert_starts_with(client.execute_error(INSERT), "STREAM_EXPIRED");
+    }
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
     client.execute("BEGIN");
     expire_streams(&client);
-    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn failed_request_aborts_its_transaction_without_an_http_error() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.volume.fail_next_commit(VolumeError::Failed("injected".to_owned()));
+    assert_eq!(client.execute_error("COMMIT"), "SQLITE_IOERR: injected");
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
     assert_eq!(client.execute(COUNT), "0");
 }
 
@@ -107,6 +121,11 @@ fn lost_temporary_table_does_not_uncover_the_main_one() {
     assert_eq!(client.execute(COUNT), "1");
     client.simulate_takeover();
     assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
+    client.execute_all(&["CREATE TEMP TABLE items(value)", "BEGIN"]);
+    client.simulate_takeover();
+    let response = client.send_statements(&["ROLLBACK", INSERT]);
+    assert_starts_with(format_error(&response.results[1]), "STREAM_EXPIRED");
+    assert_stream_is_lost(&mut client, "STREAM_EXPIRED");
     client.execute_all(&["CREATE TEMP TABLE items(value)", "DROP TABLE temp.items"]);
     client.simulate_takeover();
     assert_eq!(client.execute(COUNT), "0");
@@ -115,16 +134,20 @@ fn lost_temporary_table_does_not_uncover_the_main_one() {
 #[test]
 fn consumed_baton_never_runs_again() {
     let mut client = Client::with_table();
+    client.execute("SELECT 1");
+    for statements in [&[INSERT][..], &["BEGIN", INSERT]] {
+        let mut replay = client.clone();
+        client.execute_all(statements);
+        assert_stream_is_lost(&mut replay, "BATON_REUSED");
+    }
     for requests in [
-        build_requests(&[INSERT]),
-        build_requests(&["BEGIN", INSERT]),
         build_requests(&[INSERT]),
         json!([{"type": "execute", "stmt": {"sql": "COMMIT"}}, {"type": "close"}]),
     ] {
-        client.execute("SELECT 1");
         let mut replay = client.clone();
         client.send(requests);
-        assert_stream_is_lost(&mut replay, "BATON_REUSED");
+        assert_starts_with(replay.execute_error(INSERT), "BATON_REUSED");
+        assert_transaction_is_aborted(&mut replay, "STREAM_EXPIRED");
     }
     assert_eq!(client.execute(COUNT), "3");
 }

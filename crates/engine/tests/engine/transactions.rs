@@ -5,9 +5,6 @@ use serde_json::json;
 
 use crate::support::*;
 
-const INSERT: &str = "INSERT INTO items VALUES (1)";
-const COUNT: &str = "SELECT count(*) FROM items";
-
 fn get_conditions(response: Response) -> (u64, bool) {
     (response.transaction_id, response.needs_confirmation)
 }

@@ -11,10 +11,13 @@ use flotilla_runtime::Runtime;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
 
 use self::platform::{ManualClockPlatform, TOKIO};
 use self::volume::MemoryVolume;
 
+pub const INSERT: &str = "INSERT INTO items VALUES (1)";
+pub const COUNT: &str = "SELECT count(*) FROM items";
 pub const ENDLESS_QUERY: &str = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT max(n) FROM numbers";
 
 /// One stream. A clone shares the engine and the database.
@@ -26,6 +29,7 @@ pub struct Client {
     pub access: Access,
     pub max_size_bytes: u64,
     pub baton: Value,
+    pub abandonment: CancellationToken,
 }
 
 pub struct Response {
@@ -48,6 +52,7 @@ impl Client {
             volume: MemoryVolume::new(1, 4096),
             access: Access::ReadWrite,
             max_size_bytes: 1 << 30,
+            abandonment: CancellationToken::new(),
             baton: Value::Null,
         }
     }
@@ -83,8 +88,9 @@ impl Client {
         endpoint: Endpoint,
         body: String,
     ) -> BoxFuture<'static, Result<SqlOutcome, SqlError>> {
-        let Self { engine, volume, access, max_size_bytes, .. } = self.clone();
-        let request = SqlRequest { endpoint, access, max_size_bytes, body: body.into() };
+        let Self { engine, volume, access, max_size_bytes, abandonment, .. } = self.clone();
+        let request =
+            SqlRequest { endpoint, access, max_size_bytes, body: body.into(), abandonment };
         let mut future =
             async move { engine.execute(volume.clone(), request, volume.create_committer()).await }
                 .boxed();
@@ -204,4 +210,14 @@ pub fn get_refusal<T>(result: Result<T, SqlError>) -> (u16, &'static str) {
 #[track_caller]
 pub fn assert_starts_with(actual: String, expected_prefix: &str) {
     assert!(actual.starts_with(expected_prefix), "expected {expected_prefix:?}, got {actual:?}");
+}
+
+#[track_caller]
+pub fn assert_transaction_is_aborted(client: &mut Client, expected_code: &str) {
+    for sql in [INSERT, "COMMIT", "ROLLBACK TO point", INSERT] {
+        assert_starts_with(client.execute_error(sql), expected_code);
+    }
+    let response = client.send(json!([{"type": "get_autocommit"}]));
+    assert_eq!(response.results[0]["response"]["is_autocommit"], false);
+    client.execute("ROLLBACK");
 }

@@ -104,8 +104,10 @@ impl MemoryVolume {
 
     /// Fills an empty volume with a SQLite file.
     pub fn write_file(&self, file: &[u8]) {
-        let pages: BTreeMap<_, _> = (1..).zip(file.chunks(self.page_size as usize).map(Page::from)).collect();
-        self.commit(PageChanges { base_transaction_id: 0, page_count: pages.len() as u32, pages }).unwrap();
+        let pages: BTreeMap<_, _> =
+            (1..).zip(file.chunks(self.page_size as usize).map(Page::from)).collect();
+        self.commit(PageChanges { base_transaction_id: 0, page_count: pages.len() as u32, pages })
+            .unwrap();
     }
 
     pub fn create_committer(self: &Arc<Self>) -> Committer {

@@ -1,0 +1,77 @@
+//! A request on its way to execution, and its response if it cannot run.
+
+use std::sync::Arc;
+
+use flotilla_hrana::{Error, StreamRequest};
+
+use crate::baton::{Baton, generate_stream_id};
+use crate::database::Database;
+use crate::plan::Plan;
+use crate::stream::Stream;
+use crate::{Access, Endpoint, Engine, SqlError, SqlOutcome, Volume, VolumeError};
+
+pub(crate) struct Job {
+    pub volume: Arc<dyn Volume>,
+    pub plan: Plan,
+    pub endpoint: Endpoint,
+    pub access: Access,
+    pub max_size_bytes: u64,
+    /// The baton that the request consumed.
+    pub baton: Option<Baton>,
+}
+
+impl Job {
+    /// Ends a request that has had no effect. `stream` is `None` if its state is lost.
+    ///
+    /// Inside a transaction the error goes in a response with status 200, because some clients react to an
+    /// HTTP error by running the rest of the transaction in autocommit mode.
+    pub fn refuse(
+        &self,
+        engine: &Engine,
+        database: &Database,
+        stream: Option<Stream>,
+        error: SqlError,
+    ) -> Result<SqlOutcome, SqlError> {
+        let Some(baton) = &self.baton else { return Err(error) };
+        let statement_error = match &error {
+            _ if !baton.has_transaction => None,
+            SqlError::Refused { code, message, .. } => Some(Error::new(code, message)),
+            SqlError::Volume(VolumeError::Failed(message)) => {
+                Some(Error::new("SQLITE_IOERR", message))
+            }
+            SqlError::Volume(VolumeError::Closed) => None,
+        };
+        if let Some(statement_error) = statement_error {
+            return self.reject(engine, database, &statement_error);
+        }
+        // The baton stays valid, since other clients keep theirs after an HTTP error.
+        let now = database.runtime.get_monotonic_time();
+        database.streams.lock().insert(baton, self.access, stream, now);
+        Err(error)
+    }
+
+    /// Answers every request of the pipeline with `error`. A client outside a transaction gets no baton, and
+    /// opens a new stream. A client inside one gets a new stream whose transaction is aborted.
+    pub fn reject(
+        &self,
+        engine: &Engine,
+        database: &Database,
+        error: &Error,
+    ) -> Result<SqlOutcome, SqlError> {
+        let requests = &self.plan.pipeline.requests;
+        let mut writer = self.endpoint.create_writer();
+        for _ in requests {
+            writer.write_error(error);
+            if writer.get_size() > engine.config.max_response_bytes {
+                return Err(SqlError::refuse(400, error.code, &*error.message));
+            }
+        }
+        let is_closed = requests.iter().any(|request| matches!(request, StreamRequest::Close));
+        let baton = self.baton.filter(|baton| baton.has_transaction && !is_closed).map(|baton| {
+            let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
+            baton.encode(self.volume.get_id().database_id, self.access)
+        });
+        let body = writer.finish(baton.as_deref()).into();
+        Ok(SqlOutcome { body, transaction_id: 0, needs_confirmation: false })
+    }
+}

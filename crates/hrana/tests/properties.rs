@@ -1,0 +1,110 @@
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use flotilla_hrana::{Error, Pipeline, ResponseWriter, StreamRequest, Value, ValueRef};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use serde_json::json;
+
+const VALID_BODY: &str = r#"{"baton":"b","unknown":[{}],"requests":[
+    {"type":"store_sql","sql_id":1,"sql":"SELECT \u00e9"},{"type":"describe","sql":null,"sql_id":1},
+    {"type":"batch","batch":{"steps":[
+        {"stmt":{"sql":"a","args":[{"type":"blob","base64":"AAE="},{"type":"float","value":1}]}},
+        {"condition":{"type":"and","conds":[{"type":"not","cond":{"type":"ok","step":0}}]},
+         "stmt":{"sql_id":1,"args":null,"named_args":[{"name":"a","value":{"type":"integer","value":"-1"}}]}}
+    ],"replication_index":null}},{"type":"close"}]}"#;
+
+fn generate_value() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        Just(Value::Null),
+        any::<i64>().prop_map(Value::Integer),
+        (prop::num::f64::NORMAL | prop::num::f64::SUBNORMAL | prop::num::f64::ZERO)
+            .prop_map(Value::Float),
+        any::<Vec<char>>().prop_map(|characters| Value::Text(characters.into_iter().collect())),
+        prop::collection::vec(any::<u8>(), 0..300).prop_map(Value::Blob),
+    ]
+}
+
+fn encode_row<'a>(values: impl IntoIterator<Item = ValueRef<'a>>) -> serde_json::Value {
+    let mut writer = ResponseWriter::for_pipeline();
+    let result_start = writer.begin_execute();
+    writer.begin_statement(&[]);
+    writer.begin_row();
+    for value in values {
+        let initial_size = writer.get_size();
+        writer.write_value(value);
+        assert!(writer.get_size() - initial_size <= value.get_max_encoded_size());
+    }
+    writer.end_row();
+    writer.end_statement(0, None);
+    writer.end_execute(result_start, None);
+    let mut body: serde_json::Value = serde_json::from_slice(&writer.finish(None)).unwrap();
+    body["results"][0]["response"]["result"]["rows"][0].take()
+}
+
+fn decode_arguments(arguments: serde_json::Value) -> Vec<Value> {
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": "", "args": arguments}}]});
+    match Pipeline::decode(body.to_string().as_bytes()).unwrap().requests.remove(0) {
+        StreamRequest::Execute(statement) => statement.arguments.into(),
+        request => panic!("expected execute, got {request:?}"),
+    }
+}
+
+#[test]
+fn null_and_unknown_fields_are_ignored() {
+    assert_eq!(Pipeline::decode(VALID_BODY.as_bytes()).unwrap().requests.len(), 4);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn values_round_trip(values in prop::collection::vec(generate_value(), 0..5)) {
+        prop_assert_eq!(decode_arguments(encode_row(values.iter().map(Value::as_ref))), values);
+    }
+
+    #[test]
+    fn unpadded_base64_is_accepted(blob: Vec<u8>) {
+        let arguments = json!([{"type": "blob", "base64": STANDARD_NO_PAD.encode(&blob)}]);
+        prop_assert_eq!(decode_arguments(arguments), [Value::Blob(blob)]);
+    }
+
+    #[test]
+    fn invalid_utf8_is_replaced(bytes: Vec<u8>) {
+        prop_assert_eq!(&encode_row([ValueRef::Text(&bytes)])[0]["value"], &*String::from_utf8_lossy(&bytes));
+    }
+
+    #[test]
+    fn only_json_is_accepted(
+        start in 0..VALID_BODY.len(),
+        length in 0..20_usize,
+        replacement in r#"[\[\]{}",:\\0-9a-z-]{0,4}"#,
+    ) {
+        let end = (start + length).min(VALID_BODY.len());
+        let body = [&VALID_BODY[..start], &replacement, &VALID_BODY[end..]].concat();
+        let is_json = serde_json::from_str::<serde::de::IgnoredAny>(&body).is_ok();
+        prop_assert!(is_json || Pipeline::decode(body.as_bytes()).is_err());
+        prop_assert!(is_json || Pipeline::decode_cursor(body.as_bytes()).is_err());
+    }
+
+    /// Each step is skipped, succeeds, or fails after a partial row.
+    #[test]
+    fn batch_has_one_entry_per_step(outcomes: Vec<Option<bool>>, message: String) {
+        let error = Error::new("CODE", message.repeat(100));
+        let mut writer = ResponseWriter::for_pipeline();
+        writer.begin_batch();
+        for (index, outcome) in outcomes.iter().enumerate() {
+            let Some(is_success) = *outcome else { writer.skip_step(); continue };
+            writer.begin_step(index);
+            writer.begin_statement(&[]);
+            if is_success { writer.end_statement(0, None) } else { writer.begin_row() }
+            writer.end_step((!is_success).then_some(&error));
+        }
+        writer.end_batch();
+        let body: serde_json::Value = serde_json::from_slice(&writer.finish(Some("b"))).unwrap();
+        for (field, expected_outcome) in [("step_results", true), ("step_errors", false)] {
+            let entries = body["results"][0]["response"]["result"][field].as_array().unwrap();
+            let expected = outcomes.iter().map(|outcome| *outcome == Some(expected_outcome));
+            prop_assert!(entries.iter().map(|entry| entry.is_object()).eq(expected));
+        }
+    }
+}
