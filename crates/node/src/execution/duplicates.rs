@@ -96,18 +96,17 @@ impl Execution {
         origin: Origin,
     ) -> Result<Check<'a>, Failure> {
         let Origin { sender, attempt } = origin;
-        let is_local = sender == node.incarnation;
-        if is_local {
+        if sender == node.incarnation {
             node.context.senders.record_progress(sender, attempt.first_open_id);
         }
         let key = ReceiptKey::Forwarded { sender, request_id: attempt.request_id };
         let check = self.check_key(node, key, 0).await?;
-        // These follow the lookup: a receipt is dropped only after its sender has finished or is sealed.
+        // These follow the lookup: a receipt is dropped only after its sender has finished or is frozen.
+        // That applies to this node's own requests too, since a frozen node can still commit.
         if matches!(check, Check::First(_)) {
             let (senders, store) = (&node.context.senders, &node.context.store);
             let is_current = node.record_attempt(origin)
                 && (attempt.unknown_count == 0
-                    || is_local
                     || senders.check_sender_is_live(store, sender).await);
             if !is_current {
                 return Err(report_unknown_outcome("the forwarding node has given up").into());
