@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_format::{LogEntry, Lsn, Slot};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 /// See `NodeRecord::slot_window`.
 pub const SLOT_WINDOW: u64 = 64;
@@ -132,6 +133,9 @@ impl Batcher {
                 pending.overdue_time = now + overdue_delay * (1 << pending.overdue_count.min(3));
                 pending.overdue_count += 1;
             }
+            if is_mutated(Mutation::AdvanceFirstSlotEarly) {
+                pending.first_slot = slot;
+            }
             pending.send_count += 1;
             size += pending.entry.get_size();
             entries.push((lsn, pending.entry.clone()));
@@ -162,6 +166,9 @@ impl Batcher {
         for lsn in lsns {
             if let Some(index) = lsn.checked_sub(self.durable_lsn + 1) {
                 self.sent[index as usize].is_stored = true;
+                if is_mutated(Mutation::AcknowledgeOutOfOrder) {
+                    self.sent.range_mut(..index as usize).for_each(|entry| entry.is_stored = true);
+                }
             }
         }
         let durable_count = self.sent.iter().take_while(|pending| pending.is_stored).count();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{NodeRecord, NodeStatus, StoredFormat};
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -74,6 +75,7 @@ impl Log {
                 let mut state = self.confirmations.state.lock();
                 if ticket < state.first_unconfirmed
                     || self.runtime.get_monotonic_time() < state.lease_end_time
+                    || is_mutated(Mutation::SkipReadConfirmation)
                 {
                     return;
                 }

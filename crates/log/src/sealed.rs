@@ -10,6 +10,7 @@ use flotilla_format::{
     IncarnationId, LogEntry, Lsn, NodeRecord, SectionRef, SegmentIndex, ShardId, Slot, SlotContent,
     StoredFormat,
 };
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, Store, decode_object};
 use futures::future::try_join_all;
 
@@ -49,7 +50,7 @@ pub async fn read_unsealed_entries(
 pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) {
     let slots = list_slots(store, incarnation).await.into_iter();
     let mut keys: Vec<_> = slots
-        .filter(|(_, is_batch)| *is_batch)
+        .filter(|(_, is_batch)| *is_batch || is_mutated(Mutation::DeleteSeals))
         .map(|(slot, _)| format_slot_key(incarnation, slot))
         .collect();
     for prefix in [format_segment_prefix(incarnation), format_blob_prefix(incarnation)] {
@@ -73,6 +74,9 @@ pub(crate) fn take_gap_free_entries(slots: Vec<SlotContent>, segmented_lsn: Lsn)
         if let SlotContent::Batch(batch) = content {
             entries.extend(batch);
         }
+    }
+    if is_mutated(Mutation::RecoverPastGap) {
+        return entries.split_off(&(segmented_lsn + 1)).into_values().collect();
     }
     (segmented_lsn + 1..).map_while(|lsn| entries.remove(&lsn)).collect()
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use flotilla_format::keys::{format_node_key, format_slot_key};
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat};
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{
     ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned, decode_object,
 };
@@ -31,6 +32,9 @@ pub async fn freeze_log(
     let key = format_node_key(target);
     let mut record = store.read_value::<NodeRecord>(&key).await?;
     while record.value.status == NodeStatus::Live {
+        if is_mutated(Mutation::SkipFreeze) {
+            return Ok(FreezeOutcome::Frozen(record));
+        }
         let version = record.value.version + 1;
         let frozen = NodeRecord { version, writer, status: NodeStatus::Sealing, ..record.value };
         match store.swap_value(&key, Some(&record.version), frozen).await? {
@@ -59,11 +63,14 @@ pub async fn seal_log(
     let entries = take_gap_free_entries(slots, record.segmented_lsn);
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments = [record.segments, write_segments(store, target, entries).await].concat();
-    if record.read_lease_ms > 0 {
+    if record.read_lease_ms > 0 && !is_mutated(Mutation::SkipLeaseWait) {
         lease_timer.await;
     }
     let (version, status) = (record.version + 1, NodeStatus::Sealed);
     let sealed = NodeRecord { version, writer, status, segmented_lsn, segments, ..record };
+    if is_mutated(Mutation::SkipFreeze) {
+        store.put(&format_node_key(target), sealed.encode()).await;
+    }
     // A frozen record is replaced only by a sealed one, so losing this race is a success too.
     store.swap_value(&format_node_key(target), Some(&frozen.version), sealed).await?;
     Ok(())
@@ -83,14 +90,19 @@ async fn resolve_slots(
     loop {
         let next_slot = record.first_slot + contents.len() as u64;
         let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
-        let slots = next_slot..first_seal_slot + record.slot_window;
+        let seal_count = record.slot_window - u64::from(is_mutated(Mutation::ShortenSealWindow));
+        let slots = next_slot..first_seal_slot + seal_count;
         if slots.is_empty() {
             return Ok(contents);
         }
         let resolutions = slots.clone().map(|slot| {
             let is_listed = listed_slots.contains_key(&slot);
             let resolution = resolve_slot(store.clone(), format_slot_key(target, slot), is_listed);
-            store.get_runtime().run_on(Pool::Background, resolution)
+            let is_skipped =
+                is_mutated(Mutation::SkipUnresolvedSlots) && !is_listed && slot < first_seal_slot;
+            store.get_runtime().run_on(Pool::Background, async move {
+                if is_skipped { Ok(SlotContent::Seal) } else { resolution.await }
+            })
         });
         for (slot, content) in slots.zip(try_join_all(resolutions).await?) {
             if content != SlotContent::Seal {

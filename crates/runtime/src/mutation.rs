@@ -28,6 +28,16 @@ pub enum Mutation {
     RecoverPastGap,
     /// Garbage collection deletes seals.
     DeleteSeals,
+    /// A snapshot overwrites the manifest of a later epoch.
+    IgnoreManifestEpoch,
+    /// A claim also inherits sections that end before the checkpoint.
+    InheritAllSections,
+    /// Replay starts with the first inherited record instead of at the checkpoint.
+    ReplayBeforeCheckpoint,
+    /// A shard serves while the write that releases it may still land.
+    ServeDuringRelease,
+    /// A repeated request runs again.
+    IgnoreReceipts,
 }
 
 #[cfg(feature = "mutations")]

@@ -10,6 +10,7 @@ use flotilla_format::{
 use flotilla_log::read_sections;
 use flotilla_pages::{PackSet, PageError};
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -118,7 +119,7 @@ async fn claim_manifest(
 
 /// Adds the sections with records after the checkpoint. Older ones may be deleted at any time.
 pub(crate) fn inherit_sections(manifest: &mut Manifest, sections: Option<&Vec<SectionRef>>) {
-    let checkpoint = manifest.checkpoint;
+    let checkpoint = if is_mutated(Mutation::InheritAllSections) { 0 } else { manifest.checkpoint };
     let sections = sections.into_iter().flatten();
     manifest.inherited.extend(sections.filter(|section| section.last_sequence > checkpoint));
 }

@@ -9,6 +9,7 @@ use flotilla_format::{
 };
 use flotilla_pages::{Page, Version};
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use tokio::sync::oneshot;
 
 use crate::database::{Database, UnloggedCommit};
@@ -82,6 +83,7 @@ impl Shard {
     /// Waits until the commit is durable. After an error, the commit has had no effect.
     pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<(), ShardError> {
         let lsn = ticket.0.await.map_err(|_| ShardError::Stopped)?;
+        let lsn = if is_mutated(Mutation::AcknowledgeBeforeUpload) { 0 } else { lsn };
         self.context.log.wait_until_durable(lsn).await;
         Ok(())
     }

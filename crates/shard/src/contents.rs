@@ -8,6 +8,7 @@ use flotilla_format::{
 };
 use flotilla_log::read_record_bytes;
 use flotilla_pages::{PackSet, PageError, Version};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::Store;
 use futures::{StreamExt, stream};
 
@@ -35,7 +36,8 @@ impl ShardContents {
         mut entries: Vec<LogEntry>,
     ) -> Result<Self, PageError> {
         let mut contents = Self::load_snapshot(packs, manifest);
-        entries.retain(|entry| entry.sequence > manifest.checkpoint);
+        let keeps_all = is_mutated(Mutation::ReplayBeforeCheckpoint);
+        entries.retain(|entry| entry.sequence > manifest.checkpoint || keeps_all);
         entries.sort_by_key(|entry| entry.sequence);
         let blobs: Vec<_> = (entries.iter().map(|entry| entry.payload.clone()))
             .filter(|payload| matches!(payload, Payload::Blob(_)))

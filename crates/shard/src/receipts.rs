@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{DatabaseId, IncarnationId, NodeRecord, NodeStatus, Receipt, ReceiptKey};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::Store;
 use parking_lot::RwLock;
 
@@ -61,7 +62,10 @@ pub(crate) struct Receipts {
 
 impl Receipts {
     pub fn get(&self, key: &ReceiptKey) -> Option<&Receipt> {
-        self.receipts.get(key).map(|held| &held.receipt)
+        self.receipts
+            .get(key)
+            .filter(|_| !is_mutated(Mutation::IgnoreReceipts))
+            .map(|held| &held.receipt)
     }
 
     pub fn copy_all(&self) -> Vec<Receipt> {

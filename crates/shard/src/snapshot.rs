@@ -8,6 +8,7 @@ use flotilla_format::{
     DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Receipt, Sequence,
 };
 use flotilla_pages::{LayerUpdate, Layers, PackWriter, PageError, Version};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
 
 use crate::Shard;
@@ -100,7 +101,7 @@ impl Shard {
         wait_until_idle.await;
         {
             let mut state = self.state.lock();
-            state.is_serving = false;
+            state.is_serving = is_mutated(Mutation::ServeDuringRelease);
             state.contents.databases.values_mut().for_each(|d| self.drop_unlogged_commits(d));
         }
         // The shard never resumes in this epoch, so a write with an unknown outcome is harmless.
@@ -142,6 +143,9 @@ impl Shard {
             ..describe_cut(&cut, &layers)
         };
         let key = format_manifest_key(self.id);
+        if is_mutated(Mutation::IgnoreManifestEpoch) {
+            stored.object_version = context.store.read_value::<Manifest>(&key).await?.version;
+        }
         match context.store.swap_value(&key, Some(&stored.object_version), manifest).await? {
             SwapOutcome::Stored(manifest) => {
                 *stored = StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1);

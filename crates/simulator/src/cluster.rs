@@ -103,6 +103,14 @@ impl Cluster {
         self.store.interceptor.add_rule(phase, effect, filter)
     }
 
+    /// Counts the store requests that match `filter` and have taken effect, without disturbing them.
+    pub fn observe_store(
+        &self,
+        filter: impl FnMut(&StoreRequest) -> bool + Send + 'static,
+    ) -> Interception {
+        self.intercept_store(Phase::Response, Effect::Delay(Duration::ZERO), filter)
+    }
+
     /// Drops the packets for which `is_cut(sender, receiver)` holds, requests and replies alike.
     pub fn cut_links(
         &self,

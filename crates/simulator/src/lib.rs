@@ -1,8 +1,6 @@
 //! Runs production nodes, SQLite included, on a seeded scheduler, clock, network and object store,
 //! injects faults, and checks what the clients saw. `docs/simulator.md` describes its use.
 
-#![allow(dead_code)]
-
 mod client;
 mod cluster;
 mod environment;

@@ -18,6 +18,8 @@ use crate::executor::{ProcessId, random, run_with_timeout, sleep};
 use crate::machine::{Machine, run_in_process};
 use crate::statistics::count_event;
 
+/// The machine index in the store requests of `seal_from_outside`.
+pub const OUTSIDE_SEALER: usize = 9999;
 /// The time after which a supervisor kills a process that is still draining.
 const DRAIN_TIMEOUT_RANGE_MS: std::ops::Range<u64> = 32..8192;
 
@@ -153,12 +155,11 @@ impl Cluster {
     }
 }
 
-/// Seals `target` with the production code, from a process that is no member and tells nobody. Its
-/// store requests have the machine index `usize::MAX`.
+/// Seals `target` with the production code, from a process that is no member and tells nobody.
 pub async fn seal_from_outside(cluster: &Cluster, target: IncarnationId) {
     let process = ProcessId::create("sealer".to_owned());
     let runtime = Runtime::new(Arc::new(SimulatedPlatform::new(process)));
-    let backends = cluster.store.connect(usize::MAX, process);
+    let backends = cluster.store.connect(OUTSIDE_SEALER, process);
     let store = flotilla_store::Store::new(runtime, &backends, Pool::Background);
     let writer = IncarnationId(random::generate_u64());
     let sealing = run_in_process(process, async move {
@@ -166,7 +167,9 @@ pub async fn seal_from_outside(cluster: &Cluster, target: IncarnationId) {
             freeze_log(&store, writer, target).await?;
         seal_log(&store, writer, target, record).await
     });
-    tracing::info!("sealing {target} from outside: {:?}", sealing.await);
+    let result = sealing.await;
+    count_event("fault.seal_from_outside");
+    tracing::info!("sealed {target} from outside: {result:?}");
 }
 
 async fn shut_down_with_timeout(machine: &Machine) {

@@ -1,6 +1,10 @@
-//! What a run does. Every scenario ends with `Cluster::verify`.
+//! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
+mod fencing;
+mod forwarding;
+mod hazards;
 mod random_faults;
+mod script;
 
 use crate::failure::Failure;
 
@@ -8,12 +12,51 @@ use crate::failure::Failure;
 pub enum Scenario {
     /// Random settings and random faults under load.
     RandomFaults,
+    /// H1: a 10 MB commit beside small ones.
+    LargeCommit,
+    /// H2: later uploads overtake a stalled one.
+    StalledUpload,
+    /// H3: a paused owner wakes up after its log was collected.
+    PausedOwner,
+    /// H3: no snapshot completes before a takeover.
+    StalledSnapshots,
+    /// A log is sealed with uploads in flight in its whole slot window.
+    FullSlotWindow,
+    /// A segment is published while an upload's response is delayed.
+    SegmentDuringStall,
+    /// A sealer stalls while the owner continues.
+    SlowSealer,
+    /// Two takeovers, with a garbage collection between them.
+    SnapshotAheadOfSegments,
+    /// An isolated owner answers reads under its lease.
+    ReadLease,
+    /// The reply to a forwarded write is lost.
+    LostReply,
+    /// A frozen node repeats a forwarded write on itself.
+    FrozenSender,
+    /// Each node drains and restarts under load.
+    RollingRestart,
+    /// The store is unreachable for 30 s.
+    StoreOutage,
 }
 
 impl Scenario {
     pub(crate) async fn run(self) -> Result<(), Failure> {
         match self {
             Self::RandomFaults => random_faults::run_random_faults().await,
+            Self::LargeCommit => hazards::run_large_commit().await,
+            Self::StalledUpload => hazards::run_stalled_upload().await,
+            Self::PausedOwner => hazards::run_paused_owner().await,
+            Self::StalledSnapshots => hazards::run_stalled_snapshots().await,
+            Self::FullSlotWindow => fencing::run_full_slot_window().await,
+            Self::SegmentDuringStall => fencing::run_segment_during_stall().await,
+            Self::SlowSealer => fencing::run_slow_sealer().await,
+            Self::SnapshotAheadOfSegments => fencing::run_snapshot_ahead_of_segments().await,
+            Self::ReadLease => fencing::run_read_lease().await,
+            Self::LostReply => forwarding::run_lost_reply().await,
+            Self::FrozenSender => forwarding::run_frozen_sender().await,
+            Self::RollingRestart => forwarding::run_rolling_restart().await,
+            Self::StoreOutage => forwarding::run_store_outage().await,
         }
     }
 }

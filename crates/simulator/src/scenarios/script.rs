@@ -1,0 +1,142 @@
+//! Steps that the scripted scenarios share.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use flotilla_checker::{OperationKind, Outcome, get_database_name};
+use flotilla_format::keys::{format_heartbeat_key, format_node_key};
+use flotilla_format::{DatabaseName, IncarnationId};
+use futures::future::join_all;
+
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Interception, Method, Network, Phase};
+use crate::executor::{self, run_with_timeout, sleep, wait_until};
+use crate::failure::{Failure, require};
+use crate::machine::Machine;
+
+/// Long enough for the shards of a new cluster to spread over its nodes.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Runs `script` on a settled cluster whose store has no stalls, and then verifies the cluster.
+pub async fn run_script(
+    mut config: ClusterConfig,
+    script: impl AsyncFnOnce(&Rc<Cluster>) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    config.workload = config.workload.with_single_request_operations();
+    let cluster = Cluster::new(config);
+    cluster.store.profile.lock().stall_probability = 0.0;
+    cluster.start_machines(cluster.machines.len()).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    sleep(SETTLING_TIME).await;
+    let script_result = script(&cluster).await;
+    // A violation of a guarantee says more than a step that did not go as scripted.
+    cluster.verify().await.and(script_result)
+}
+
+/// The incarnation that a manifest names, and its machine.
+pub struct Owner {
+    pub machine: Rc<Machine>,
+    pub index: usize,
+    pub incarnation: IncarnationId,
+}
+
+impl Cluster {
+    pub(super) fn find_owner(&self, database: usize) -> Result<Owner, Failure> {
+        let name: DatabaseName = get_database_name(database).parse().expect("the name is valid");
+        let manifest = self.read_manifest(name.get_shard(self.config.shard_count));
+        let owner = manifest.and_then(|manifest| {
+            let incarnation = manifest.owner?;
+            let index = Network::parse_address(&self.read_node_record(incarnation)?.peer_address);
+            Some(Owner { machine: self.machines[index].clone(), index, incarnation })
+        });
+        owner.ok_or_else(|| format!("database {database} has no owner").into())
+    }
+
+    /// Starts an operation of `kind` on every database at once.
+    pub(super) fn run_on_all_databases(
+        self: &Rc<Self>,
+        target: Target,
+        kind: OperationKind,
+    ) -> impl Future<Output = Vec<Outcome>> + use<> {
+        let databases = 0..self.config.workload.database_count;
+        join_all(databases.map(|database| self.run_operation(target, kind, database)))
+    }
+
+    pub(super) async fn write_all_databases(
+        self: &Rc<Self>,
+        target: Target,
+    ) -> Result<(), Failure> {
+        require_success("a write", self.run_on_all_databases(target, OperationKind::Write).await)
+    }
+
+    /// Holds the requests of `machine` with `method` for keys under `prefix`.
+    pub(super) fn hold_requests(
+        &self,
+        machine: usize,
+        method: Method,
+        prefix: &'static str,
+    ) -> Interception {
+        self.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == machine && request.is_request_for(method, prefix)
+        })
+    }
+
+    /// Keeps `owner` from learning through its node record that it is fenced.
+    pub(super) fn hide_node_record(&self, owner: &Owner) -> Interception {
+        let (machine, key) = (owner.index, format_node_key(owner.incarnation));
+        self.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == machine && request.key == key
+        })
+    }
+
+    /// Waits until the garbage collector has finished with the log of `incarnation`.
+    pub(super) async fn wait_for_collection(
+        &self,
+        incarnation: IncarnationId,
+    ) -> Result<(), Failure> {
+        let key = format_heartbeat_key(incarnation);
+        wait_for_condition("the collection of a log", || self.store.get_object(&key).is_none())
+            .await
+    }
+}
+
+pub async fn wait_for_condition(
+    description: &str,
+    condition: impl FnMut() -> bool,
+) -> Result<(), Failure> {
+    let is_met = wait_until(STEP_TIMEOUT, condition).await;
+    require(is_met, || format!("{description} did not happen within {STEP_TIMEOUT:?}"))
+}
+
+pub async fn wait_for_match(interception: &Interception) -> Result<(), Failure> {
+    let is_matched = run_with_timeout(STEP_TIMEOUT, interception.wait_for_match()).await.is_some();
+    require(is_matched, || format!("no request matched the interception within {STEP_TIMEOUT:?}"))
+}
+
+pub fn require_success(
+    description: &str,
+    outcomes: impl IntoIterator<Item = Outcome>,
+) -> Result<(), Failure> {
+    match outcomes.into_iter().find(|outcome| *outcome != Outcome::Succeeded) {
+        Some(outcome) => Err(format!("{description} has the outcome {outcome:?}").into()),
+        None => Ok(()),
+    }
+}
+
+/// Returns the output of `future` and how long it took.
+pub async fn measure_duration<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    let start_time = executor::get_time();
+    (future.await, executor::get_time() - start_time)
+}
+
+pub fn require_duration(
+    description: &str,
+    duration: Duration,
+    limit: Duration,
+) -> Result<(), Failure> {
+    require(duration <= limit, || {
+        format!("{description} took {duration:?}, expected at most {limit:?}")
+    })
+}

@@ -1,0 +1,63 @@
+//! Evidence that the checks can fail: without each safety rule, clients see a guarantee broken.
+
+use flotilla_checker::Rule;
+use flotilla_runtime::mutation::Mutation;
+use flotilla_simulator::{Experiment, Scenario};
+
+const MAX_SEED_COUNT: u64 = 100;
+
+fn assert_mutation_is_caught(mutation: Mutation, scenario: Scenario, rule: Rule) {
+    let violates_rule = |mutation, seed| {
+        let failure = Experiment { scenario, mutation }.run_seed(seed).failure;
+        failure.is_some_and(|failure| failure.violated_rules.contains(&rule))
+    };
+    let seed = (0..MAX_SEED_COUNT).find(|&seed| violates_rule(Some(mutation), seed));
+    let seed = seed.unwrap_or_else(|| panic!("no seed of {scenario:?} violates {rule:?}"));
+    assert!(!violates_rule(None, seed), "seed {seed} also fails without {mutation:?}");
+}
+
+/// Defines one test for each mutation. The match makes a mutation without a test a compile error.
+macro_rules! define_mutation_tests {
+    ($($name:ident: $mutation:ident in $scenario:ident violates $rule:ident,)*) => {
+        const _: fn(Mutation) = |mutation| match mutation { $(Mutation::$mutation => {})* };
+        $(
+            #[test]
+            fn $name() {
+                assert_mutation_is_caught(Mutation::$mutation, Scenario::$scenario, Rule::$rule);
+            }
+        )*
+    };
+}
+
+define_mutation_tests! {
+    acknowledging_before_the_upload_is_caught:
+        AcknowledgeBeforeUpload in StalledUpload violates P1Durability,
+    acknowledging_out_of_order_is_caught:
+        AcknowledgeOutOfOrder in StalledUpload violates P1Durability,
+    skipping_read_confirmation_is_caught:
+        SkipReadConfirmation in PausedOwner violates P2Serializability,
+    skipping_the_lease_wait_is_caught:
+        SkipLeaseWait in ReadLease violates P2Serializability,
+    advancing_first_slot_early_is_caught:
+        AdvanceFirstSlotEarly in SegmentDuringStall violates P1Durability,
+    skipping_the_freeze_is_caught:
+        SkipFreeze in SlowSealer violates Availability,
+    skipping_unresolved_slots_is_caught:
+        SkipUnresolvedSlots in StalledUpload violates P1Durability,
+    shortening_the_seal_window_is_caught:
+        ShortenSealWindow in FullSlotWindow violates P1Durability,
+    recovering_past_a_gap_is_caught:
+        RecoverPastGap in StalledUpload violates Availability,
+    deleting_seals_is_caught:
+        DeleteSeals in PausedOwner violates P1Durability,
+    ignoring_the_manifest_epoch_is_caught:
+        IgnoreManifestEpoch in PausedOwner violates P1Durability,
+    inheriting_all_sections_is_caught:
+        InheritAllSections in SnapshotAheadOfSegments violates Availability,
+    replaying_before_the_checkpoint_is_caught:
+        ReplayBeforeCheckpoint in RandomFaults violates Availability,
+    serving_during_a_release_is_caught:
+        ServeDuringRelease in RollingRestart violates P1Durability,
+    ignoring_receipts_is_caught:
+        IgnoreReceipts in LostReply violates ExactlyOnce,
+}

@@ -1,0 +1,102 @@
+//! A quick fixed set of seeds of every scenario.
+
+use std::num::NonZeroUsize;
+
+use flotilla_simulator::{Experiment, Scenario, Summary};
+
+fn assert_seeds_pass(scenario: Scenario, seed_count: u64) -> Summary {
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(4);
+    let experiment = Experiment { scenario, mutation: None };
+    let summary = experiment.run_seeds(0..seed_count, thread_count, |_, _| true);
+    assert!(summary.failures.is_empty(), "{scenario:?} failed: {:#?}", summary.failures);
+    assert_eq!(summary.seed_count, seed_count);
+    summary
+}
+
+#[test]
+fn guarantees_hold_under_random_faults() {
+    let summary = assert_seeds_pass(Scenario::RandomFaults, 300);
+    for event in [
+        "commit.acknowledged",
+        "commit.unacknowledged",
+        "fault.disk",
+        "fault.pause_with_stopped_clock",
+        "fault.seal_from_outside",
+        "fault.store_landing_after_death",
+        "flotilla_fenced_total",
+        "flotilla_repeated_requests_total",
+        "flotilla_shard_moves_total",
+        "flotilla_snapshots_total",
+        "store.delete.layers",
+        "store.delete.segments",
+        "store.put.blobs",
+    ] {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 10, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn h1_large_commit_delays_no_other_database() {
+    assert_seeds_pass(Scenario::LargeCommit, 2);
+}
+
+#[test]
+fn h2_stalled_upload_holds_back_later_commits() {
+    assert_seeds_pass(Scenario::StalledUpload, 30);
+}
+
+#[test]
+fn h3_paused_owner_is_fenced_after_its_log_was_collected() {
+    assert_seeds_pass(Scenario::PausedOwner, 20);
+}
+
+#[test]
+fn h3_replay_stays_bounded_while_snapshots_stall() {
+    assert_seeds_pass(Scenario::StalledSnapshots, 4);
+}
+
+#[test]
+fn forwarded_write_runs_exactly_once_after_a_lost_reply() {
+    assert_seeds_pass(Scenario::LostReply, 30);
+}
+
+#[test]
+fn forwarded_write_runs_exactly_once_when_its_sender_is_frozen() {
+    assert_seeds_pass(Scenario::FrozenSender, 5);
+}
+
+#[test]
+fn read_lease_expires_before_a_successor_writes() {
+    assert_seeds_pass(Scenario::ReadLease, 10);
+}
+
+#[test]
+fn owner_cannot_pass_the_seals_with_a_full_slot_window() {
+    assert_seeds_pass(Scenario::FullSlotWindow, 10);
+}
+
+#[test]
+fn segment_keeps_the_slots_of_pending_records() {
+    assert_seeds_pass(Scenario::SegmentDuringStall, 10);
+}
+
+#[test]
+fn slow_sealer_loses_no_commit() {
+    assert_seeds_pass(Scenario::SlowSealer, 10);
+}
+
+#[test]
+fn successor_needs_no_collected_segment() {
+    assert_seeds_pass(Scenario::SnapshotAheadOfSegments, 10);
+}
+
+#[test]
+fn rolling_restart_fails_no_request() {
+    assert_seeds_pass(Scenario::RollingRestart, 10);
+}
+
+#[test]
+fn store_outage_fences_no_node() {
+    assert_seeds_pass(Scenario::StoreOutage, 10);
+}
