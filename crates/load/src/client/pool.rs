@@ -54,6 +54,8 @@ impl ConnectionPool {
     async fn connect(&self) -> anyhow::Result<Connection> {
         let stream = TcpStream::connect(self.address).await?;
         stream.set_nodelay(true)?;
+        // Each timeout closes a connection. In TIME_WAIT, those would use up the ephemeral ports.
+        stream.set_zero_linger()?;
         let (connection, driver) = handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
         Ok(connection)

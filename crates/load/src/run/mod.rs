@@ -32,8 +32,8 @@ use crate::scenarios::Scenario;
 const REQUEST_RATE_PER_THREAD: f64 = 5000.0;
 /// The connections opened in advance can carry the load at this latency.
 const CONNECTION_SIZING_LATENCY_S: f64 = 0.1;
-/// Stays below the number of ephemeral ports.
-const MAX_CONNECTIONS_PER_NODE: usize = 20_000;
+/// Once half of the 28,000 ephemeral ports are in use, `connect` on Linux scans them linearly.
+const MAX_CONNECTIONS_PER_NODE: usize = 10_000;
 const START_DELAY: Duration = Duration::from_millis(100);
 /// The time before `--start-at` in which the initial counters are read.
 const SCRAPE_ALLOWANCE: Duration = Duration::from_millis(1500);

@@ -7,9 +7,11 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
+use flotilla_teststore::{KeyClass, RequestKind};
 
 use crate::data::content::SeededRng;
 use crate::data::dataset::GroupSpec;
+use crate::report::Report;
 use crate::run::Run;
 use crate::run::recorder::Class;
 use crate::run::worker::{Request, RowChoice, Worker};
@@ -104,6 +106,17 @@ impl ColdBurst {
         start_accesses(&worker, SCENARIO_STREAM, self.rate.into(), window, accesses, send_commit);
         Ok(())
     }
+}
+
+/// A ratio below 1 shows that the databases were not cold.
+pub fn add_fetch_ratio(report: &mut Report) {
+    let classes = [Class::ColdQuery, Class::ColdCommit].map(Class::get_name);
+    let Some(accesses) = classes.iter().find_map(|name| report.latencies.get(name)) else { return };
+    let mut usages = report.resources.store_usage.iter();
+    let fetches =
+        usages.find(|usage| (usage.kind, usage.class) == (RequestKind::Get, KeyClass::Layers));
+    let ratio = fetches.map_or(0, |usage| usage.request_count) as f64 / accesses.count as f64;
+    report.figures.insert("layer_fetches_per_cold_access".to_owned(), ratio);
 }
 
 /// Calls `send` at `rate` for each class and database of `accesses`, until `window` ends.

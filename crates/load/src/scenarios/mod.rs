@@ -22,8 +22,8 @@ use crate::run::Run;
 use crate::run::recorder::{Class, Sample};
 use crate::run::worker::Worker;
 
-/// Over two default snapshot periods, so that a restart loads no database by replaying the log.
-const COLD_IDLE_TIME: Duration = Duration::from_secs(90);
+/// A new owner prefetches the databases that have committed in the last 10 minutes.
+const COLD_IDLE_TIME: Duration = Duration::from_secs(610);
 /// The time in which an interference opens its connections before it starts.
 const PREPARATION_TIME: Duration = Duration::from_secs(2);
 
@@ -130,7 +130,7 @@ impl Scenario {
         let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
         if let Some(idle_time) = options.run.idle_time.or(restarted_cluster.map(|_| COLD_IDLE_TIME))
         {
-            eprintln!("Waiting {idle_time:?} for snapshots");
+            eprintln!("Leaving the cluster idle for {idle_time:?}");
             tokio::time::sleep(idle_time).await;
         }
         if let Some(cluster) = restarted_cluster {
@@ -169,7 +169,10 @@ impl Scenario {
             Self::Misbehaving(scenario) => scenario.start(run, window.clone()).await?,
         }
         run.sleep_until(run.duration).await;
-        Ok(Box::new(|samples, report| analyze_interference(samples, report, window)))
+        Ok(Box::new(|samples, report| {
+            analyze_interference(samples, report, window);
+            cold::add_fetch_ratio(report);
+        }))
     }
 }
 

@@ -98,32 +98,35 @@ impl Takeover {
     pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
         let cluster = environment.get_local_cluster().context("this scenario needs --local")?;
         let store = environment.get_store_control().context("this scenario needs a store")?;
-        let throttles = self.add_throttles(cluster, &store).await?;
-        run.sleep_until(run.duration).await;
         let (faults, nodes) = (self.list_faults(), cluster.get_nodes());
         let mut measurements = Vec::new();
         let mut result = Ok(());
         for (index, &fault) in
             faults.iter().cycle().take(faults.len() * usize::from(self.repeat)).enumerate()
         {
-            if index > 0 {
-                tokio::time::sleep(self.interval).await;
-            }
+            let throttles = self.add_throttles(cluster, &store).await?;
+            tokio::time::sleep(if index == 0 {
+                run.duration.saturating_sub(run.get_elapsed())
+            } else {
+                self.interval
+            })
+            .await;
             let victim_count = 1 + usize::from(self.second_kill_after.is_some());
             let victims: Vec<_> =
                 nodes.iter().cycle().skip(index).take(victim_count).cloned().collect();
             result = async {
                 measurements
                     .push(self.measure_takeover(run, cluster, &store, fault, &victims).await?);
+                // Rebalancing needs snapshots, which the throttle would delay indefinitely.
+                for id in throttles {
+                    store.remove_fault(id).await?;
+                }
                 environment.wait_until_restored(cluster).await
             }
             .await;
             if result.is_err() {
                 break;
             }
-        }
-        for id in throttles {
-            store.remove_fault(id).await?;
         }
         Ok(Box::new(move |samples, report| {
             measurements.into_iter().for_each(|measurement| measurement.analyze(samples, report));
