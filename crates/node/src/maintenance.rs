@@ -45,6 +45,7 @@ impl Node {
             self.runtime.sleep(CLEANUP_INTERVAL).await;
             self.transfers.remove_idle(self.runtime.get_monotonic_time());
             self.forget_finished_attempts();
+            self.abandon_requests_of_sealed_senders();
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use flotilla_checker::{OperationKind, Outcome, get_database_name};
+use flotilla_checker::get_database_name;
 use flotilla_testkit::build_execute_request;
-use futures::future::{join_all, select_all};
+use futures::future::select_all;
 use serde_json::json;
 
 use crate::fixture::{Fixture, configure_cluster, configure_workload};
@@ -38,21 +38,33 @@ async fn other_databases_commit_during_endless_queries_and_an_abandoned_transact
     Ok(())
 }
 
-/// Otherwise each would get the write lock in turn, and hold it until the transaction timeout.
+/// Otherwise each abandoned BEGIN would get the write lock in turn, and hold it until its timeout.
 #[tokio::test(flavor = "multi_thread")]
-async fn transactions_whose_clients_gave_up_in_the_queue_never_begin() -> Result<()> {
-    let mut fixture = Fixture::start_idle(configure_cluster(2), configure_workload()).await?;
-    let (database, nodes) = (&get_database_name(0), fixture.cluster.get_nodes());
-    let begin = &json!({"requests": [build_execute_request("BEGIN IMMEDIATE")]});
-    nodes[0].client.send_pipeline(database, begin).await?.require_success()?;
+async fn queued_writes_never_run_after_their_client_or_forwarder_has_left() -> Result<()> {
+    let mut fixture = Fixture::start_idle(configure_cluster(3), configure_workload()).await?;
+    let (owner, others) = fixture.select_victim().await?;
+    let database = &get_database_name(0);
+    owner.client.execute_sql(database, &["CREATE TABLE abandoned (id)"]).await?;
+    let begin = json!({"requests": [build_execute_request("BEGIN IMMEDIATE")]});
+    let insert = ["INSERT INTO abandoned VALUES (1)"];
+    // Each wait ends before the open transaction times out and loses the write lock.
+    let delay = Duration::from_millis(500);
 
-    // One of the nodes forwards. The queue timeout is as long as six transaction timeouts.
-    let clients = nodes.iter().map(|node| node.client.with_timeout(Duration::from_secs(1)));
-    let clients = clients.flat_map(|client| std::iter::repeat_n(client, 10));
-    let results =
-        join_all(clients.map(async |client| client.send_pipeline(database, begin).await)).await;
-    ensure!(results.iter().filter(|result| result.is_err()).count() >= 19, "{results:?}");
-    let outcomes = fixture.run_concurrently(&fixture.client, OperationKind::Write, 1).await;
-    ensure!(outcomes == [Outcome::Succeeded], "the write ended with {outcomes:?}");
+    owner.client.send_pipeline(database, &begin).await?.require_success()?;
+    let clients = [&owner, &others[0]].map(|node| node.client.with_timeout(delay));
+    let (direct, forwarded, interrupted, ()) = tokio::join!(
+        clients[0].execute_sql(database, &insert),
+        clients[1].execute_sql(database, &insert),
+        others[1].client.execute_sql(database, &insert),
+        async {
+            tokio::time::sleep(delay).await;
+            others[1].kill();
+        }
+    );
+    ensure!(direct.is_err() && forwarded.is_err() && interrupted.is_err(), "a write did not wait");
+    // Writers are served in order, so this one follows any that are still queued.
+    owner.client.execute_sql(database, &["INSERT INTO abandoned VALUES (2)"]).await?;
+    let row_count = owner.client.query_integer(database, "SELECT count(*) FROM abandoned").await?;
+    ensure!(row_count == 1, "{} abandoned writes ran", row_count - 1);
     fixture.verify().await.map(drop)
 }

@@ -69,6 +69,17 @@ impl Node {
         abandonment.inspect(CancellationToken::cancel);
     }
 
+    pub(crate) fn abandon_requests_of_sealed_senders(&self) {
+        let running = self.duplicates.running.lock().clone();
+        for (key, abandonment) in running {
+            if let ReceiptKey::Forwarded { sender, .. } = key
+                && self.cluster.get_view().is_sealed(sender)
+            {
+                abandonment.cancel();
+            }
+        }
+    }
+
     pub(crate) fn forget_finished_attempts(&self) {
         let senders = &self.context.senders;
         let mut attempts = self.duplicates.latest_attempts.lock();
