@@ -14,6 +14,7 @@ use crate::load::Load;
 
 /// Above the default request timeout of a node, so that the node's answer arrives first.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
+const START_ERROR_PREFIX: &str = "error: cannot open the store";
 
 /// A cluster, and a workload whose every request is recorded.
 pub struct Harness {
@@ -113,8 +114,20 @@ impl Harness {
     }
 
     /// Fails if a started node has exited.
-    pub fn check_processes(&self) -> Result<()> {
+    fn check_processes(&self) -> Result<()> {
         self.cluster.get_nodes().iter().try_for_each(|node| node.check_process())
+    }
+
+    /// A node that cannot reach the store when it starts exits with an error. This starts it again, as
+    /// a service manager would, and returns whether it did. Any other exit is an error.
+    pub async fn supervise_node(&self, node: &Node) -> Result<bool> {
+        let Err(error) = node.check_process() else { return Ok(false) };
+        if !node.read_log().lines().last().is_some_and(|line| line.starts_with(START_ERROR_PREFIX))
+        {
+            return Err(error);
+        }
+        node.kill();
+        node.start(CacheState::Kept).await.map(|()| true)
     }
 
     /// Ends all faults and the load, kills every node, deletes the caches, reads everything back

@@ -207,10 +207,12 @@ impl Injection<'_> {
     async fn restart_nodes(&mut self) -> Result<bool> {
         let cluster = &self.harness.cluster;
         let cache_state = self.choose(&[CacheState::Kept, CacheState::Deleted]);
-        self.node.check_process()?;
+        self.harness.supervise_node(&self.node).await?;
         match self.kind {
             FaultKind::KillAll => {
-                self.harness.check_processes()?;
+                for node in cluster.get_nodes() {
+                    self.harness.supervise_node(&node).await?;
+                }
                 cluster.kill_all_nodes();
                 sleep(self.duration / 4).await;
                 cluster.start_stopped_nodes(cache_state).await?;

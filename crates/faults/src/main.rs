@@ -46,6 +46,9 @@ struct Arguments {
     /// Gets the logs, and after a failure the history [default: target/faults/SEED]
     #[arg(long)]
     output_directory: Option<PathBuf>,
+    /// Write the history after a successful run too
+    #[arg(long)]
+    keep_history: bool,
 }
 
 #[tokio::main]
@@ -87,7 +90,7 @@ async fn main() -> Result<()> {
         ensure!(report.is_valid(), "the history violates a guarantee");
         Ok(())
     });
-    if result.is_err() {
+    if result.is_err() || arguments.keep_history {
         write_history(&harness, &directory.join("history.jsonl"))?;
     }
     result
