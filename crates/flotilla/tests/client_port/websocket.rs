@@ -113,7 +113,7 @@ async fn cursor_and_large_messages_round_trip() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lost_transaction_fails_its_stream_and_idle_stream_survives() {
+async fn lost_transaction_fails_until_rollback_and_idle_stream_survives() {
     let (cluster, _) = start_cluster(configure_cluster(3)).await;
     let owner = cluster.find_owner("app", 0).await.unwrap();
     let client = cluster.get_client((owner.index + 1) % 3);
@@ -126,6 +126,9 @@ async fn lost_transaction_fails_its_stream_and_idle_stream_survives() {
     for sql in [INSERT, INSERT, "COMMIT", INSERT] {
         socket.execute_sql(1, sql).await.unwrap_err();
     }
+    socket.call(json!({"type": "store_sql", "sql_id": 1, "sql": "ROLLBACK"})).await.unwrap();
+    socket.call(json!({"type": "execute", "stream_id": 1, "stmt": {"sql_id": 1}})).await.unwrap();
+    assert_eq!(socket.execute_sql(1, COUNT).await.unwrap(), "0");
     assert_eq!(socket.execute_sql(2, COUNT).await.unwrap(), "0");
 }
 
