@@ -1,11 +1,15 @@
 //! The directory in which `flotilla dev` keeps the store, the caches, the logs and the token.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+
+/// The children of a killed `flotilla dev` keep their files and ports until their disk writes end.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct DataDirectory {
     path: PathBuf,
@@ -19,11 +23,20 @@ impl DataDirectory {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let token_file = options.open(path.join("admin-token"))?;
-        match token_file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another `flotilla dev` is using it"),
-            result => result?,
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match token_file.try_lock() {
+                Ok(()) => return Ok(Self { path: path.to_owned(), token_file }),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(_) if Instant::now() > deadline => bail!("another `flotilla dev` is using it"),
+                Err(_) => std::thread::sleep(Duration::from_millis(20)),
+            }
         }
-        Ok(Self { path: path.to_owned(), token_file })
+    }
+
+    /// Returns a descriptor that keeps the directory locked for as long as a child process has it.
+    pub fn share_lock(&self) -> io::Result<File> {
+        self.token_file.try_clone()
     }
 
     /// Returns the token of earlier runs, or generates and stores one.

@@ -68,7 +68,7 @@ pub async fn run_dev(arguments: DevArguments) -> Result<()> {
     let mut store_command = Command::new(std::env::current_exe()?);
     store_command.args(["test-store", "--latency", "none", "--data-dir"]);
     store_command.arg(directory.get_store_path());
-    let store = ChildProcess::spawn("store".to_owned(), store_command, &directory.get_log_path())?;
+    let store = ChildProcess::spawn("store".to_owned(), store_command, &directory)?;
     let token = token.trim().to_owned();
     let mut cluster = DevCluster { arguments, directory, token, store, nodes: Vec::new() };
     let result = tokio::select! {
@@ -143,7 +143,7 @@ impl DevCluster {
             .env("AWS_SECRET_ACCESS_KEY", "unused")
             .env_remove("AWS_SESSION_TOKEN")
             .env("NO_PROXY", "127.0.0.1");
-        ChildProcess::spawn(name, command, &self.directory.get_log_path())
+        ChildProcess::spawn(name, command, &self.directory)
     }
 
     /// Waits until a child ends. Returns its description, and its index if it is a node.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_dea
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use super::data_directory::DataDirectory;
 use crate::store_arguments::read_variable;
 
 const PARENT_PID_VARIABLE: &str = "FLOTILLA_DEV_PID";
@@ -41,11 +42,11 @@ pub struct ChildProcess {
 
 impl ChildProcess {
     /// Call it on the main thread: the parent-death signal is tied to the calling thread.
-    pub fn spawn(name: String, mut command: Command, log_directory: &Path) -> Result<Self> {
-        let log_path = log_directory.join(format!("{name}.log"));
+    pub fn spawn(name: String, mut command: Command, directory: &DataDirectory) -> Result<Self> {
+        let log_path = directory.get_log_path().join(format!("{name}.log"));
         let child = command
             .env(PARENT_PID_VARIABLE, std::process::id().to_string())
-            .stdin(Stdio::null())
+            .stdin(directory.share_lock()?)
             .stdout(Stdio::piped())
             .stderr(File::create(&log_path)?)
             // Ctrl-C then reaches only the parent, which stops the nodes before their store.
