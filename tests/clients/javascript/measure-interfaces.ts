@@ -1,5 +1,6 @@
 // Prints the median latency of each interface through a forwarding node, as the stock clients see
 // it, one request at a time. The interfaces take turns, so that they share any noise.
+import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 
 import { createClient } from "@libsql/client";
@@ -15,7 +16,19 @@ const INTERFACES: Record<string, (sql: string, values: string[]) => Promise<unkn
   HTTP: (sql, values) => httpClient.execute(sql, values),
   cursor: (sql, values) => cursorConnection.all(sql, ...values),
   WebSocket: (sql, values) => webSocketClient.execute(sql, values),
+  "cursor, not parsed": fetchCursor,
 };
+
+/** Separates the server's time from the cursor client's, whose line splitting is quadratic. */
+async function fetchCursor(sql: string, values: string[]): Promise<void> {
+  const stmt = { sql, args: values.map((value) => ({ type: "text", value })) };
+  const response = await fetch(`${database.urls[0]}v3/cursor`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${database.token}` },
+    body: JSON.stringify({ batch: { steps: [{ stmt }] } }),
+  });
+  assert(Buffer.from(await response.arrayBuffer()).includes("step_end"));
+}
 
 const WRITE = "REPLACE INTO documents VALUES (1, ?)";
 const REQUESTS = [
