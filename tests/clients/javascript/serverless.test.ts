@@ -65,6 +65,20 @@ test("the connection tracks explicit transactions", async () => {
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), []);
 });
 
+test("a refused request does not turn its transaction into autocommitted statements", async () => {
+  const { connection, observer } = await createMigratedDatabase();
+  await connection.exec("BEGIN");
+  await connection.run("DELETE FROM authors");
+  await assert.rejects(
+    connection.all("SELECT zeroblob(1000000) FROM pragma_function_list"),
+    /limit|large/,
+  );
+  await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
+  await connection.exec("ROLLBACK");
+  assert.deepEqual(await connection.all(SELECT_NAMES), [{ name: "a" }]);
+});
+
 test("the compatibility client works through every node", async () => {
   const { database } = await createMigratedDatabase();
   for (const nodeIndex of database.urls.keys()) {

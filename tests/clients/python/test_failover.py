@@ -22,8 +22,12 @@ def test_idle_connections_continue_and_open_transactions_fail(
     else:
         wait_for_stream_expiry()
 
+    # No later statement of the transaction may autocommit.
+    for _ in range(2):
+        with pytest.raises(ValueError, match="transaction"):
+            interrupted.execute("INSERT INTO events VALUES ('lost too')")
     with pytest.raises(ValueError, match="transaction"):
-        interrupted.execute("INSERT INTO events VALUES ('lost too')")
+        interrupted.commit()
     idle.execute("INSERT INTO events VALUES ('libsql')")
     idle.commit()
     with engine.begin() as pooled:

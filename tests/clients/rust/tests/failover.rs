@@ -19,11 +19,14 @@ async fn idle_connection_continues_and_open_transaction_fails() {
 
         run_fixture(event);
 
-        let result = transaction.execute("INSERT INTO events VALUES ('lost too')", ()).await;
-        assert_error(result, "transaction");
+        // No later statement of the transaction may autocommit.
+        for _ in 0..2 {
+            let result = transaction.execute("INSERT INTO events VALUES ('lost too')", ()).await;
+            assert_error(result, "transaction");
+        }
         connection.execute("INSERT INTO events VALUES (?)", [event[0]]).await.unwrap();
         expected_names.push(event[0]);
-        assert!(transaction.commit().await.is_err());
+        assert_error(transaction.commit().await, "transaction");
     }
     assert_eq!(query_strings(&connection, SELECT_NAMES).await, expected_names);
 }
