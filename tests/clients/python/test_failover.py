@@ -33,5 +33,7 @@ def test_idle_connections_continue_and_open_transactions_fail(
     with engine.begin() as pooled:
         pooled.exec_driver_sql("INSERT INTO events VALUES ('sqlalchemy')")
     interrupted.rollback()
+    interrupted.execute("INSERT INTO events VALUES ('rolled back')")
+    interrupted.rollback()
     rows = interrupted.execute("SELECT name FROM events").fetchall()
     assert rows == [("before",), ("libsql",), ("sqlalchemy",)]

@@ -76,7 +76,14 @@ impl Execution<'_> {
                 connection.roll_back().map_err(failure::convert_to_request_error)?;
             }
         }
-        for request in requests {
+        for (index, request) in requests.iter().enumerate() {
+            // The Rust and Python clients end a COMMIT with these requests. If the answer were false,
+            // they would omit the next BEGIN, and autocommit the next transaction's statements.
+            if matches!(requests[index..], [StreamRequest::GetAutocommit, StreamRequest::Close])
+                && matches!(self.stream.transaction, Transaction::Aborted(_))
+            {
+                self.stream.transaction = Transaction::None;
+            }
             if let Some(error) = separate_failure(self.run_request(request))? {
                 self.output.writer.write_error(&error);
             }
