@@ -9,6 +9,7 @@ use flotilla_runtime::Runtime;
 use rusqlite::ffi;
 
 use crate::authorizer::Authorizer;
+use crate::functions::Builtins;
 use crate::meter::Meter;
 use crate::page_file::PageFile;
 use crate::session::ChangeCounters;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub meter: Arc<Meter>,
     pub file: RefCell<PageFile>,
     pub authorizer: RefCell<Authorizer>,
+    pub builtins: RefCell<Builtins>,
     pub change_counters: Cell<ChangeCounters>,
     /// The monotonic time at which statements are interrupted.
     pub deadline: Cell<Duration>,
@@ -38,6 +40,7 @@ impl Context {
             file: RefCell::new(PageFile::new(page_size, meter.clone())),
             meter,
             authorizer: RefCell::default(),
+            builtins: RefCell::default(),
             change_counters: Cell::default(),
             deadline: Cell::new(Duration::MAX),
             running_statement: Cell::new(ptr::null_mut()),

@@ -24,16 +24,19 @@ impl Error {
         Self::Sqlite { code: code & 0xff, message: message.into() }
     }
 
-    /// Returns the name of the corresponding primary result code.
-    pub fn get_code_name(&self) -> &'static str {
-        let code = match self {
+    /// Returns the corresponding primary result code.
+    pub(crate) fn get_code(&self) -> i32 {
+        match self {
             Self::Sqlite { code, .. } => *code,
             Self::WriteLockRequired => ffi::SQLITE_BUSY,
             Self::Timeout => ffi::SQLITE_INTERRUPT,
             Self::MemoryLimit(_) => ffi::SQLITE_NOMEM,
             Self::Volume(_) => ffi::SQLITE_IOERR,
-        };
-        match code {
+        }
+    }
+
+    pub fn get_code_name(&self) -> &'static str {
+        match self.get_code() {
             ffi::SQLITE_ERROR => "SQLITE_ERROR",
             ffi::SQLITE_ABORT => "SQLITE_ABORT",
             ffi::SQLITE_BUSY => "SQLITE_BUSY",

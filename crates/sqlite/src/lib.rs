@@ -12,6 +12,8 @@ mod context;
 mod error;
 #[allow(unsafe_code)]
 mod functions;
+#[allow(unsafe_code)]
+mod handle;
 mod memory;
 mod meter;
 mod page_file;
@@ -25,9 +27,10 @@ mod temporary_file;
 #[allow(unsafe_code)]
 mod vfs;
 
-pub use connection::{Connection, MAX_SQL_BYTES, MAX_VALUE_BYTES, Preparation};
+pub use connection::{Connection, Preparation};
 pub use error::Error;
 pub use functions::register_functions;
+pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryLimitError, MemoryLimits, Reservation};
 pub use rusqlite::types::{Value, ValueRef};
 pub use scope::run_with_memory_limit;

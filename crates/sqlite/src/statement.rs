@@ -8,7 +8,7 @@ use rusqlite::types::ValueRef;
 use crate::{Connection, Error, scope};
 
 /// Owns a compiled statement. It must be dropped before its connection.
-pub(crate) struct RawStatement(*mut ffi::sqlite3_stmt);
+pub(crate) struct RawStatement(pub *mut ffi::sqlite3_stmt);
 
 impl RawStatement {
     pub fn prepare(connection: &Connection, sql: &str) -> Result<Self, Error> {

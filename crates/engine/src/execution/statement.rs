@@ -107,6 +107,12 @@ impl Execution<'_> {
                 write_empty_result(output, request);
                 Ok(())
             }
+            StatementKind::IntegrityCheck if !connection.is_writing() => {
+                // FTS5 checks its cached index structure, which may predate another connection's commit,
+                // and would report corruption.
+                connection.reset_schema()?;
+                step_statement(connection, output, sql, kind, request)
+            }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => step_statement(connection, output, kind.rewrite(sql), kind, request),

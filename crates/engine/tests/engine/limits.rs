@@ -89,6 +89,20 @@ fn statement_timeout_ends_the_request() {
 }
 
 #[test]
+fn uninterruptible_function_call_is_refused() {
+    let mut client = Client::new();
+    let text = "printf('%.*c', 3000000, 'a')";
+    for expression in [
+        format!("instr({text}, {text})"),
+        format!("trim({text}, {text})"),
+        format!("{text} REGEXP 'b'"),
+    ] {
+        assert_starts_with(client.execute_error(&format!("SELECT {expression}")), "SQLITE_TOOBIG");
+    }
+    assert_eq!(client.execute(&format!("SELECT length(replace({text}, 'aaa', 'b'))")), "1000000");
+}
+
+#[test]
 fn abandoned_transaction_yields_to_a_waiting_writer() {
     for setup in ["SELECT 1", "CREATE TEMP TABLE scratch(value)"] {
         let mut client = Client::with_table();
@@ -138,6 +152,9 @@ fn every_kind_of_memory_counts_against_the_database() {
     let mut client = create_client_with_little_memory();
     for sql in [
         "SELECT length(randomblob(20000000))".to_owned(),
+        "SELECT zeroblob(20000000)".to_owned(),
+        "SELECT zeroblob(20000000) REGEXP 'a'".to_owned(),
+        "SELECT instr(zeroblob(20000000), 'a')".to_owned(),
         format!(
             "{ENDLESS_ROWS} SELECT group_concat(hex(zeroblob(100))) FROM (SELECT n FROM numbers LIMIT 100000)"
         ),
@@ -156,6 +173,45 @@ fn every_kind_of_memory_counts_against_the_database() {
     assert_eq!(get_refusal(client.try_send(request)), (429, "OUT_OF_MEMORY"));
     assert_starts_with(client.execute_error("SELECT zeroblob(40000000)"), "SQLITE_TOOBIG");
     assert!(client.engine.get_memory_bytes() < MIB);
+}
+
+/// Raises the limit in small steps, so that allocations fail in every phase of each statement.
+#[test]
+fn statement_that_runs_out_of_memory_has_no_effect() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE documents USING fts5(body)",
+        &format!("CREATE TABLE items AS {ENDLESS_ROWS} SELECT hex(randomblob(500)) AS value FROM numbers LIMIT 200"),
+    ]);
+    for sql in [
+        "CREATE INDEX items_value ON items(value)",
+        "INSERT INTO documents SELECT replace(value, 'A', ' ') FROM items",
+        "UPDATE items SET value = lower(value) RETURNING value",
+        "ALTER TABLE items ALTER COLUMN value TO value TEXT NOT NULL",
+        "ALTER TABLE items RENAME TO renamed",
+        "VACUUM",
+    ] {
+        let transaction_id = client.volume.get_transaction_id();
+        let failure_count = (0..1000).position(|chunk_count| {
+            assert_eq!(client.volume.get_transaction_id(), transaction_id, "{sql}");
+            let memory = MemoryLimits {
+                max_bytes_per_database: chunk_count * 16 * 1024,
+                ..Default::default()
+            };
+            let limited_client = Client::with_config(EngineConfig { memory, ..Default::default() });
+            let mut limited_client = Client { volume: client.volume.clone(), ..limited_client };
+            let Ok(response) = limited_client.try_send(build_requests(&[sql])) else {
+                return false;
+            };
+            if response.results[0]["type"] == "error" {
+                assert_starts_with(format_error(&response.results[0]), "SQLITE_NOMEM");
+            }
+            response.results[0]["type"] == "ok"
+        });
+        assert!(failure_count > Some(2), "{sql}: {failure_count:?}");
+        assert_eq!(client.volume.get_transaction_id(), transaction_id + 1, "{sql}");
+        assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    }
 }
 
 #[test]

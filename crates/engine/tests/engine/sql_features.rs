@@ -38,6 +38,37 @@ fn regexp_matches_text_and_numbers() {
 }
 
 #[test]
+fn bounded_functions_match_the_built_in_ones() {
+    let reference = rusqlite::Connection::open_in_memory().unwrap();
+    let mut client = Client::new();
+    let operands =
+        ["NULL", "12", "1.5", "''", "'é1é'", "'é'", "x'31'", "'31 32'", r#"'{"a":{"b":1}}'"#];
+    for template in [
+        "instr(X, Y)",
+        "replace(X, Y, 7)",
+        "trim(X, Y)",
+        "ltrim(X, Y)",
+        "rtrim(X, Y)",
+        "unhex(X, Y)",
+        "json_array(json_patch(X, Y))",
+        "jsonb_patch(X, Y)",
+    ] {
+        for (first, second) in
+            operands.iter().flat_map(|first| operands.map(|second| (first, second)))
+        {
+            let sql =
+                format!("SELECT quote({})", template.replace('X', first).replace('Y', second));
+            match reference.query_row(&sql, [], |row| row.get::<_, String>(0)) {
+                Ok(expected) => assert_eq!(client.execute(&sql), expected, "{sql}"),
+                Err(error) => {
+                    assert_eq!(client.execute_error(&sql), format!("SQLITE_ERROR: {error}"))
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn time_and_randomness_come_from_the_runtime() {
     let mut client = Client::new();
     assert_eq!(client.execute("SELECT unixepoch()"), "1800000000");

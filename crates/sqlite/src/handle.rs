@@ -1,0 +1,102 @@
+//! Opens a SQLite handle with its limits, functions and hooks.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::time::Duration;
+
+use rusqlite::config::DbConfig;
+use rusqlite::limits::Limit;
+use rusqlite::{OpenFlags, ffi};
+
+use crate::authorizer::Decision;
+use crate::context::Context;
+use crate::{Error, functions, scope, vfs};
+
+/// The limit on a string, a blob or a row.
+pub const MAX_VALUE_BYTES: usize = 32 << 20;
+pub const MAX_SQL_BYTES: usize = 32 << 20;
+/// The limit on a LIKE, GLOB or REGEXP pattern.
+pub(crate) const MAX_PATTERN_BYTES: usize = 5000;
+
+const OPCODES_PER_PROGRESS_CHECK: c_int = 2000;
+
+/// # Safety
+/// `context` outlives the connection, and does not move.
+pub(crate) unsafe fn open_handle(
+    context: &Context,
+    page_size: u32,
+) -> rusqlite::Result<rusqlite::Connection> {
+    // SQLite's process-wide allocations, which this causes, must not be charged to a database.
+    vfs::register_vfs();
+    scope::enter(context, || open_in_scope(context, page_size))
+}
+
+fn open_in_scope(context: &Context, page_size: u32) -> rusqlite::Result<rusqlite::Connection> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let handle = rusqlite::Connection::open_with_flags_and_vfs("main", flags, vfs::VFS_NAME)?;
+    // The engine queues writers itself.
+    handle.busy_timeout(Duration::ZERO)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES as i32)?;
+    handle.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
+    functions::register_functions(&handle)?;
+    functions::replace_builtin_functions(&handle)?;
+    // A page cache miss costs a copy from the node's cache, so a small cache suffices.
+    handle.execute_batch(&format!(
+        "PRAGMA page_size = {page_size}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF;
+         PRAGMA cache_size = 16; PRAGMA foreign_keys = ON"
+    ))?;
+    handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+    handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
+    let argument = std::ptr::from_ref(context).cast_mut().cast();
+    // SAFETY: The handle is open, and `context` outlives it.
+    unsafe {
+        let handle = handle.handle();
+        ffi::sqlite3_enable_load_extension(handle, 0);
+        ffi::sqlite3_set_authorizer(handle, Some(authorize), argument);
+        ffi::sqlite3_progress_handler(
+            handle,
+            OPCODES_PER_PROGRESS_CHECK,
+            Some(check_progress),
+            argument,
+        );
+    }
+    Ok(handle)
+}
+
+unsafe extern "C" fn authorize(
+    context: *mut c_void,
+    action: c_int,
+    first_argument: *const c_char,
+    second_argument: *const c_char,
+    schema_name: *const c_char,
+    _trigger_name: *const c_char,
+) -> c_int {
+    // SAFETY: `open_handle` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    let get_argument = |index: usize| {
+        let argument = [first_argument, second_argument, schema_name][index];
+        // SAFETY: Each argument is null or a C string.
+        (!argument.is_null()).then(|| unsafe { CStr::from_ptr(argument) }.to_bytes())
+    };
+    let is_nested = !context.running_statement.get().is_null();
+    match context.authorizer.borrow_mut().authorize(action, get_argument, is_nested) {
+        Decision::Allow => ffi::SQLITE_OK,
+        Decision::Ignore => ffi::SQLITE_IGNORE,
+        Decision::Deny(reason) => {
+            context.set_cause(Error::new(ffi::SQLITE_AUTH, format!("not authorized: {reason}")));
+            ffi::SQLITE_DENY
+        }
+    }
+}
+
+unsafe extern "C" fn check_progress(context: *mut c_void) -> c_int {
+    // SAFETY: `open_handle` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    let statement = context.running_statement.get();
+    // SQLite also calls this handler after a statement has committed, and would then report it as
+    // interrupted.
+    // SAFETY: A non-null statement is inside `sqlite3_step`.
+    let has_finished = !statement.is_null() && unsafe { ffi::sqlite3_stmt_busy(statement) } == 0;
+    c_int::from(!has_finished && !context.check_progress())
+}
