@@ -5,6 +5,7 @@ mod cache;
 mod checkpoints;
 mod crashes;
 mod detection;
+mod differential;
 mod fencing;
 mod fixture;
 mod hazards;
