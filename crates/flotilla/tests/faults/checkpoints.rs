@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use flotilla_checker::{OperationKind, Outcome};
 use flotilla_testkit::{CacheState, Client, wait_until};
-use flotilla_teststore::{Damage, Fault, FaultEffect, KeyClass, RequestKind};
+use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use futures::{StreamExt, stream};
 
 use crate::fixture::{Fixture, build_upload_fault, configure_cluster, configure_workload};
@@ -125,44 +125,6 @@ async fn database_that_shrinks_and_grows_survives_a_kill() -> Result<()> {
     fixture.verify().await?;
     for (name, expected) in names.into_iter().zip(expected) {
         ensure!(read_fingerprint(&client, name).await? == expected, "{name} differs");
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn damaged_or_missing_layer_is_an_error_and_never_an_empty_database() -> Result<()> {
-    for damage in
-        [Some(Damage::FlipByte { offset: 200_000 }), Some(Damage::Truncate { size: 100 }), None]
-    {
-        let config = configure_cluster(1).with_node_flag("--request-timeout", "3s");
-        let mut workload = configure_workload();
-        (workload.database_count, workload.deletable_database_count) = (1, 0);
-        let mut fixture = Fixture::start_idle(config, workload).await?;
-        let (node, store) = (fixture.cluster.get_node(0), fixture.cluster.get_store().clone());
-        fixture.verify().await?;
-        // A drain leaves everything in layers.
-        node.terminate().await?;
-        let old_keys = fixture.list_keys("layers/").await?;
-        node.start(CacheState::Deleted).await?;
-        node.wait_until_healthy().await?;
-        create_items(&node.client, "items", 1000).await?;
-        node.terminate().await?;
-
-        let mut keys = fixture.list_keys("layers/").await?;
-        keys.retain(|key| !old_keys.contains(key));
-        ensure!(!keys.is_empty(), "the drain wrote no layer");
-        for key in keys {
-            match damage {
-                Some(damage) => store.damage_object(&fixture.get_bucket(), &key, damage).await?,
-                None => store.delete_object(&fixture.get_bucket(), &key).await?,
-            }
-        }
-        node.start(CacheState::Deleted).await?;
-        node.wait_until_healthy().await?;
-        let result = read_fingerprint(&node.client, "items").await;
-        let error = format!("{:#}", result.expect_err("damaged data was served"));
-        ensure!(error.contains("layers/"), "{damage:?}: the error names no object: {error}");
-        fixture.commit_to_all_databases(slice::from_ref(&node)).await?;
     }
     Ok(())
 }

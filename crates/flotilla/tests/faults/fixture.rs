@@ -15,11 +15,13 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub const DATABASE_COUNT: usize = 24;
 const OPERATIONS_PER_SECOND: u32 = 150;
 const CORES_PER_TEST: usize = 4;
+/// The tests mostly wait, so a small machine runs more of them than it has cores.
+const MIN_CONCURRENT_TESTS: usize = 4;
 
 /// Limits the number of clusters that run at once.
 static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((core_count / CORES_PER_TEST).max(2))
+    Semaphore::new((core_count / CORES_PER_TEST).max(MIN_CONCURRENT_TESTS))
 });
 
 pub fn configure_cluster(node_count: usize) -> ClusterConfig {

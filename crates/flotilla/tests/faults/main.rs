@@ -4,6 +4,7 @@
 mod cache;
 mod checkpoints;
 mod crashes;
+mod damage;
 mod detection;
 mod differential;
 mod fencing;

@@ -1,0 +1,109 @@
+//! A damaged or missing object is an error that names it, and never an empty or older database.
+
+use anyhow::{Result, ensure};
+use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX, wait_until};
+use flotilla_teststore::Damage;
+use futures::future::try_join_all;
+
+use crate::fixture::configure_cluster;
+use crate::sql::{create_items, read_fingerprint};
+
+/// `None` deletes the object.
+const ALL_DAMAGES: [Option<Damage>; 3] =
+    [Some(Damage::FlipByte { offset: 200_000 }), Some(Damage::Truncate { size: 3 }), None];
+
+/// How far the only database has been checkpointed when its node stops.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Log,
+    Segments,
+    Snapshot,
+}
+
+/// Damages every object in `directory` while no node runs, and then reads the database.
+async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>) -> Result<()> {
+    let config = configure_cluster(1)
+        .with_node_flag("--shard-count", "1")
+        .with_node_flag("--segment-period", if stage == Stage::Log { "1h" } else { "100ms" })
+        .with_node_flag("--snapshot-period", "1h")
+        .with_node_flag("--request-timeout", "3s");
+    let cluster = Cluster::start(config).await?;
+    let (node, store) = (cluster.get_node(0), cluster.get_store());
+    let bucket = cluster.get_store_endpoint("").bucket;
+    let list_keys =
+        async |directory| store.list_keys(&bucket, &format!("{STORE_PREFIX}/{directory}/")).await;
+    create_items(&node.client, "items", 1000).await?;
+    match stage {
+        Stage::Log => node.kill(),
+        Stage::Segments => {
+            let check_log = || async {
+                ensure!(list_keys("log").await?.len() <= 1, "the log has several batches");
+                Ok(())
+            };
+            wait_until("the log is collected", check_log).await?;
+            node.kill();
+        }
+        Stage::Snapshot => ensure!(node.terminate().await?.success(), "the drain failed"),
+    }
+
+    let keys = list_keys(directory).await?;
+    ensure!(!keys.is_empty(), "{directory} is empty");
+    for key in keys {
+        match damage {
+            Some(damage) => store.damage_object(&bucket, &key, damage).await?,
+            None => store.delete_object(&bucket, &key).await?,
+        }
+    }
+    node.start(CacheState::Deleted).await?;
+    let read = || async {
+        let Err(error) = read_fingerprint(&node.client, "items").await else { return Ok(None) };
+        let message = format!("{error:#}");
+        ensure!(message.contains("status 5"), "{message}");
+        Ok(Some(message))
+    };
+    let context = format!("{damage:?} of {directory}");
+    let message = wait_until(&format!("the node answers after {context}"), read).await?;
+    let message = message.unwrap_or_else(|| panic!("the database was served after {context}"));
+    let log = node.read_log();
+    let object_text = format!("object {directory}/");
+    assert!(message.contains(&object_text) || log.contains(&object_text), "{context}: {message}");
+    node.check_process()
+}
+
+async fn apply_all_damages(directory: &str, stage: Stage) -> Result<()> {
+    try_join_all(ALL_DAMAGES.map(|damage| damage_directory(directory, stage, damage)))
+        .await
+        .map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_missing_layer_is_an_error() -> Result<()> {
+    apply_all_damages("layers", Stage::Snapshot).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_missing_manifest_is_an_error() -> Result<()> {
+    apply_all_damages("shards", Stage::Snapshot).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_missing_segment_is_an_error() -> Result<()> {
+    apply_all_damages("segments", Stage::Segments).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_missing_blob_is_an_error() -> Result<()> {
+    apply_all_damages("blobs", Stage::Log).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_or_missing_node_record_is_an_error() -> Result<()> {
+    apply_all_damages("nodes", Stage::Log).await
+}
+
+/// A deleted batch at the end of a log cannot be told from one that was never uploaded.
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_log_batch_is_an_error() -> Result<()> {
+    let damages = ALL_DAMAGES.into_iter().filter(Option::is_some);
+    try_join_all(damages.map(|damage| damage_directory("log", Stage::Log, damage))).await.map(drop)
+}
