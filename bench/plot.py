@@ -76,9 +76,7 @@ def plot_latency(figure: Figure, report: Report, start_s: float, end_s: float) -
         axes.plot(times, values, marker, label=label, markersize=4, alpha=0.6)
     mark_events(axes, report)
     axes.set(xlabel="scheduled time (s)", ylabel="latency (ms)", yscale="log")
-    axes.set(
-        title=format_title(report), xlim=(times[0], times[-1] + report["bucket_s"])
-    )
+    axes.set(title=format_title(report), xlim=(times[0], times[-1] + report["bucket_s"]))
     axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,g}"))
     axes.grid(which="both", alpha=0.2)
     figure.legend(loc="outside lower center", ncols=5, fontsize="small")
