@@ -31,6 +31,10 @@ requests a second, one run each:
 Against a stub server, 30,000 commits a second took 2.4-2.6 cores, 55% of it in the kernel, with a
 lag p99 of 240 µs. The profile has no large item left in user space.
 
+One thread per 5,000 requests a second was too few. Such a thread is about 45% busy, and when the
+machine was oversubscribed (load average 71) it fell 2 s behind. The default is now 2,500, and the
+summary warns when the lag p99 exceeds 1 ms.
+
 In the first overload run the lag p99 was 1.3 s, with 15,000 connections to one node, and a new one
 for every timeout. The likely cause is the search for an ephemeral port. With a limit of 10,000 per
 node and no TIME_WAIT it was 9 ms. Both changes were made together, and the node's build differed.

@@ -121,7 +121,7 @@ pub struct RunOptions {
     /// The time after which a request counts as failed
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_period)]
     pub timeout: Duration,
-    /// Threads for commits and reads [default: one per 5,000 requests a second]
+    /// Threads for commits and reads [default: one per 2,500 requests a second]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
     /// Connections opened before the run [default: enough for a latency of 100 ms]

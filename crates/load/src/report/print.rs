@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use super::{Latencies, NodeSample, Report, ResourceSample, Verification};
 
 const RESOURCE_ROW_COUNT: usize = 6;
+const MAX_LAG_P99_MS: f64 = 1.0;
 
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter) -> Result {
@@ -121,6 +122,9 @@ impl Report {
             "== {} on {node_count} nodes for {:.0} s",
             self.scenario, self.duration_s
         )?;
+        if self.latencies.get("generator_lag").is_some_and(|lag| lag.p99_ms > MAX_LAG_P99_MS) {
+            writeln!(output, "WARNING: the generator was behind its schedule; it needs idle CPUs")?;
+        }
         let classes = self.latencies.iter().filter(|(name, _)| !name.contains('.'));
         let p99_values = classes.map(|(name, latencies)| format!("{name}={:.2}", latencies.p99_ms));
         writeln!(output, "p99_ms: {}", p99_values.collect::<Vec<_>>().join(" "))?;

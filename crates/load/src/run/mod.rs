@@ -29,7 +29,8 @@ use crate::progress::Progress;
 use crate::report::{Latencies, Report, build_report};
 use crate::scenarios::Scenario;
 
-const REQUEST_RATE_PER_THREAD: f64 = 5000.0;
+/// A request takes about 80 µs of CPU, so a thread is then idle for 80% of the time.
+const REQUEST_RATE_PER_THREAD: f64 = 2500.0;
 /// The connections opened in advance can carry the load at this latency.
 const CONNECTION_SIZING_LATENCY_S: f64 = 0.1;
 /// Once half of the 28,000 ephemeral ports are in use, `connect` on Linux scans them linearly.
