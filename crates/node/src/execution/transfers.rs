@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES};
-use flotilla_pages::{Layer, Version};
+use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
 use flotilla_shard::{NewDatabase, ShardError};
 use parking_lot::Mutex;
@@ -76,6 +76,7 @@ impl Execution {
         match self.node.runtime.run_on(Pool::Background, read).await {
             Ok(bytes) => Ok(Reply::Body(bytes.into())),
             Err(_) if !self.shard.is_serving() => Err(report_lost_transfer()),
+            Err(PageError::Timeout(_)) => Err(Failure::Moved),
             Err(error) => {
                 self.confirm_ownership().await?;
                 Err(report_storage_failure(error).into())

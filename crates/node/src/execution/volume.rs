@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use flotilla_engine::{Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
-use flotilla_pages::Version;
+use flotilla_pages::{PageError, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
@@ -89,6 +89,8 @@ impl Snapshot for ShardSnapshot {
         }
         match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
             Some(Ok(page)) => Ok(page),
+            // The request is repeated until its own timeout, like one that waits for an owner.
+            Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),
             Some(Err(error)) if self.shard.is_serving() => {
                 Err(VolumeError::Failed(error.to_string()))
             }
