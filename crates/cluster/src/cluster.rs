@@ -2,7 +2,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, ShardId};
+use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_log::Log;
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub(crate) last_ping_time: Mutex<Duration>,
     /// The sealed incarnations whose objects may still be in the store.
     pub(crate) uncollected: Mutex<Vec<IncarnationId>>,
+    pub(crate) unannounced_shards: Mutex<Vec<(ShardId, Epoch)>>,
+    pub(crate) announcement_signal: Notify,
     pub(crate) isolation_signal: Notify,
     change_signal: Notify,
 }
@@ -56,11 +58,14 @@ impl Cluster {
             health: Mutex::new(StoreHealth::new(now)),
             last_ping_time: Mutex::new(now),
             uncollected: Mutex::default(),
+            unannounced_shards: Mutex::default(),
+            announcement_signal: Notify::new(),
             isolation_signal: Notify::new(),
             change_signal: Notify::new(),
         });
         runtime.spawn(Pool::Log, cluster.clone().write_heartbeats());
         runtime.spawn(Pool::Foreground, cluster.clone().watch_successors());
+        runtime.spawn(Pool::Foreground, cluster.clone().send_announcements());
         runtime.spawn(Pool::Foreground, cluster.clone().join());
         cluster
     }

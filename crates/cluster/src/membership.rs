@@ -15,6 +15,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every interval, a node exchanges announcements with one member, which repairs lost broadcasts.
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const LISTING_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause after an announcement, for each member that it went to. Later news shares the next one.
+const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 const MIN_RECORD_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -79,14 +81,24 @@ impl Cluster {
         state.counter += 1;
     }
 
-    /// Tells this node's view and all members that this node has claimed `shards`.
-    pub fn announce_shards(self: &Arc<Self>, shards: Vec<(ShardId, Epoch)>) {
-        let announcement = self.create_announcement(shards);
-        self.record_announcement(self.own.incarnation, announcement.clone());
+    /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
+    pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
+        self.record_announcement(self.own.incarnation, self.create_announcement(shards.clone()));
         self.signal_change();
-        let cluster = self.clone();
-        let request = ControlRequest::Announce(announcement);
-        self.runtime.spawn(Pool::Foreground, async move { cluster.broadcast(request).await });
+        self.unannounced_shards.lock().extend(shards);
+        self.announcement_signal.notify_one();
+    }
+
+    pub(crate) async fn send_announcements(self: Arc<Self>) {
+        loop {
+            self.announcement_signal.notified().await;
+            let shards = std::mem::take(&mut *self.unannounced_shards.lock());
+            let request = ControlRequest::Announce(self.create_announcement(shards));
+            let cluster = self.clone();
+            self.runtime.spawn(Pool::Foreground, async move { cluster.broadcast(request).await });
+            let member_count = self.get_view().get_members().count() as u32;
+            self.runtime.sleep(ANNOUNCEMENT_INTERVAL_PER_MEMBER * member_count).await;
+        }
     }
 
     pub(crate) async fn broadcast(&self, request: ControlRequest) {

@@ -3,13 +3,17 @@
 //! Only the giving node decides, from its own view, so no coordinator is needed. The two kinds of move
 //! do not undo each other, and a load move must lower the maximum, so shards do not flap.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_cluster::Member;
 use flotilla_format::ShardId;
 use flotilla_shard::Shard;
+use futures::future::join_all;
 
 use crate::Node;
 use crate::protocol::PeerRequest;
@@ -17,7 +21,9 @@ use crate::protocol::PeerRequest;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Shard counts within this fraction of the mean are left alone.
 const COUNT_TOLERANCE: f64 = 0.06;
-const MAX_MOVES_PER_ROUND: u32 = 64;
+/// A round moves a quarter of the surplus, within this range. The first node of a cluster has all shards.
+const MOVES_PER_ROUND: RangeInclusive<u32> = 64..=2048;
+const MAX_OFFERS_PER_ROUND: usize = 16;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time constant of the moving average of load.
@@ -82,17 +88,32 @@ impl Node {
                 f64::from(count) <= mean - tolerance || has_surplus && f64::from(count) < mean;
             is_needy && count + 1 < own_count
         });
-        let surplus = own_count.saturating_sub(mean as u32).min(MAX_MOVES_PER_ROUND);
-        if peers.is_empty() || surplus == 0 {
+        let surplus = own_count.saturating_sub(mean as u32);
+        if surplus == 0 {
             return;
         }
-        // A random choice spreads the nodes that give over those that take.
-        let (peer, peer_count) = &peers[self.runtime.generate_random_u64() as usize % peers.len()];
-        let offer = PeerRequest::OfferShards(surplus.min((own_count - peer_count) / 2));
+        // Peers that lack more come first. Chance spreads the nodes that give over those that take.
+        let get_deficit = |count: u32| (mean.ceil() as u32).saturating_sub(count);
+        peers.sort_by_cached_key(|&(_, count)| {
+            Reverse(u64::from(get_deficit(count)) * (self.runtime.generate_random_u64() >> 32))
+        });
+        let move_count = (surplus / 4).clamp(*MOVES_PER_ROUND.start(), *MOVES_PER_ROUND.end());
+        let mut movable = &shards[..move_count.min(surplus) as usize];
+        let offers = peers.iter().take(MAX_OFFERS_PER_ROUND).filter_map(|(peer, peer_count)| {
+            let count = get_deficit(*peer_count).min((own_count - peer_count) / 2) as usize;
+            let group = movable.split_off(..count.min(movable.len()))?;
+            (!group.is_empty()).then(|| self.offer_shards(peer, group))
+        });
+        join_all(offers.collect::<Vec<_>>()).await;
+    }
+
+    /// Moves as many of `shards` as `peer` takes.
+    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: &[Arc<Shard>]) {
+        let offer = PeerRequest::OfferShards(shards.len() as u32);
         let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
         if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-            let moves =
-                shards.into_iter().take(count as usize).map(|shard| (shard, Some(peer.clone())));
+            let accepted = shards.iter().take(count as usize);
+            let moves = accepted.map(|shard| (shard.clone(), Some(peer.clone())));
             self.move_shards(moves.collect()).await;
         }
     }

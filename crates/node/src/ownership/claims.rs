@@ -19,6 +19,8 @@ const CLAIM_DELAY_PER_RANK: Duration = Duration::from_secs(1);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the sweeps that a stream of announcements causes.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
+/// A sweep ranks every orphan, so with many of them sweeps are less frequent.
+const SWEEP_INTERVAL_PER_ORPHAN: Duration = Duration::from_micros(5);
 /// How long the error of a failed claim is reported before the claim is repeated.
 const FAILURE_RETENTION: Duration = Duration::from_secs(2);
 /// Bounds the segment bytes that are in memory at once.
@@ -38,8 +40,11 @@ impl Node {
                     view.get_orphans().keys().all(|shard| failures.contains_key(shard));
                 self.ownership.has_known_all_owners.store(is_complete, Ordering::Relaxed);
             }
+            let orphan_count = self.cluster.get_view().get_orphans().len() as u32;
             change.await;
-            self.runtime.sleep(MIN_SWEEP_INTERVAL).await;
+            self.runtime
+                .sleep(MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_ORPHAN * orphan_count))
+                .await;
         }
     }
 
@@ -132,6 +137,8 @@ impl Node {
                     self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
                 }
                 ClaimOutcome::Failed(error) => {
+                    // An object may be missing only because this node is fenced and has a successor.
+                    self.context.log.confirm_read(self.context.log.begin_read()).await;
                     tracing::error!(shard = %id, %error, "cannot load a shard");
                     metrics::counter!("flotilla_claim_errors_total").increment(1);
                     let error = report_storage_failure(format!("cannot load shard {id}: {error}"));
