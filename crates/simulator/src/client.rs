@@ -6,13 +6,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_checker::{Action, Client, OperationKind, Outcome, Request, Response};
-use flotilla_node::{Credential, Operation, Reply};
+use flotilla_node::{Credential, NodeError, Operation, Reply};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::Cluster;
 use crate::executor::{self, random, sleep};
 use crate::machine::ConnectionError;
 
+pub const UNKNOWN_CODE: &str = "OUTCOME_UNKNOWN";
 const ONE_WAY_LATENCY: std::ops::Range<Duration> =
     Duration::from_micros(50)..Duration::from_micros(1000);
 
@@ -23,6 +24,10 @@ pub enum Target {
     Any,
     /// Any machine with a process, except this one.
     AnyExcept(usize),
+    /// Any machine that a load balancer's health check would accept, except this one.
+    Ready {
+        except: usize,
+    },
     Only(usize),
 }
 
@@ -48,13 +53,16 @@ impl Client for ChannelClient {
 
 impl Cluster {
     pub fn create_client(self: &Rc<Self>, target: Target) -> impl Client + use<> {
-        let (sender, mut receiver) = mpsc::unbounded_channel::<(_, oneshot::Sender<_>)>();
+        let (sender, mut receiver) = mpsc::unbounded_channel::<(Request, oneshot::Sender<_>)>();
         let cluster = self.clone();
         executor::spawn(async move {
             while let Some((request, response_sender)) = receiver.recv().await {
                 let cluster = cluster.clone();
                 executor::spawn(async move {
-                    drop(response_sender.send(cluster.send_request(target, request).await));
+                    let selector = request.node_selector;
+                    let result =
+                        cluster.send_request(target, selector, convert_request(request)).await;
+                    drop(response_sender.send(convert_result(result)));
                 });
             }
         });
@@ -91,16 +99,23 @@ impl Cluster {
         }))
     }
 
-    async fn send_request(&self, target: Target, request: Request) -> Response {
+    /// Sends `request` to the machine that `selector` picks among those of `target`.
+    pub async fn send_request(
+        &self,
+        target: Target,
+        selector: usize,
+        request: flotilla_node::Request,
+    ) -> Result<Reply, NodeError> {
         let mut machines = self.get_running_machines();
         machines.retain(|machine| match target {
             Target::Any => true,
             Target::AnyExcept(index) => machine.index != index,
+            Target::Ready { except } => machine.index != except && machine.is_ready(),
             Target::Only(index) => machine.index == index,
         });
         sleep(random::generate_duration(ONE_WAY_LATENCY)).await;
-        let Some(index) = request.node_selector.checked_rem(machines.len()) else {
-            return Response::from_connect_error("no node is running");
+        let Some(index) = selector.checked_rem(machines.len()) else {
+            return Err(NodeError::new(0, "NOT_SENT", "no node is running"));
         };
         let machine = &machines[index];
         let request_id = random::generate_u64() as u32;
@@ -109,28 +124,36 @@ impl Cluster {
             machine.index,
             format!("{request:?}")
         );
-        let request = convert_request(request);
         let exchange = machine.send_request(async move |node| node.execute(request).await);
-        let response = match executor::run_with_timeout(self.config.client_timeout, exchange).await
-        {
-            Some(Ok(Ok(Reply::Body(body)))) => Response::Success(body),
-            Some(Ok(Ok(_))) => Response::Success(Bytes::new()),
-            Some(Ok(Err(error))) => Response::from_error(error.status, &error.code, &error.message),
-            Some(Err(ConnectionError::Refused)) => Response::from_connect_error("refused"),
-            Some(Err(ConnectionError::Reset)) => create_unknown_response("CONNECTION_RESET"),
-            None => create_unknown_response("CLIENT_TIMEOUT"),
+        let result = match executor::run_with_timeout(self.client_timeout.get(), exchange).await {
+            Some(Ok(result)) => result,
+            Some(Err(ConnectionError::Refused)) => Err(NodeError::new(0, "NOT_SENT", "refused")),
+            Some(Err(ConnectionError::Reset)) => Err(NodeError::new(0, UNKNOWN_CODE, "reset")),
+            None => Err(NodeError::new(0, UNKNOWN_CODE, "the client timed out")),
         };
-        tracing::debug!("response {request_id:08x}: {:.300}", format!("{response:?}"));
-        if let Response::Success(body) = &response {
-            executor::record_event(body);
+        tracing::debug!("response {request_id:08x}: {:.300}", format!("{result:?}"));
+        match &result {
+            Ok(Reply::Body(body)) => executor::record_event(body),
+            Err(error) if error.status == 500 => drop(self.first_server_error.set(error.clone())),
+            _ => {}
         }
         sleep(random::generate_duration(ONE_WAY_LATENCY)).await;
-        response
+        result
     }
 }
 
-fn create_unknown_response(message: &str) -> Response {
-    Response::Unknown { message: message.to_owned() }
+pub fn create_request(database: &str, operation: Operation, body: Bytes) -> flotilla_node::Request {
+    let database = database.parse().expect("the simulator's database names are valid");
+    let credential = Credential::Admin;
+    flotilla_node::Request { database, credential, idempotency_key: None, operation, body }
+}
+
+fn convert_result(result: Result<Reply, NodeError>) -> Response {
+    match result {
+        Ok(Reply::Body(body)) => Response::Success(body),
+        Ok(_) => Response::Success(Bytes::new()),
+        Err(error) => Response::from_error(error.status, &error.code, &error.message),
+    }
 }
 
 fn convert_request(request: Request) -> flotilla_node::Request {
@@ -139,7 +162,5 @@ fn convert_request(request: Request) -> flotilla_node::Request {
         Action::Delete => (Operation::Delete, Bytes::new(), None),
         Action::Pipeline { body, idempotency_key } => (Operation::Pipeline, body, idempotency_key),
     };
-    let database = request.database.parse().expect("the workload's database names are valid");
-    let credential = Credential::Admin;
-    flotilla_node::Request { database, credential, idempotency_key, operation, body }
+    flotilla_node::Request { idempotency_key, ..create_request(&request.database, operation, body) }
 }

@@ -1,22 +1,24 @@
 //! The machines, store, network and checked workload of one run.
 
-use std::cell::RefCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_checker::{Workload, WorkloadConfig};
+use flotilla_checker::{Workload, WorkloadConfig, get_database_name};
 use flotilla_format::keys::{format_manifest_key, format_node_key};
-use flotilla_format::{IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
-use flotilla_node::NodeConfig;
+use flotilla_format::{DatabaseName, IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_node::{NodeConfig, NodeError};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
+use crate::copies::DatabaseCopy;
 use crate::environment::{Effect, Interception, Network, Phase, Store, StoreRequest};
 use crate::executor::{random, wait_until};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
 
+pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -25,8 +27,6 @@ pub struct ClusterConfig {
     pub shard_count: u32,
     pub node: NodeConfig,
     pub workload: WorkloadConfig,
-    /// How long a client waits for a response.
-    pub client_timeout: Duration,
 }
 
 impl ClusterConfig {
@@ -38,7 +38,7 @@ impl ClusterConfig {
             ..WorkloadConfig::new(random::generate_u64(), database_count)
         };
         let node = NodeConfig::new(String::new());
-        Self { machine_count, shard_count, node, workload, client_timeout: Duration::from_secs(90) }
+        Self { machine_count, shard_count, node, workload }
     }
 }
 
@@ -48,6 +48,11 @@ pub struct Cluster {
     pub network: Arc<Network>,
     pub machines: Vec<Rc<Machine>>,
     pub workload: Workload,
+    /// How long a client waits for a response.
+    pub client_timeout: Cell<Duration>,
+    pub copies: RefCell<Vec<DatabaseCopy>>,
+    /// No fault damages the store, so no client may get status 500.
+    pub first_server_error: OnceCell<NodeError>,
     pending_operations: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
 }
 
@@ -68,6 +73,9 @@ impl Cluster {
             network,
             machines,
             workload,
+            client_timeout: Cell::new(DEFAULT_CLIENT_TIMEOUT),
+            copies: RefCell::default(),
+            first_server_error: OnceCell::new(),
             pending_operations: RefCell::default(),
         })
     }
@@ -128,6 +136,11 @@ impl Cluster {
     /// Cuts the machine from all its peers, in both directions.
     pub fn cut_from_peers(&self, machine: usize) -> Vec<Interception> {
         self.cut_links(Effect::Hold, move |source, target| source == machine || target == machine)
+    }
+
+    pub fn get_shard(&self, database: usize) -> ShardId {
+        let name: DatabaseName = get_database_name(database).parse().expect("the name is valid");
+        name.get_shard(self.config.shard_count)
     }
 
     pub fn read_manifest(&self, shard: ShardId) -> Option<Manifest> {

@@ -3,12 +3,14 @@
 
 mod client;
 mod cluster;
+mod copies;
 mod environment;
 mod executor;
 mod failure;
 mod faults;
 mod machine;
 mod runner;
+mod scale;
 mod scenarios;
 mod statistics;
 mod verification;
@@ -16,5 +18,6 @@ mod verification;
 pub use executor::get_log_prefix;
 pub use failure::Failure;
 pub use runner::{Experiment, SeedResult, Summary};
+pub use scale::{PhaseReport, measure_scale};
 pub use scenarios::Scenario;
 pub use statistics::Statistics;

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
@@ -25,6 +25,7 @@ pub struct Machine {
     store: Arc<Store>,
     network: Arc<Network>,
     process: RefCell<Option<Rc<NodeProcess>>>,
+    killed_platforms: RefCell<Vec<Weak<SimulatedPlatform>>>,
 }
 
 pub struct NodeProcess {
@@ -54,8 +55,8 @@ impl Machine {
         network: Arc<Network>,
     ) -> Self {
         let config = NodeConfig { peer_address: Network::format_address(index), ..config }.into();
-        let (disk, process) = Default::default();
-        Self { index, disk, config, shard_count, store, network, process }
+        let (disk, process, killed_platforms) = Default::default();
+        Self { index, disk, config, shard_count, store, network, process, killed_platforms }
     }
 
     pub fn get_process(&self) -> Option<Rc<NodeProcess>> {
@@ -96,6 +97,11 @@ impl Machine {
         self.network.set_listener(self.index, None);
         process.id.kill();
         process.runtime.cancel();
+        self.killed_platforms.borrow_mut().push(Arc::downgrade(&process.platform));
+    }
+
+    pub fn has_leaked_state(&self) -> bool {
+        self.killed_platforms.borrow().iter().any(|platform| platform.strong_count() > 0)
     }
 
     /// Drains the node and ends the process, as SIGTERM does. Returns early if it is killed.

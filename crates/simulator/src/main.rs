@@ -5,10 +5,13 @@ use std::time::Instant;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Parser};
 use flotilla_runtime::mutation::Mutation;
-use flotilla_simulator::{Experiment, Scenario, get_log_prefix};
+use flotilla_simulator::{Experiment, PhaseReport, Scenario, get_log_prefix, measure_scale};
 use strum::VariantNames;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 10_000;
 
@@ -39,6 +42,18 @@ enum Command {
         #[arg(long, default_value = "info")]
         log: String,
     },
+    /// Takes a large cluster through joins and failures, and prints each phase's time and requests.
+    Scale {
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(6..=5000))]
+        nodes: u32,
+        #[arg(long, default_value_t = 6554, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
+        shards: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// A log filter.
+        #[arg(long, default_value = "error")]
+        log: String,
+    },
 }
 
 #[derive(Args)]
@@ -64,6 +79,12 @@ fn main() -> ExitCode {
             run_seeds(experiment.into(), seeds, threads.map_or(1, NonZeroUsize::get), max_failures)
         }
         Command::Replay { seed, experiment, log } => replay_seed(experiment.into(), seed, &log),
+        Command::Scale { nodes, shards, seed, log } => {
+            start_logging(&log);
+            println!("{}", PhaseReport::HEADER);
+            let result = measure_scale(seed, nodes as usize, shards, |phase| println!("{phase}"));
+            result.inspect_err(|failure| println!("failed: {failure}")).is_ok()
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -96,7 +117,7 @@ fn run_seeds(
     summary.failures.is_empty()
 }
 
-fn replay_seed(experiment: Experiment, seed: u64, log_filter: &str) -> bool {
+fn start_logging(log_filter: &str) {
     let write_prefix: fn(&mut Writer<'_>) -> std::fmt::Result =
         |writer| writer.write_str(&get_log_prefix().unwrap_or_default());
     tracing_subscriber::fmt()
@@ -106,6 +127,10 @@ fn replay_seed(experiment: Experiment, seed: u64, log_filter: &str) -> bool {
         .with_target(false)
         .log_internal_errors(false)
         .init();
+}
+
+fn replay_seed(experiment: Experiment, seed: u64, log_filter: &str) -> bool {
+    start_logging(log_filter);
     let result = experiment.run_seed(seed);
     let verdict = result.failure.as_ref().map_or("passed".to_owned(), |f| format!("failed: {f}"));
     println!("seed {seed} (trace {:016x}) {verdict}", result.trace_hash);

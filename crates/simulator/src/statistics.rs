@@ -21,6 +21,11 @@ impl Statistics {
         self.0.get(name).copied().unwrap_or(0)
     }
 
+    /// Returns the total of the events whose names start with `prefix`.
+    pub fn sum_counts(&self, prefix: &str) -> u64 {
+        self.0.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, count)| count).sum()
+    }
+
     pub fn add_count(&mut self, name: &str, count: u64) {
         match self.0.get_mut(name) {
             Some(total) => *total += count,

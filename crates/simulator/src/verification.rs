@@ -8,7 +8,7 @@ use flotilla_node::NodeConfig;
 use futures::future::{join_all, try_join_all};
 
 use crate::client::Target;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DEFAULT_CLIENT_TIMEOUT};
 use crate::environment::{NetworkProfile, StoreProfile};
 use crate::executor::{self, random, sleep};
 use crate::failure::{Failure, require};
@@ -39,7 +39,23 @@ impl Cluster {
         let restart =
             self.start_machines(random::generate_integer(0..self.machines.len()).min(2) + 1).await;
         self.workload.read_back(&self.create_client(Target::Any)).await;
-        self.check_history().and(recovery).and(restart)
+        let copies = self.copies.take();
+        let copy_checks = try_join_all(copies.iter().map(|copy| self.check_copy(copy))).await;
+        self.check_history().and(recovery).and(restart).and(copy_checks)?;
+        if let Some(error) = self.first_server_error.get() {
+            return Err(format!("a client got {error:?}").into());
+        }
+        self.check_for_leaks()
+    }
+
+    /// Most of a node's state refers to its platform, so a reference cycle keeps that alive.
+    fn check_for_leaks(&self) -> Result<(), Failure> {
+        self.machines.iter().try_for_each(|machine| {
+            machine.kill();
+            require(!machine.has_leaked_state(), || {
+                format!("the state of a killed process of node-{} was not freed", machine.index)
+            })
+        })
     }
 
     fn stop_background_faults(&self) {
@@ -47,6 +63,7 @@ impl Cluster {
         *self.store.profile.lock() = StoreProfile { latency, ..StoreProfile::default() };
         *self.network.profile.lock() = NetworkProfile::default();
         executor::set_preemption_probability(0.0);
+        self.client_timeout.set(DEFAULT_CLIENT_TIMEOUT);
     }
 
     /// Requires that every database accepts a write, and every running node answers a read.
@@ -82,7 +99,7 @@ impl Cluster {
         try_join_all(probes).await.map(drop)
     }
 
-    fn check_history(&self) -> Result<(), Failure> {
+    pub fn check_history(&self) -> Result<(), Failure> {
         let report = self.workload.check();
         tracing::info!("{report}");
         count_events("commit.acknowledged", report.acknowledged_commit_count);

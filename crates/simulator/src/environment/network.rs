@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use super::interception::{Interceptor, Phase};
 use crate::executor::{self, ProcessId, random, sleep};
-use crate::statistics::count_event;
+use crate::statistics::{count_event, count_events};
 
 const ONE_WAY_LATENCY: std::ops::Range<Duration> =
     Duration::from_micros(50)..Duration::from_micros(500);
@@ -88,7 +88,7 @@ impl Network {
                 let (sender, receiver) = oneshot::channel();
                 process
                     .spawn(async move { drop(sender.send(handler.handle_message(message).await)) });
-                receiver.await.map_err(|_| create_reset_error())
+                receiver.await.inspect(count_bytes).map_err(|_| create_reset_error())
             }
         };
         if !self.transmit_message(Phase::Response, &request).await {
@@ -96,6 +96,10 @@ impl Network {
         }
         reply
     }
+}
+
+fn count_bytes(message: &Message) {
+    count_events("peer.bytes", (message.header.len() + message.body.len()) as u64);
 }
 
 fn create_reset_error() -> TransportError {
@@ -119,7 +123,12 @@ impl Transport for Connection {
         if self.process.is_killed() {
             return Err(create_reset_error());
         }
-        count_event(if lane == Lane::Control { "peer.control" } else { "peer.data" });
+        count_event(if lane == Lane::Control {
+            "peer.request.control"
+        } else {
+            "peer.request.data"
+        });
+        count_bytes(&message);
         executor::record_event((address, &message.header, &message.body));
         let request =
             PeerRequest { source: self.machine, target: Network::parse_address(address), lane };

@@ -35,6 +35,10 @@ impl Timers {
     pub fn create_sleep(&mut self, process: ProcessId, clock: &Clock, deadline: Duration) -> Sleep {
         let expiry_time = clock.get_time_of_reading(deadline);
         let timer = Timer { process, deadline, expiry_time, has_expired: false, waker: None };
+        if self.queue.len() > 2 * self.timers.len() + 64 {
+            // Most timeouts are dropped long before they expire.
+            self.queue.retain(|Reverse((_, key))| self.timers.contains_key(*key));
+        }
         let key = self.timers.insert(timer);
         self.queue.extend(expiry_time.map(|time| Reverse((time, key))));
         Sleep(key)

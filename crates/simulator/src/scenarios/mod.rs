@@ -6,6 +6,8 @@ mod hazards;
 mod random_faults;
 mod script;
 
+pub(crate) use script::require_success;
+
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -25,6 +25,9 @@ pub async fn run_random_faults() -> Result<(), Failure> {
     let spare_count = random::generate_integer(0..cluster.machines.len().min(2));
     cluster.machines[spare_count..].iter().for_each(|machine| machine.start());
     cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    if random::generate_bool(0.4) {
+        cluster.client_timeout.set(choose_duration(&[50, 2000]));
+    }
 
     let mut faults = Fault::VARIANTS.to_vec();
     random::shuffle_items(&mut faults);
@@ -41,12 +44,16 @@ pub async fn run_random_faults() -> Result<(), Failure> {
 }
 
 async fn start_bursts(cluster: &Rc<Cluster>) {
-    for _ in 0..BURST_COUNT {
+    let copy_probability = choose_item(&[0.0, 0.3]);
+    for index in 0..BURST_COUNT {
         let max_gap = 2 * FAULT_PHASE_DURATION / BURST_COUNT;
         sleep(random::generate_duration(Duration::ZERO..max_gap)).await;
         let duration = random::generate_log_uniform_duration(1..256);
         let burst = cluster.run_burst(Target::Any, random::generate_integer(1..10), duration);
         cluster.add_pending_operations(burst);
+        if random::generate_bool(copy_probability) {
+            cluster.start_copy(format!("copy-{index}"));
+        }
     }
 }
 
@@ -72,7 +79,6 @@ fn draw_cluster_config() -> ClusterConfig {
         request_timeout: choose_duration(&[short_timeout_ms, 60_000]),
         ..config.node
     };
-    config.client_timeout = choose_duration(&[2 * short_timeout_ms, 90_000]);
     for (_, weight) in &mut config.workload.mix {
         *weight *= choose_item(&[1, 1, 4]);
     }

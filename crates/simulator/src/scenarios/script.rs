@@ -3,9 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::{OperationKind, Outcome, get_database_name};
+use flotilla_checker::{OperationKind, Outcome};
+use flotilla_format::IncarnationId;
 use flotilla_format::keys::{format_heartbeat_key, format_node_key};
-use flotilla_format::{DatabaseName, IncarnationId};
 use futures::future::join_all;
 
 use crate::client::Target;
@@ -44,8 +44,7 @@ pub struct Owner {
 
 impl Cluster {
     pub(super) fn find_owner(&self, database: usize) -> Result<Owner, Failure> {
-        let name: DatabaseName = get_database_name(database).parse().expect("the name is valid");
-        let manifest = self.read_manifest(name.get_shard(self.config.shard_count));
+        let manifest = self.read_manifest(self.get_shard(database));
         let owner = manifest.and_then(|manifest| {
             let incarnation = manifest.owner?;
             let index = Network::parse_address(&self.read_node_record(incarnation)?.peer_address);
@@ -64,10 +63,7 @@ impl Cluster {
         join_all(databases.map(|database| self.run_operation(target, kind, database)))
     }
 
-    pub(super) async fn write_all_databases(
-        self: &Rc<Self>,
-        target: Target,
-    ) -> Result<(), Failure> {
+    pub async fn write_all_databases(self: &Rc<Self>, target: Target) -> Result<(), Failure> {
         require_success("a write", self.run_on_all_databases(target, OperationKind::Write).await)
     }
 
