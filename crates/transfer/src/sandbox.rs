@@ -14,7 +14,8 @@ use crate::TransferError;
 pub type Supervisor = Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>;
 
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
-const CACHE_KIB: i32 = 16 << 10;
+/// Holds the indexes of a typical 1 GB database, which the integrity check probes at random.
+const CACHE_KIB: i32 = 64 << 10;
 const MAX_HEAP_BYTES: usize = 256 << 20;
 
 /// Returns a supervisor for the command line, where the user's own input needs no limits.

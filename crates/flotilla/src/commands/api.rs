@@ -62,7 +62,12 @@ impl ApiClient {
         let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
             .context("the token has an invalid character")?;
         authorization.set_sensitive(true);
-        let http = reqwest::Client::builder()
+        let mut builder = reqwest::Client::builder();
+        if arguments.url.scheme() == "http" {
+            // Loading the system's certificates takes longer than most commands.
+            builder = builder.tls_certs_only([]);
+        }
+        let http = builder
             .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
             .connect_timeout(CONNECT_TIMEOUT)
             .redirect(reqwest::redirect::Policy::none())

@@ -26,6 +26,7 @@ pub enum Format {
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
+    /// Name of the database
     pub name: DatabaseName,
 
     /// File to create, which appears only once it is complete, or - for standard output
