@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, DatabaseInfo, TokenScope};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::build_token_error;
 use crate::error::ApiError;
@@ -29,11 +29,12 @@ pub struct Claims {
     access: Option<Access>,
     #[serde(rename = "p", skip_serializing)]
     permissions: Option<Permissions>,
-    #[serde(rename = "iat")]
+    #[serde(rename = "iat", serialize_with = "serialize_seconds")]
     issue_time: Option<f64>,
     #[serde(rename = "nbf", skip_serializing)]
     start_time: Option<f64>,
     #[serde(rename = "exp", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "serialize_seconds")]
     expiry_time: Option<f64>,
     #[serde(rename = "dbid")]
     database_id: Option<String>,
@@ -41,7 +42,12 @@ pub struct Claims {
     token_generation: Option<u32>,
 }
 
-#[derive(Default, Deserialize)]
+/// Some JWT libraries read only integers.
+fn serialize_seconds<S: Serializer>(time: &Option<f64>, serializer: S) -> Result<S::Ok, S::Error> {
+    time.map(|seconds| seconds as u64).serialize(serializer)
+}
+
+#[derive(Deserialize)]
 struct Permissions {
     ro: Option<DatabaseList>,
     rw: Option<DatabaseList>,
@@ -76,7 +82,7 @@ impl Claims {
         Self {
             database: Some(database.name.to_string()),
             access: Some(access),
-            issue_time: Some(unix_time.as_secs_f64().floor()),
+            issue_time: Some(unix_time.as_secs_f64()),
             expiry_time: lifetime.map(|time| unix_time.saturating_add(time).as_secs_f64().ceil()),
             database_id: Some(database.id.to_string()),
             token_generation: Some(database.token_generation),

@@ -12,10 +12,9 @@ use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use crate::body::RequestBuffer;
 use crate::error::ApiError;
-use crate::limits::{IDLE_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout};
+use crate::limits::{CHUNK_BYTES, IDLE_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout};
 
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
-const UNMASK_BLOCK_BYTES: usize = 4 << 10;
 
 /// Why a socket is closed.
 #[derive(Debug)]
@@ -137,9 +136,9 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
         mask: [u8; 4],
         start_time: Instant,
     ) -> io::Result<()> {
-        let mut block = vec![0; length.min(UNMASK_BLOCK_BYTES)];
-        for offset in (0..length).step_by(UNMASK_BLOCK_BYTES) {
-            let block = &mut block[..(length - offset).min(UNMASK_BLOCK_BYTES)];
+        let mut block = vec![0; length.min(CHUNK_BYTES)];
+        for offset in (0..length).step_by(CHUNK_BYTES) {
+            let block = &mut block[..(length - offset).min(CHUNK_BYTES)];
             let deadline = start_time + get_transfer_timeout(buffer.get_length());
             run_before(deadline, self.input.read_exact(block)).await?;
             apply_mask(block, mask);

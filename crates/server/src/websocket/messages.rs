@@ -19,43 +19,23 @@ pub enum ClientMessage {
 
 #[derive(Debug, PartialEq)]
 pub enum SocketRequest {
-    OpenStream {
-        stream_id: i32,
-    },
-    CloseStream {
-        stream_id: i32,
-    },
-    /// A request that a pipeline accepts unchanged.
-    Sql {
-        stream_id: i32,
-        source: SqlSource,
-    },
-    /// `source` is the batch.
-    OpenCursor {
-        stream_id: i32,
-        cursor_id: i32,
-        source: SqlSource,
-    },
-    FetchCursor {
-        cursor_id: i32,
-        max_count: u32,
-    },
-    CloseCursor {
-        cursor_id: i32,
-    },
-    StoreSql {
-        sql_id: i32,
-        sql_json: Range<usize>,
-    },
-    CloseSql {
-        sql_id: i32,
-    },
+    OpenStream { stream_id: i32 },
+    CloseStream { stream_id: i32 },
+    Sql { stream_id: i32, source: SqlSource },
+    OpenCursor { stream_id: i32, cursor_id: i32, source: SqlSource },
+    FetchCursor { cursor_id: i32, max_count: u32 },
+    CloseCursor { cursor_id: i32 },
+    StoreSql { sql_id: i32, sql_json: Range<usize> },
+    CloseSql { sql_id: i32 },
 }
 
-/// A JSON value in the message, and the stored SQL texts that it refers to.
+/// A request of a pipeline.
 #[derive(Debug, PartialEq)]
 pub struct SqlSource {
-    pub json: Range<usize>,
+    pub request_type: &'static str,
+    /// Field names, with the positions of their JSON values in the message.
+    pub fields: Vec<(&'static str, Range<usize>)>,
+    /// The stored SQL texts that the request refers to.
     pub sql_ids: BTreeSet<i32>,
 }
 
@@ -65,7 +45,7 @@ struct MessageFields<'a> {
     jwt: Option<String>,
     request_id: Option<i32>,
     #[serde(borrow)]
-    request: Option<&'a RawValue>,
+    request: Option<RequestFields<'a>>,
 }
 
 #[derive(Deserialize)]
@@ -81,8 +61,10 @@ struct RequestFields<'a> {
     stream_id: Option<i32>,
     cursor_id: Option<i32>,
     max_count: Option<u32>,
-    sql_id: Option<i32>,
-    stmt: Option<StatementFields>,
+    #[serde(borrow)]
+    sql_id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    stmt: Option<&'a RawValue>,
     #[serde(borrow)]
     sql: Option<&'a RawValue>,
     #[serde(borrow)]
@@ -131,41 +113,75 @@ fn locate_value(message: &[u8], value: &RawValue) -> Range<usize> {
     start..start + value.get().len()
 }
 
-pub fn parse_message(message: &[u8]) -> Result<ClientMessage, Error> {
+/// Finding the references to stored SQL takes a second pass, which `has_stored_sql` enables.
+pub fn parse_message(message: &[u8], has_stored_sql: bool) -> Result<ClientMessage, Error> {
     let fields: MessageFields = serde_json::from_slice(message)?;
     Ok(match fields.r#type {
         MessageType::Hello => ClientMessage::Hello { token: fields.jwt.unwrap_or_default() },
         MessageType::Request => ClientMessage::Request {
             request_id: require_field(fields.request_id, "request_id")?,
-            request: parse_request(message, require_field(fields.request, "request")?)?,
+            request: parse_request(
+                message,
+                require_field(fields.request, "request")?,
+                has_stored_sql,
+            )?,
         },
     })
 }
 
-fn parse_request(message: &[u8], request: &RawValue) -> Result<SocketRequest, Error> {
+impl RequestFields<'_> {
+    fn parse_sql_id(&self) -> Result<Option<i32>, Error> {
+        self.sql_id.map(|sql_id| serde_json::from_str(sql_id.get())).transpose()
+    }
+
+    fn find_sql_ids(&self) -> Result<BTreeSet<i32>, Error> {
+        let mut statements = Vec::new();
+        if let Some(statement) = self.stmt {
+            statements.push(serde_json::from_str::<StatementFields>(statement.get())?);
+        }
+        if let Some(batch) = self.batch {
+            let BatchFields { steps } = serde_json::from_str(batch.get())?;
+            statements.extend(steps.into_iter().map(|step| step.stmt));
+        }
+        let sql_ids = statements.into_iter().filter_map(|statement| statement.sql_id);
+        Ok(sql_ids.chain(self.parse_sql_id()?).collect())
+    }
+}
+
+fn parse_request(
+    message: &[u8],
+    fields: RequestFields,
+    has_stored_sql: bool,
+) -> Result<SocketRequest, Error> {
     use RequestType::*;
 
-    let fields: RequestFields = serde_json::from_str(request.get())?;
     let get_stream_id = || require_field(fields.stream_id, "stream_id");
     let get_cursor_id = || require_field(fields.cursor_id, "cursor_id");
-    let get_sql_id = || require_field(fields.sql_id, "sql_id");
-    let build_source = |value| -> Result<SqlSource, Error> {
-        let batch = fields.batch.map(|batch| serde_json::from_str::<BatchFields>(batch.get()));
-        let steps = batch.transpose()?.map(|batch| batch.steps).unwrap_or_default();
-        let statements = steps.iter().map(|step| &step.stmt).chain(&fields.stmt);
-        let sql_ids = statements.filter_map(|statement| statement.sql_id).chain(fields.sql_id);
-        Ok(SqlSource { json: locate_value(message, value), sql_ids: sql_ids.collect() })
+    let get_sql_id = || require_field(fields.parse_sql_id()?, "sql_id");
+    let build_source = |request_type| -> Result<SqlSource, Error> {
+        let RequestFields { stmt, batch, sql, sql_id, .. } = fields;
+        let values = [("stmt", stmt), ("batch", batch), ("sql", sql), ("sql_id", sql_id)];
+        let locate_field =
+            |(name, value): (_, Option<_>)| Some((name, locate_value(message, value?)));
+        let sql_ids = if has_stored_sql { fields.find_sql_ids()? } else { BTreeSet::new() };
+        let fields = values.into_iter().filter_map(locate_field).collect();
+        Ok(SqlSource { request_type, fields, sql_ids })
+    };
+    let build_sql_request = |request_type| -> Result<SocketRequest, Error> {
+        Ok(SocketRequest::Sql { stream_id: get_stream_id()?, source: build_source(request_type)? })
     };
     Ok(match fields.r#type {
         OpenStream => SocketRequest::OpenStream { stream_id: get_stream_id()? },
         CloseStream => SocketRequest::CloseStream { stream_id: get_stream_id()? },
-        Execute | Batch | Sequence | Describe | GetAutocommit => {
-            SocketRequest::Sql { stream_id: get_stream_id()?, source: build_source(request)? }
-        }
+        Execute => build_sql_request("execute")?,
+        Batch => build_sql_request("batch")?,
+        Sequence => build_sql_request("sequence")?,
+        Describe => build_sql_request("describe")?,
+        GetAutocommit => build_sql_request("get_autocommit")?,
         OpenCursor => SocketRequest::OpenCursor {
             stream_id: get_stream_id()?,
             cursor_id: get_cursor_id()?,
-            source: build_source(require_field(fields.batch, "batch")?)?,
+            source: build_source("batch")?,
         },
         FetchCursor => SocketRequest::FetchCursor {
             cursor_id: get_cursor_id()?,

@@ -3,19 +3,16 @@
 //! Stored SQL belongs to the socket, but the owner knows only streams. So each pipeline stores the
 //! texts that its request refers to, and closes them again.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::messages::ErrorJson;
+use super::messages::{ErrorJson, SqlSource};
 use crate::budget::Reservation;
 
 pub struct SqlWork {
     pub message: Vec<u8>,
-    /// The position in `message` of the request, or of the batch if `is_cursor`.
-    pub json: Range<usize>,
+    pub source: SqlSource,
     pub is_cursor: bool,
     /// Ids, with their texts as JSON strings.
     pub stored_sql: Vec<(i32, Bytes)>,
@@ -28,7 +25,7 @@ impl SqlWork {
     }
 
     pub fn encode_pipeline(&self, baton: Option<&RawValue>, closes_stream: bool) -> Vec<u8> {
-        let capacity = self.json.len() + self.get_stored_bytes() + 100 * self.stored_sql.len();
+        let capacity = self.message.len() + self.get_stored_bytes() + 100 * self.stored_sql.len();
         let mut body = Vec::with_capacity(capacity + 256);
         let baton = baton.map_or("null", RawValue::get);
         body.extend(format!(r#"{{"baton":{baton},"requests":["#).bytes());
@@ -37,11 +34,12 @@ impl SqlWork {
             body.extend_from_slice(sql);
             body.extend(b"},");
         }
-        let (prefix, suffix) =
-            if self.is_cursor { (r#"{"type":"batch","batch":"#, "}") } else { ("", "") };
-        for part in [prefix.as_bytes(), &self.message[self.json.clone()], suffix.as_bytes()] {
-            body.extend_from_slice(part);
+        body.extend(format!(r#"{{"type":"{}""#, self.source.request_type).bytes());
+        for (name, range) in &self.source.fields {
+            body.extend(format!(r#","{name}":"#).bytes());
+            body.extend_from_slice(&self.message[range.clone()]);
         }
+        body.push(b'}');
         if closes_stream {
             body.extend(br#",{"type":"close"}"#);
         } else {

@@ -91,9 +91,9 @@ impl Session {
         }
         let slot = self.outbox.reserve_slot().await;
         let (bytes, reservation) = buffer.into_parts();
-        let byte_count = bytes.len();
-        let (content, bytes) =
-            self.context.process_bytes(byte_count, move || (parse_message(&bytes), bytes)).await;
+        let (byte_count, has_stored_sql) = (bytes.len(), !self.stored_sql.is_empty());
+        let parse = move || (parse_message(&bytes, has_stored_sql), bytes);
+        let (content, bytes) = self.context.process_bytes(byte_count, parse).await;
         let content = content.map_err(|error| {
             Closure::new(CloseCode::Invalid, format!("the message is invalid: {error}"))
         })?;
@@ -212,7 +212,7 @@ impl Session {
         let work = Box::new(SqlWork {
             stored_sql: stored_sql.map(|(id, sql)| (*id, sql.clone())).collect(),
             message: message.bytes,
-            json: source.json,
+            source,
             is_cursor: cursor_id.is_some(),
             reservation: message.reservation,
         });

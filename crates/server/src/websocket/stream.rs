@@ -139,7 +139,7 @@ impl Stream {
             _ => Some(state.budget.reserve_request(database, stored_bytes).await?),
         };
         let baton = self.baton.as_ref().map(|(baton, _)| baton.clone());
-        let byte_count = work.json.len() + stored_bytes;
+        let byte_count = work.message.len() + stored_bytes;
         let encode = move || {
             let body = work.encode_pipeline(baton.as_deref(), closes_stream);
             attach_reservation(body, (work.reservation, sql_reservation))

@@ -86,17 +86,17 @@ proptest! {
         let message = json!({"type": "request", "request_id": 1, "request": request});
         let message = serde_json::to_vec_pretty(&message)?;
         let ClientMessage::Request { request: SocketRequest::Sql { stream_id: 2, source }, .. } =
-            parse_message(&message)?
+            parse_message(&message, true)?
         else {
             panic!("expected a SQL request");
         };
-        prop_assert_eq!(Vec::from_iter(source.sql_ids), [sql_id]);
+        prop_assert_eq!(Vec::from_iter(source.sql_ids.clone()), [sql_id]);
 
         let stored_sql = vec![(sql_id, json!(sql).to_string().into())];
-        let work = SqlWork { message, json: source.json, is_cursor: false, stored_sql, reservation: None };
+        let work = SqlWork { message, source, is_cursor: false, stored_sql, reservation: None };
         let expected_requests = json!([
             {"type": "store_sql", "sql_id": sql_id, "sql": sql},
-            request,
+            {"type": "batch", "batch": request["batch"]},
             {"type": "close_sql", "sql_id": sql_id},
         ]);
         let pipeline: Value = serde_json::from_slice(&work.encode_pipeline(None, false))?;
