@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use flotilla_checker::{OperationKind, Outcome};
-use flotilla_testkit::{ClusterConfig, Node, STORE_PREFIX};
+use flotilla_testkit::{ClusterConfig, Node, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass};
 use tokio::time::sleep;
 
@@ -134,20 +134,35 @@ async fn forwarded_requests_run_exactly_once_when_a_leaseholder_is_paused() -> R
 
 #[tokio::test(flavor = "multi_thread")]
 async fn garbage_collection_keeps_the_fence() -> Result<()> {
-    let mut fixture = Fixture::start(configure_cluster(3)).await?;
+    let mut fixture = Fixture::start(configure_cluster(3).with_peer_proxies()).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let incarnation = get_incarnation(&victim).await?;
+    // The victim's first upload after the pause must be that of a queued write.
+    fixture.stop_load().await?;
     victim.pause();
+    // The victim learns nothing from its peers or its metadata, so only the seals can stop it.
+    fixture.cluster.get_network().partition_node(victim.index, survivors.iter().map(|n| n.index));
+    for class in [KeyClass::Nodes, KeyClass::Heartbeats, KeyClass::Shards] {
+        let fault = Fault::new(FaultEffect::Hang).with_class(class);
+        fixture.add_fault(fault.with_caller(&victim.access_key_id)).await?;
+    }
     fixture.wait_for_takeover(&survivors).await?;
-    fixture.wait_for_snapshots().await?;
-    // The victim learns nothing from its node record, so only the seals can stop its uploads.
-    let own_key = format!("{STORE_PREFIX}/nodes/{incarnation}");
-    let node_record = Fault::new(FaultEffect::Delay { delay_ms: 2000 }).with_class(KeyClass::Nodes);
-    fixture
-        .add_fault(node_record.with_caller(&victim.access_key_id).with_key_prefix(own_key))
-        .await?;
-    resume_with_queued_requests(&fixture, &victim).await;
+    wait_until("the victim's objects are collected", || async {
+        let keys = fixture.list_keys(&format!("heartbeats/{incarnation}")).await?;
+        ensure!(keys.is_empty(), "its heartbeat, which is deleted last, still exists");
+        Ok(())
+    })
+    .await?;
+
+    let client =
+        fixture.create_client_with_timeout(slice::from_ref(&victim), Duration::from_secs(2));
+    let (writes, ()) = tokio::join!(
+        fixture.run_concurrently(&client, OperationKind::Write, QUEUED_REQUEST_COUNT),
+        async { victim.resume() }
+    );
+    ensure!(!writes.contains(&Outcome::Succeeded), "the replaced owner acknowledged a write");
     fixture.cluster.get_store().clear_faults().await?;
+    fixture.cluster.restore_links();
     fixture.wait_for_rejoin(&victim, &incarnation).await?;
     fixture.verify().await.map(drop)
 }

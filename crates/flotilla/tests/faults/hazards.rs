@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use flotilla_checker::{OperationKind, Outcome};
 use flotilla_teststore::{FaultEffect, KeyClass};
+use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::fencing::resume_with_queued_requests;
 use crate::fixture::{
@@ -55,11 +57,23 @@ async fn h2_uploads_that_finish_after_later_ones_and_after_takeover_change_nothi
     let (victim, survivors) = fixture.select_victim().await?;
     let uploads =
         build_upload_fault(FaultEffect::Hold, KeyClass::Log).with_caller(&victim.access_key_id);
-    let stalls = fixture.add_fault(uploads.with_probability(0.3)).await?;
-    fixture.wait_for_triggers(stalls, 30).await?;
-    victim.kill();
+    let rare_stalls = fixture.add_fault(uploads.clone().with_probability(0.3)).await?;
+    fixture.wait_for_triggers(rare_stalls, 30).await?;
+
+    // Later batches repeat stalled records, so a gap needs many stalls in a row before a success.
+    let client = fixture.create_client(slice::from_ref(&victim));
+    let write_continuously = (0..64).map(async |index| {
+        sleep(Duration::from_millis(5) * index).await;
+        fixture.run_concurrently(&client, OperationKind::Write, 1).await
+    });
+    let stalls = fixture.add_fault(uploads.clone().with_max_count(40)).await?;
+    let later_stalls = fixture.add_fault(uploads.with_skip_count(44)).await?;
+    let kill = async { fixture.wait_for_triggers(later_stalls, 4).await.map(|()| victim.kill()) };
+    tokio::join!(kill, join_all(write_continuously)).0?;
     fixture.wait_for_takeover(&survivors).await?;
-    fixture.end_fault(stalls).await?;
+    for id in [rare_stalls, stalls, later_stalls] {
+        fixture.end_fault(id).await?;
+    }
     fixture.run_load_for(Duration::from_secs(1)).await?;
     fixture.verify().await.map(drop)
 }
