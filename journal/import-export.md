@@ -71,7 +71,8 @@ The effect of a transfer on other tenants' latency has not been measured.
 - `sqlite3 .dump` renumbers implicit rowids, which breaks an FTS5 table with external content. Our dump
   states rowids unless they are 1, 2, 3, ...
 - SQLite ignores a `-wal` file with a damaged header without an error, so the command checks the header.
-- `verify` at first missed a deleted record of a sealed node, to which no manifest refers. Its test found
-  that; it now checks every node record that is listed or has a heartbeat.
+- `verify` at first followed only the manifests. Its test showed that it missed a deleted record of a sealed
+  node, and then a deleted segment that only this record lists. Garbage collection reads both, so it now
+  checks every node record that is listed or has a heartbeat, with all its segments.
 - SQLite has no limit on its temporary files, such as those of a sort. They are bounded only by the
   timeout and by the check of the volume's free space every 20 ms.

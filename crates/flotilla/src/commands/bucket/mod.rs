@@ -1,6 +1,7 @@
 //! The commands that read the bucket itself. They need no node, and send only GET and LIST.
 
 mod export;
+mod node_records;
 mod verify;
 
 use std::collections::BTreeMap;

@@ -1,17 +1,16 @@
 //! The `verify` command.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use flotilla_format::keys::{HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, parse_key_id};
-use flotilla_format::{DatabaseName, IncarnationId, NodeRecord, ShardId};
+use flotilla_format::{DatabaseName, ShardId};
 use flotilla_pages::{PageError, Version};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
+use super::node_records::{list_incarnations, verify_node_record};
 use super::{Bucket, BucketArguments, MAX_ATTEMPT_COUNT, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};
@@ -30,7 +29,7 @@ struct Report {
 
 #[derive(Serialize)]
 struct Problem {
-    /// `None` for a node record.
+    /// `None` for a node record or its segments.
     shard: Option<ShardId>,
     /// `None` unless a single database is affected.
     database: Option<DatabaseName>,
@@ -71,18 +70,12 @@ pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
 }
 
 impl Verifier {
-    /// Checks every node record, and that each incarnation with a heartbeat has one.
     async fn verify_node_records(&self) -> Result<Vec<Problem>> {
         let store = self.bucket.store.clone();
-        let list_objects = async move {
-            Ok([store.list(NODE_PREFIX).await, store.list(HEARTBEAT_PREFIX).await].concat())
-        };
-        let objects = self.bucket.run_read(list_objects).await?;
-        let ids =
-            BTreeSet::from_iter(objects.iter().filter_map(|object| parse_key_id(&object.key)));
+        let ids = self.bucket.run_read(async move { Ok(list_incarnations(&store).await) }).await?;
         let verify_record = async |id| {
-            let (store, key) = (self.bucket.store.clone(), format_node_key(IncarnationId(id)));
-            let read = async move { Ok(store.read_value::<NodeRecord>(&key).await?) };
+            let store = self.bucket.store.clone();
+            let read = async move { Ok(verify_node_record(&store, id).await?) };
             let message = describe_damage(self.bucket.run_read(read).await)?.err();
             anyhow::Ok(message.map(|message| Problem { shard: None, database: None, message }))
         };
