@@ -11,10 +11,14 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 /// See `NodeRecord::slot_window`.
 pub const SLOT_WINDOW: u64 = 64;
-/// A batch is sent before its interval ends once it has this size, because its transfer then takes
-/// longer than the wait that it saves.
-const FULL_BATCH_BYTES: usize = 128 << 10;
+/// A batch is sent early once its new entries have this size, because a larger one loses more in
+/// transfer time than it saves in requests.
+const FULL_BATCH_BYTES: usize = 64 << 10;
+/// Entries that are not overdue are repeated only while the batch stays below this size.
+const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
+/// The number of batches over which `Batcher::delay` follows the load.
+const DELAY_AVERAGING_COUNT: u32 = 32;
 
 struct PendingEntry {
     entry: LogEntry,
@@ -50,7 +54,11 @@ pub struct Batcher {
     next_slot: Slot,
     /// The first slot outside the window.
     slot_limit: Slot,
-    next_send_time: Duration,
+    last_send_time: Option<Duration>,
+    first_unsent_time: Duration,
+    /// How long a batch stays open after its first entry. It adapts so that batches are `interval`
+    /// apart on average: the time without any entry is then not part of any entry's wait.
+    delay: Duration,
 }
 
 impl Batcher {
@@ -64,7 +72,9 @@ impl Batcher {
             unsent_bytes: 0,
             next_slot: 0,
             slot_limit: SLOT_WINDOW,
-            next_send_time: Duration::ZERO,
+            last_send_time: None,
+            first_unsent_time: Duration::ZERO,
+            delay: Duration::ZERO,
         }
     }
 
@@ -86,8 +96,11 @@ impl Batcher {
     }
 
     /// Adds `entry` as `get_last_lsn() + 1`. Returns whether the next step may have become earlier.
-    pub fn append(&mut self, entry: LogEntry) -> bool {
+    pub fn append(&mut self, entry: LogEntry, now: Duration) -> bool {
         let previous_bytes = self.unsent_bytes;
+        if previous_bytes == 0 {
+            self.first_unsent_time = now;
+        }
         self.unsent_bytes += entry.get_size();
         self.unsent.push_back(entry);
         previous_bytes == 0 || (previous_bytes..self.unsent_bytes).contains(&(FULL_BATCH_BYTES - 1))
@@ -95,14 +108,15 @@ impl Batcher {
 
     /// `overdue_delay` is the time after which an upload is considered stalled.
     pub fn take_step(&mut self, now: Duration, overdue_delay: Duration) -> Step {
+        let add_to_last_send = |gap| self.last_send_time.map_or(now, |time| time + gap);
         let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
             now
         } else if !self.unsent.is_empty() {
-            self.next_send_time
+            add_to_last_send(self.interval / 2).max(self.first_unsent_time + self.delay)
         } else {
             let unstored = self.sent.iter().filter(|pending| !pending.is_stored);
             match unstored.map(|pending| pending.overdue_time).min() {
-                Some(overdue_time) => overdue_time.max(self.next_send_time),
+                Some(overdue_time) => overdue_time.max(add_to_last_send(self.interval)),
                 None => return Step::WaitForEntry,
             }
         };
@@ -118,13 +132,13 @@ impl Batcher {
     fn build_batch(&mut self, now: Duration, overdue_delay: Duration) -> Batch {
         let slot = self.next_slot;
         self.next_slot += 1;
-        self.next_send_time = now + self.interval;
+        self.adjust_delay(now);
         let mut entries = Vec::new();
         let mut size = 0;
         for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
             let is_overdue = pending.overdue_time <= now && size < MAX_BATCH_BYTES;
             let is_eager = pending.send_count <= self.eager_repeat_count
-                && size + self.unsent_bytes < FULL_BATCH_BYTES;
+                && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
             if pending.is_stored || !(is_overdue || is_eager) {
                 continue;
             }
@@ -156,6 +170,14 @@ impl Batcher {
             });
         }
         Batch { slot, entries }
+    }
+
+    fn adjust_delay(&mut self, send_time: Duration) {
+        let Some(last_send_time) = self.last_send_time.replace(send_time) else { return };
+        // The limit keeps an idle period from paying for a later burst of batches.
+        let gap = send_time.saturating_sub(last_send_time).min(3 * self.interval);
+        let raised_delay = self.delay + self.interval / DELAY_AVERAGING_COUNT;
+        self.delay = raised_delay.saturating_sub(gap / DELAY_AVERAGING_COUNT).min(self.interval);
     }
 
     /// Records that `slot` holds `lsns`, and returns the entries that have become durable, in order.

@@ -115,11 +115,12 @@ impl Log {
         if (previous_bytes..previous_bytes + size).contains(&self.get_early_segment_bytes()) {
             self.segment_signal.notify_one();
         }
+        let now = self.runtime.get_monotonic_time();
         let mut state = self.state.lock();
         if state.batcher.get_last_lsn() == state.batcher.get_durable_lsn() {
-            state.progress_time = self.runtime.get_monotonic_time();
+            state.progress_time = now;
         }
-        let is_step_earlier = state.batcher.append(entry);
+        let is_step_earlier = state.batcher.append(entry, now);
         let lsn = state.batcher.get_last_lsn();
         drop(state);
         if is_step_earlier {

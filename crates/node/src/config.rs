@@ -7,7 +7,7 @@ use flotilla_engine::EngineConfig;
 pub struct NodeConfig {
     /// The address at which peers reach this node, which is also its stable name.
     pub peer_address: String,
-    /// The minimum time between log uploads, unless a batch is full.
+    /// The mean time between log uploads under load, unless batches are full.
     pub batch_interval: Duration,
     /// How many later batches repeat a record before it is overdue. 0 halves the log's bytes, and lets a
     /// stalled upload cost a round trip instead of an interval: see `journal/group-commit.md`.

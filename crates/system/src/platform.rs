@@ -29,14 +29,16 @@ impl SystemPlatform {
     }
 
     pub fn with_core_count(core_count: usize) -> io::Result<Arc<Self>> {
-        let task_thread_count = (core_count / 2).clamp(2, 16);
-        let log_thread_count = if core_count < 8 { 1 } else { 2 };
-        let foreground = TaskPool::start("foreground", task_thread_count, 0)?;
+        let background_thread_count = (core_count / 2).clamp(2, 16);
+        // Each further thread of a pool adds wake-ups to every request: see journal/commit-path.md.
+        let log_thread_count = 1 + core_count / 32;
+        let foreground_thread_count = (core_count * 3 / 8).clamp(2, 12);
+        let foreground = TaskPool::start("foreground", foreground_thread_count, 0)?;
         Ok(Arc::new(Self {
             log: TaskPool::start("log", log_thread_count, 0)?,
             background: TaskPool::start(
                 "background",
-                task_thread_count,
+                background_thread_count,
                 BACKGROUND_NICE_INCREMENT,
             )?,
             blocking: BlockingPool::start(core_count, foreground.handle.clone())?,

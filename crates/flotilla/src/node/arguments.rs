@@ -89,7 +89,7 @@ pub struct ClientPortArguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct TuningArguments {
-    /// Minimum time between log uploads; longer means fewer store requests and slower commits
+    /// Mean time between log uploads under load; longer means fewer store requests and slower commits
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value_t = get_defaults().batch_interval.into())]
     batch_interval: DurationText,

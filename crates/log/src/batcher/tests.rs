@@ -10,9 +10,10 @@ use super::*;
 const INTERVAL: Duration = Duration::from_millis(3);
 const OVERDUE_DELAY: Duration = Duration::from_millis(11);
 
-fn append_entry(batcher: &mut Batcher, size: usize) {
+fn append_entry(batcher: &mut Batcher, size: usize, now_ms: u64) {
     let payload = Payload::Inline(Bytes::from(vec![0; size]));
-    batcher.append(LogEntry { shard: ShardId(0), sequence: batcher.get_last_lsn() + 1, payload });
+    let entry = LogEntry { shard: ShardId(0), sequence: batcher.get_last_lsn() + 1, payload };
+    batcher.append(entry, Duration::from_millis(now_ms));
 }
 
 fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
@@ -25,10 +26,10 @@ fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
 #[test]
 fn next_batch_makes_a_stalled_batch_durable() {
     let mut batcher = Batcher::new(INTERVAL, 1);
-    append_entry(&mut batcher, 100);
+    append_entry(&mut batcher, 100, 0);
     assert_eq!(take_batch(&mut batcher, 0), Some((0, vec![1])));
-    append_entry(&mut batcher, 100);
-    assert_eq!(take_batch(&mut batcher, 2), None);
+    append_entry(&mut batcher, 100, 0);
+    assert_eq!(take_batch(&mut batcher, 1), None);
     assert_eq!(take_batch(&mut batcher, 3), Some((1, vec![1, 2])));
     assert_eq!(batcher.record_upload(1, &[1, 2]).len(), 2);
     assert!(batcher.record_upload(0, &[1]).is_empty());
@@ -38,7 +39,7 @@ fn next_batch_makes_a_stalled_batch_durable() {
 fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
     let mut batcher = Batcher::new(INTERVAL, 0);
     for (now_ms, slot) in [(0, 0), (3, 1)] {
-        append_entry(&mut batcher, 100);
+        append_entry(&mut batcher, 100, now_ms);
         assert_eq!(take_batch(&mut batcher, now_ms), Some((slot, vec![slot + 1])));
     }
     assert!(batcher.record_upload(1, &[2]).is_empty());
@@ -51,9 +52,35 @@ fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
 #[test]
 fn window_closes_without_a_successful_upload() {
     let mut batcher = Batcher::new(INTERVAL, 1);
-    append_entry(&mut batcher, 100);
+    append_entry(&mut batcher, 100, 0);
     let sent_count = (0..1000).filter_map(|second| take_batch(&mut batcher, second * 1000)).count();
     assert_eq!(sent_count as u64, SLOT_WINDOW);
+}
+
+/// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.
+fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
+    let mut batcher = Batcher::new(4 * INTERVAL, 0);
+    let (mut batch_count, mut max_wait_ms) = (0, 0);
+    for now_ms in 0..6000 {
+        if now_ms % gap_ms == 0 {
+            append_entry(&mut batcher, 100, now_ms);
+        }
+        let Some((slot, lsns)) = take_batch(&mut batcher, now_ms) else { continue };
+        batcher.record_upload(slot, &lsns);
+        if now_ms >= 3000 {
+            batch_count += 1;
+            max_wait_ms = max_wait_ms.max(now_ms - (lsns[0] - 1) * gap_ms);
+        }
+    }
+    (batch_count, max_wait_ms)
+}
+
+#[test]
+fn batches_keep_the_mean_interval_with_a_shorter_wait() {
+    let (batch_count, max_wait_ms) = measure_steady_load(3);
+    assert!((245..=255).contains(&batch_count), "{batch_count} batches in 3 s, expected 250");
+    assert!(max_wait_ms < 12, "an entry waited {max_wait_ms} ms");
+    assert_eq!(measure_steady_load(50), (60, 0));
 }
 
 proptest! {
@@ -68,7 +95,7 @@ proptest! {
         let (mut uploads, mut stored_lsns) = (Vec::new(), BTreeSet::new());
         for (now_ms, (event, number)) in (0..).zip(events) {
             match event {
-                0 => append_entry(&mut batcher, number),
+                0 => append_entry(&mut batcher, number, now_ms),
                 1 => uploads.extend(take_batch(&mut batcher, now_ms)),
                 _ if uploads.is_empty() => {}
                 _ => {
