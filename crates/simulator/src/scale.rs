@@ -149,19 +149,19 @@ async fn start_machines_at_random_times(cluster: &Cluster) {
 async fn start_and_balance(cluster: &Cluster) -> Result<(), Failure> {
     start_machines_at_random_times(cluster).await;
     let mean = f64::from(cluster.config.shard_count) / cluster.machines.len() as f64;
-    let is_balanced = |machine: &Rc<Machine>| {
-        let status =
-            machine.get_node().filter(|node| node.is_ready()).map(|node| node.get_status());
-        status.is_some_and(|status| {
-            let own = status.members.iter().find(|member| member.incarnation == status.incarnation);
-            status.members.len() == cluster.machines.len()
-                && own.is_some_and(|own| f64::from(own.shard_count) <= mean * BALANCE_TOLERANCE)
-        })
+    let get_shard_count = |machine: &Rc<Machine>| {
+        let status = machine.get_node().filter(|node| node.is_ready())?.get_status();
+        let own = status.members.iter().find(|member| member.incarnation == status.incarnation)?;
+        (status.members.len() == cluster.machines.len()).then_some(own.shard_count)
     };
-    while !cluster.machines.iter().all(is_balanced) {
+    loop {
+        let mut counts = cluster.machines.iter().map(get_shard_count);
+        match counts.find(|count| count.is_none_or(|n| f64::from(n) > mean * BALANCE_TOLERANCE)) {
+            Some(shard_count) => tracing::info!(?shard_count, "waiting for a node"),
+            None => return Ok(()),
+        }
         sleep(Duration::from_millis(500)).await;
     }
-    Ok(())
 }
 
 fn pause_machine(machine: &Machine) {
