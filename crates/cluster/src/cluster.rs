@@ -2,7 +2,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_format::{IncarnationId, ShardId};
 use flotilla_log::Log;
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
 use crate::heartbeat::StoreHealth;
-use crate::membership::Phase;
+use crate::membership::{News, Phase};
 use crate::{Member, Route, View};
 
 pub struct ClusterServices {
@@ -36,7 +36,7 @@ pub struct Cluster {
     pub(crate) last_ping_time: Mutex<Duration>,
     /// The sealed incarnations whose objects may still be in the store.
     pub(crate) uncollected: Mutex<Vec<IncarnationId>>,
-    pub(crate) unannounced_shards: Mutex<Vec<(ShardId, Epoch)>>,
+    pub(crate) news: Mutex<News>,
     pub(crate) announcement_signal: Notify,
     pub(crate) isolation_signal: Notify,
     change_signal: Notify,
@@ -58,7 +58,7 @@ impl Cluster {
             health: Mutex::new(StoreHealth::new(now)),
             last_ping_time: Mutex::new(now),
             uncollected: Mutex::default(),
-            unannounced_shards: Mutex::default(),
+            news: Mutex::default(),
             announcement_signal: Notify::new(),
             isolation_signal: Notify::new(),
             change_signal: Notify::new(),

@@ -17,6 +17,8 @@ use crate::{CallError, Cluster, Member};
 
 /// Each node watches this many responsive members that follow it on the ring.
 const WATCHED_MEMBER_COUNT: usize = 3;
+/// Without a limit, every node would watch every old incarnation after a restart of the cluster.
+const MAX_WATCHED_MEMBER_COUNT: usize = 48;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(40);
@@ -58,7 +60,7 @@ impl Cluster {
                 let watch = previous_watches.remove(&member.incarnation);
                 let watch = watch.unwrap_or_else(|| self.start_watch(member.clone()));
                 if watch.is_suspected.load(Ordering::Relaxed) {
-                    limit += 2;
+                    limit = MAX_WATCHED_MEMBER_COUNT.min(limit + 2);
                 }
                 watches.insert(member.incarnation, watch);
                 if watches.len() == limit {

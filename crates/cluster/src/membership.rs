@@ -26,6 +26,13 @@ pub(crate) enum Phase {
     Draining,
 }
 
+/// What the next announcement tells all members.
+#[derive(Default)]
+pub(crate) struct News {
+    shards: Vec<(ShardId, Epoch)>,
+    seals: Vec<IncarnationId>,
+}
+
 impl Cluster {
     pub(crate) async fn join(self: Arc<Self>) {
         // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
@@ -85,15 +92,21 @@ impl Cluster {
     pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
         self.record_announcement(self.own.incarnation, self.create_announcement(shards.clone()));
         self.signal_change();
-        self.unannounced_shards.lock().extend(shards);
+        self.news.lock().shards.extend(shards);
+        self.announcement_signal.notify_one();
+    }
+
+    pub(crate) fn announce_seal(&self, incarnation: IncarnationId) {
+        self.news.lock().seals.push(incarnation);
         self.announcement_signal.notify_one();
     }
 
     pub(crate) async fn send_announcements(self: Arc<Self>) {
         loop {
             self.announcement_signal.notified().await;
-            let shards = std::mem::take(&mut *self.unannounced_shards.lock());
-            let request = ControlRequest::Announce(self.create_announcement(shards));
+            let News { shards, seals } = std::mem::take(&mut *self.news.lock());
+            let announcement = self.create_announcement(shards);
+            let request = ControlRequest::Announce { announcement, seals };
             let cluster = self.clone();
             self.runtime.spawn(Pool::Foreground, async move { cluster.broadcast(request).await });
             let member_count = self.get_view().get_members().count() as u32;

@@ -32,7 +32,10 @@ pub(crate) enum ControlRequest {
     PingBack(String),
     /// The reply is the member's own full announcement.
     Exchange(Announcement),
-    Announce(Announcement),
+    Announce {
+        announcement: Announcement,
+        seals: Vec<IncarnationId>,
+    },
     Sealed(IncarnationId),
 }
 
@@ -178,8 +181,9 @@ impl Cluster {
                 self.record_announcement(sender, announcement);
                 return encode_reply(&self.create_full_announcement(), Bytes::new());
             }
-            ControlRequest::Announce(announcement) => {
-                self.record_announcement(sender, announcement)
+            ControlRequest::Announce { announcement, seals } => {
+                seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));
+                self.record_announcement(sender, announcement);
             }
             ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),
         }

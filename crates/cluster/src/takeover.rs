@@ -25,7 +25,7 @@ impl Cluster {
                 return cluster.runtime.sleep(RETRY_DELAY).await;
             }
             cluster.record_seal(target);
-            cluster.broadcast(ControlRequest::Sealed(target)).await;
+            cluster.announce_seal(target);
         };
         self.runtime.run_on(Pool::Background, takeover).await;
     }
