@@ -26,19 +26,32 @@ pub struct ClusterClient {
 
 impl ClusterClient {
     pub(crate) fn new(nodes: &[Arc<Node>], timeout: Duration, start_time: Instant) -> Self {
+        Self::from_clients(nodes.iter().map(|node| node.client.clone()), timeout, start_time)
+    }
+
+    pub(crate) fn from_clients(
+        clients: impl Iterator<Item = Client>,
+        timeout: Duration,
+        start_time: Instant,
+    ) -> Self {
         let client = Self { targets: Mutex::default(), timeout, start_time };
-        client.set_targets(nodes);
+        client.set_clients(clients);
         client
     }
 
     /// Later requests go only to `nodes`.
     pub fn set_targets(&self, nodes: &[Arc<Node>]) {
-        assert!(!nodes.is_empty(), "a client needs at least one node");
-        let create_target = |node: &Arc<Node>| Target {
-            client: node.client.with_timeout(self.timeout),
+        self.set_clients(nodes.iter().map(|node| node.client.clone()));
+    }
+
+    fn set_clients(&self, clients: impl Iterator<Item = Client>) {
+        let create_target = |client: Client| Target {
+            client: client.with_timeout(self.timeout),
             permits: Arc::new(Semaphore::new(MAX_REQUESTS_PER_NODE)),
         };
-        *self.targets.lock() = nodes.iter().map(create_target).collect();
+        let targets: Vec<_> = clients.map(create_target).collect();
+        assert!(!targets.is_empty(), "a client needs at least one node");
+        *self.targets.lock() = targets;
     }
 
     fn select_target(&self, node_selector: usize) -> Target {

@@ -13,7 +13,7 @@ use crate::ClusterClient;
 use crate::load::Load;
 
 /// Above the default request timeout of a node, so that the node's answer arrives first.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 const START_ERROR_PREFIX: &str = "error: cannot open the store";
 
 /// A cluster, and a workload whose every request is recorded.

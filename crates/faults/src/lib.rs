@@ -5,10 +5,12 @@ mod harness;
 mod injection;
 mod load;
 mod minio;
+mod remote;
 mod schedule;
 
 pub use client::ClusterClient;
 pub use harness::Harness;
 pub use injection::FaultKind;
 pub use minio::MinioServer;
+pub use remote::RemoteHarness;
 pub use schedule::{Schedule, ScheduleSummary};
