@@ -88,7 +88,7 @@ impl Cluster {
         is_news
     }
 
-    pub(crate) fn record_seal(&self, incarnation: IncarnationId) {
+    pub fn record_seal(&self, incarnation: IncarnationId) {
         if incarnation == self.own.incarnation {
             self.services.log.stop_as_fenced("a peer reports the seal");
         } else if self.view.write().record_seal(incarnation, self.runtime.get_monotonic_time()) {

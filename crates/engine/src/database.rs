@@ -97,7 +97,10 @@ impl Database {
         volume: &dyn Volume,
         deadline: Duration,
     ) -> Result<WriteLock, SqlError> {
-        self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await?;
+        if !self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await? {
+            let message = "checkpoints are behind, and too many writes are waiting; retry later";
+            return Err(SqlError::refuse(429, "OVERLOADED", message));
+        }
         let _waiting_writer = self.waiting_writer_count.increment();
         let permit = self.acquire_permit(&self.write_lock, deadline, "the write lock").await?;
         Ok(WriteLock { _permit: permit, acquisition_time: self.runtime.get_monotonic_time() })

@@ -119,6 +119,11 @@ impl Engine {
         databases.get(&id).is_some_and(|database| database.transaction_count.get_value() > 0)
     }
 
+    /// Returns the number of the volume's waiting and running requests outside transactions.
+    pub fn get_request_count(&self, id: VolumeId) -> usize {
+        self.databases.read().get(&id).map_or(0, |database| database.request_count.get_value())
+    }
+
     /// Returns the memory of connections, requests, uncommitted pages and large responses.
     pub fn get_memory_bytes(&self) -> usize {
         self.budget.get_used_bytes()

@@ -27,8 +27,9 @@ pub trait Volume: Send + Sync {
     /// shows only this state waits for no upload.
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot>;
 
-    /// Waits while checkpoints are too far behind to accept a write to this database.
-    async fn wait_for_write_capacity(&self);
+    /// Waits while checkpoints are too far behind to accept a write to this database. Returns false
+    /// at once if too many writes are waiting already.
+    async fn wait_for_write_capacity(&self) -> bool;
 }
 
 /// Publishes a request's changes together with its response, and returns the new transaction id.

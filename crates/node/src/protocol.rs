@@ -23,6 +23,8 @@ pub(crate) enum PeerRequest {
     ListDatabases,
     /// The sender no longer waits for the forwarded request with this id.
     Abandon(u64),
+    /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
+    WarmCache(ShardId),
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -86,6 +88,10 @@ async fn dispatch_request(
         },
         PeerRequest::Abandon(request_id) => {
             node.abandon_forwarded_request(sender, request_id);
+            encode_reply(&(), Bytes::new())
+        }
+        PeerRequest::WarmCache(shard) => {
+            node.warm_cache(shard, body).await;
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::OfferShards(count) => encode_reply(&node.accept_offer(count), Bytes::new()),

@@ -243,6 +243,11 @@ impl Node {
                 Err(Failure::Moved) => {}
             }
         }
+        // A sender bypasses the owner only if it is sealed. Without that news, this node would claim
+        // each requested shard by itself, and read the segment indexes once for each.
+        if let Some(owner) = route.owner.filter(|owner| *owner != self.incarnation) {
+            self.cluster.record_seal(owner);
+        }
         self.find_newer_route(shard_id, route)
             .await
             .map_or_else(ForwardReply::Unavailable, ForwardReply::Redirect)

@@ -85,28 +85,13 @@ impl PageStore {
         self.fetched_blocks.contains_key(&get_block_position(layer, block))
     }
 
-    /// Starts to fetch those of `blocks` that are not on the disk, and returns their completion.
-    pub(crate) fn prefetch_blocks(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        blocks: Range<usize>,
-    ) -> impl Future<Output = ()> + use<> {
-        let fetches: Vec<_> = (blocks.start..blocks.end.min(get_block_count(&layer.reference)))
-            .filter(|&block| {
-                !self.disk_blocks.contains_key(&get_block_position(&layer.reference, block))
-            })
-            .map(|block| self.fetch_block(layer, block))
-            .collect();
-        async {
-            for fetch in fetches {
-                // A read of the block reports the error.
-                drop(fetch.await);
-            }
-        }
+    pub(crate) fn is_block_cached(&self, layer: &LayerRef, block: usize) -> bool {
+        self.disk_blocks.contains_key(&get_block_position(layer, block))
+            || self.is_block_fetched(layer, block)
     }
 
     /// Starts the fetch at once.
-    fn fetch_block(
+    pub(crate) fn fetch_block(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         block: usize,
@@ -119,7 +104,9 @@ impl PageStore {
             let store = &page_store.store;
             let fetch = page_store.fetched_blocks.get_or_insert_async(&position, async {
                 metrics::counter!("flotilla_cache_fetches_total").increment(1);
+                let permit = page_store.fetch_permits.acquire().await;
                 let bytes = store.read_range(&layer.pack.key, range).await?;
+                drop(permit);
                 page_store.write_to_disk(position, &bytes);
                 Ok(bytes)
             });

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,17 +7,22 @@ use bytes::Bytes;
 use flotilla_format::{DatabaseId, FormatError, LayerIndex, LayerPage, PackId};
 use flotilla_store::{ObjectError, Store};
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
+use crate::prefetch::MAX_CONCURRENT_PREFETCHES;
 use crate::{CacheDevice, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
 const MIN_FETCHED_BYTES: u64 = 16 << 20;
+/// Leaves most of the store client's concurrency to blobs, segments and manifests.
+const MAX_CONCURRENT_FETCHES: usize = 160;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {
@@ -64,6 +70,10 @@ pub struct PageStore {
     pub(crate) fetched_blocks: Cache<PackPosition, Bytes>,
     pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
     pub(crate) disk: Arc<Disk>,
+    pub(crate) fetch_permits: Semaphore,
+    pub(crate) prefetch_permits: Semaphore,
+    /// The databases for which `prefetch_for_queue` is running.
+    pub(crate) prefetching_databases: Mutex<BTreeSet<DatabaseId>>,
 }
 
 impl PageStore {
@@ -84,6 +94,9 @@ impl PageStore {
                 |block| block.get_size(),
             ),
             disk: Disk::new(device, config.disk_bytes),
+            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
+            prefetching_databases: Mutex::default(),
         })
     }
 

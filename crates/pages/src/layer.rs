@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{LayerRef, PackId, Sequence, ShardId};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::PageStore;
 
@@ -19,6 +20,8 @@ pub struct Pack {
 pub struct Layer {
     pub reference: LayerRef,
     pub(crate) pack: Arc<Pack>,
+    /// Set once `PageStore::load_initial_blocks` has run for this layer.
+    pub(crate) initial_load: OnceCell<()>,
     page_store: Weak<PageStore>,
 }
 
@@ -32,6 +35,13 @@ pub(crate) fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Lay
 }
 
 impl Layer {
+    /// Opens a layer of another node's shard. Its blocks stay cached when the result is dropped.
+    pub(crate) fn open_unowned(shard: ShardId, reference: LayerRef) -> Arc<Self> {
+        let key = format_pack_key(shard, reference.pack);
+        let pack = Arc::new(Pack { key, size: AtomicU32::new(0) });
+        Arc::new(Self { reference, pack, initial_load: OnceCell::new(), page_store: Weak::new() })
+    }
+
     pub fn get_pack_size(&self) -> u32 {
         self.pack.size.load(Ordering::Acquire)
     }
@@ -81,7 +91,8 @@ impl PackSet {
     pub fn open_layer(&self, reference: LayerRef) -> Arc<Layer> {
         let size = reference.offset.saturating_add(reference.length);
         let pack = self.register_pack(reference.pack, size);
-        Arc::new(Layer { reference, pack, page_store: Arc::downgrade(&self.page_store) })
+        let page_store = Arc::downgrade(&self.page_store);
+        Arc::new(Layer { reference, pack, initial_load: OnceCell::new(), page_store })
     }
 
     /// Keeps the packs of `layers`, which record `sequence` refers to, until it is in a snapshot.

@@ -10,6 +10,7 @@ mod disk;
 mod layer;
 mod merge;
 mod pack_writer;
+mod prefetch;
 mod reader;
 mod version;
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerBuilder, LayerPage, PackId};
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 
 use crate::layer::get_region_layers;
 use crate::{Layer, Layers, PackWriter, PageError, PageStore, Version};
@@ -17,6 +18,7 @@ use crate::{Layer, Layers, PackWriter, PageError, PageStore, Version};
 /// A layer is merged into the new one if it has at most this many times the pages gathered so far.
 const TIER_FACTOR: usize = 2;
 const MAX_REGION_LAYER_COUNT: usize = 6;
+const MAX_CONCURRENT_BASE_READS: usize = 8;
 
 type EncodedPages = BTreeMap<u32, (LayerPage, Bytes)>;
 
@@ -103,6 +105,14 @@ impl LayerUpdate<'_> {
         if sources.is_empty() {
             return Ok(None);
         }
+        // A replayed page needs its base. The loop below reports any error.
+        let mut replayed_pages = changed_pages.to_vec();
+        replayed_pages.retain(|&page_number| version.needs_base_page(page_number));
+        stream::iter(replayed_pages)
+            .for_each_concurrent(MAX_CONCURRENT_BASE_READS, |page_number| async move {
+                drop(page_store.read_page(version, page_number).await);
+            })
+            .await;
         let mut builder = LayerBuilder::default();
         for (page_number, source) in sources {
             match source {

@@ -5,16 +5,11 @@ use std::sync::Arc;
 
 use flotilla_format::FormatError;
 use futures::FutureExt;
-use futures::future::join_all;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, Version};
-
-/// On a miss, a region whose layers are within this size is fetched whole, in one round trip.
-const WHOLE_FETCH_BYTES: u32 = 4 << 20;
-const READ_AHEAD_BLOCK_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum OnMiss {
@@ -59,18 +54,6 @@ impl PageStore {
             bytes.extend_from_slice(&page);
         }
         Ok(bytes)
-    }
-
-    /// Fetches what a first query is likely to need: a small database whole, else its first blocks.
-    pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
-        self.prefetch_region(get_region_layers(&version.layers, 0)).await;
-    }
-
-    fn prefetch_region(self: &Arc<Self>, layers: &[Arc<Layer>]) -> impl Future + use<> {
-        let size: u32 = layers.iter().map(|layer| layer.reference.length).sum();
-        let block_count = if size <= WHOLE_FETCH_BYTES { usize::MAX } else { 1 };
-        let fetches = layers.iter().map(|layer| self.prefetch_blocks(layer, 0..block_count));
-        join_all(fetches.collect::<Vec<_>>())
     }
 
     async fn find_page(
@@ -146,14 +129,7 @@ impl PageStore {
         if on_miss == OnMiss::Fail {
             return Err(PageError::NotCached);
         }
-        let block = range.start / BLOCK_BYTES;
-        // With a failing disk every read gets here, and prefetching would only evict its own blocks.
-        if !self.is_block_fetched(&layer.reference, block) {
-            drop(self.prefetch_region(region_layers));
-            if range.start > 0 {
-                drop(self.prefetch_blocks(layer, block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT));
-            }
-        }
+        self.read_ahead(region_layers, layer, range.start / BLOCK_BYTES);
         self.read_from_store(layer, range, decode).await
     }
 }

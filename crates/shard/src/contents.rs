@@ -24,6 +24,8 @@ pub(crate) struct ShardContents {
     pub receipts: Receipts,
     /// The share of the node's backlog from logged records, those of deleted databases included.
     pub backlog_bytes: u64,
+    /// The backlog from replayed records, which the first snapshot frees.
+    pub inherited_bytes: u64,
 }
 
 impl ShardContents {
@@ -57,6 +59,7 @@ impl ShardContents {
             };
             contents.apply_record(packs, Record::decode(&bytes)?, bytes.len() as u64)?;
         }
+        contents.inherited_bytes = std::mem::take(&mut contents.backlog_bytes);
         Ok(contents)
     }
 
@@ -74,7 +77,13 @@ impl ShardContents {
         let mut receipts = Receipts::default();
         manifest.receipts.iter().for_each(|receipt| receipts.insert(receipt.clone()));
         let databases = databases.collect();
-        Self { sequence: manifest.checkpoint, databases, receipts, backlog_bytes: 0 }
+        Self {
+            sequence: manifest.checkpoint,
+            databases,
+            receipts,
+            backlog_bytes: 0,
+            inherited_bytes: 0,
+        }
     }
 
     /// Applies the next record. The owner's own commits take the shorter path of `Shard::commit`.
@@ -126,7 +135,6 @@ impl ShardContents {
                 version.apply_diffs(page_count, diffs)?;
                 let page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);
                 self.backlog_bytes += page_bytes;
-                database.backlog_bytes += record_bytes + page_bytes;
                 database.metadata.last_commit_at_ms = unix_time_ms;
                 database.metadata.written_bytes += record_bytes;
             }

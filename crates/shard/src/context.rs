@@ -6,11 +6,15 @@ use flotilla_log::Log;
 use flotilla_pages::PageStore;
 use flotilla_runtime::Runtime;
 use flotilla_store::Store;
+use tokio::sync::Semaphore;
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, compute_free_bytes};
 use crate::receipts::SenderProgress;
 
-pub(crate) const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(80);
+/// Further writes are refused. They would time out, and a takeover would have to run them all first.
+const MAX_THROTTLED_WRITE_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
@@ -30,7 +34,11 @@ pub struct ShardContext {
     pub low_priority_store: Store,
     pub senders: SenderProgress,
     pub(crate) config: ShardConfig,
+    /// From this incarnation's own records.
     pub(crate) backlog: Backlog,
+    /// From the records that claims have replayed.
+    pub(crate) inherited_backlog: Backlog,
+    throttled_write_permits: Semaphore,
 }
 
 impl ShardContext {
@@ -50,6 +58,8 @@ impl ShardContext {
             senders: SenderProgress::default(),
             config,
             backlog: Backlog::default(),
+            inherited_backlog: Backlog::default(),
+            throttled_write_permits: Semaphore::new(MAX_THROTTLED_WRITE_COUNT),
         })
     }
 
@@ -58,8 +68,25 @@ impl ShardContext {
     }
 
     pub async fn wait_for_log_capacity(&self) {
-        while !self.has_write_capacity(0) {
-            self.runtime.sleep(CAPACITY_POLL_INTERVAL).await;
+        self.poll_until(|| self.has_write_capacity(0)).await;
+    }
+
+    /// Waits until `has_capacity`. Returns false at once if too many writes are waiting already.
+    pub(crate) async fn throttle_write(&self, has_capacity: impl Fn() -> bool) -> bool {
+        if has_capacity() {
+            return true;
+        }
+        metrics::counter!("flotilla_write_throttles_total").increment(1);
+        let Ok(_permit) = self.throttled_write_permits.try_acquire() else { return false };
+        self.poll_until(has_capacity).await;
+        true
+    }
+
+    async fn poll_until(&self, has_capacity: impl Fn() -> bool) {
+        let mut interval = MIN_CAPACITY_POLL_INTERVAL;
+        while !has_capacity() {
+            self.runtime.sleep(interval).await;
+            interval = MAX_CAPACITY_POLL_INTERVAL.min(2 * interval);
         }
     }
 
@@ -68,7 +95,11 @@ impl ShardContext {
     /// A database may use no more than what is still free. So the heaviest writers stop first, and
     /// light ones only when the backlog is full.
     pub(crate) fn has_write_capacity(&self, database_backlog_bytes: u64) -> bool {
-        let free_bytes = self.config.max_backlog_bytes.saturating_sub(self.backlog.get_bytes());
+        let free_bytes = compute_free_bytes(
+            self.config.max_backlog_bytes,
+            self.backlog.get_bytes(),
+            self.inherited_backlog.get_bytes(),
+        );
         database_backlog_bytes < free_bytes && self.log.get_free_bytes() > 0
     }
 }

@@ -12,6 +12,7 @@ use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use parking_lot::{Mutex, RwLock};
 
+use crate::backlog::compute_free_bytes;
 use crate::{Shard, ShardContext};
 
 const TICK: Duration = Duration::from_millis(25);
@@ -69,7 +70,12 @@ impl OwnedShards {
                 let running = self.running.lock();
                 let backlog_bytes = self.context.backlog.get_bytes();
                 let remaining_bytes = backlog_bytes.saturating_sub(running.values().sum());
-                let is_due = due_count >= 1.0 || remaining_bytes > config.max_backlog_bytes / 2;
+                // An inherited backlog waits for its turn, so that snapshots do not compete with the
+                // first commits after a takeover, unless it limits writes.
+                let inherited_bytes = self.context.inherited_backlog.get_bytes();
+                let free_bytes =
+                    compute_free_bytes(config.max_backlog_bytes, remaining_bytes, inherited_bytes);
+                let is_due = due_count >= 1.0 || free_bytes < config.max_backlog_bytes / 2;
                 if !is_due || running.len() >= MAX_CONCURRENT_SNAPSHOTS {
                     break;
                 }
@@ -100,7 +106,9 @@ impl OwnedShards {
             }
         }
         self.context.log.set_checkpointed_lsn(checkpointed_lsn);
-        metrics::gauge!("flotilla_backlog_bytes").set(self.context.backlog.get_bytes() as f64);
+        let backlog_bytes =
+            self.context.backlog.get_bytes() + self.context.inherited_backlog.get_bytes();
+        metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
         metrics::gauge!("flotilla_owned_shards").set(shards.len() as f64);
         shards.len()
     }

@@ -12,7 +12,6 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::contents::ShardContents;
-use crate::context::CAPACITY_POLL_INTERVAL;
 use crate::database::Database;
 use crate::snapshot::StoredSnapshot;
 use crate::{DatabaseView, ShardContext};
@@ -86,7 +85,7 @@ impl Shard {
         contents: ShardContents,
         stored: StoredSnapshot,
     ) -> Arc<Self> {
-        context.backlog.add(contents.backlog_bytes);
+        context.inherited_backlog.add(contents.inherited_bytes);
         let state = ShardState { is_serving: true, contents, positions: LogPositions::default() };
         Arc::new(Self {
             id,
@@ -160,17 +159,17 @@ impl Shard {
         self.context.log.wait_until_durable(last_lsn).await;
     }
 
-    /// Returns at once if the database is gone, so that the write fails.
-    pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) {
+    /// Returns at once if the database is gone, so that the write fails. Returns false if the write
+    /// must be refused.
+    pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
         let get_backlog_bytes = || {
             let mut state = self.lock_if_serving()?;
             let database = state.get_database(name, id)?;
             Ok::<_, ShardError>(database.backlog_bytes + database.get_unlogged_bytes())
         };
-        while get_backlog_bytes().is_ok_and(|bytes| !self.context.has_write_capacity(bytes)) {
-            metrics::counter!("flotilla_write_throttles_total").increment(1);
-            self.context.runtime.sleep(CAPACITY_POLL_INTERVAL).await;
-        }
+        let has_capacity =
+            || get_backlog_bytes().ok().is_none_or(|bytes| self.context.has_write_capacity(bytes));
+        self.context.throttle_write(has_capacity).await
     }
 
     /// The record that holds the result may not be durable yet.

@@ -89,14 +89,17 @@ impl Shard {
         Ok(())
     }
 
-    /// Stops the shard once `wait_until_idle` has completed, and stores all of it in a manifest
-    /// without an owner. After an error it still serves, unless `is_serving` says otherwise. Call it on
+    /// Stops the shard once `warm_next_owner` and `wait_until_idle` have completed, and stores all of it
+    /// in a manifest without an owner. After an error it still serves, unless `is_serving` says otherwise. Call it on
     /// `Pool::Background`, and do not cancel it.
     pub async fn release(
         &self,
+        warm_next_owner: impl Future<Output = ()>,
         wait_until_idle: impl Future<Output = ()>,
     ) -> Result<(), PageError> {
         let mut stored = self.stored.lock().await;
+        self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
+        warm_next_owner.await;
         self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
         wait_until_idle.await;
         {
@@ -205,6 +208,9 @@ impl Shard {
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
         state.contents.backlog_bytes -= cut.backlog_bytes;
         self.context.backlog.subtract(cut.backlog_bytes);
+        self.context
+            .inherited_backlog
+            .subtract(std::mem::take(&mut state.contents.inherited_bytes));
     }
 
     /// This owner knows every pack of its own or an earlier epoch that any later owner can need.

@@ -40,7 +40,8 @@ impl Execution {
             abandonment: self.abandonment.clone(),
         };
         let name = self.request.database.clone();
-        let volume = ShardVolume::new(node.context.clone(), self.shard.clone(), name, database);
+        node.context.page_store.load_initial_blocks(&database.version).await;
+        let volume = ShardVolume::new(self.node.clone(), self.shard.clone(), name, database);
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
         let result = node.engine.execute(Arc::new(volume), request, committer).await;

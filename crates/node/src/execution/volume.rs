@@ -6,14 +6,16 @@ use async_trait::async_trait;
 use flotilla_engine::{Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_pages::{PageError, Version};
-use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
+use flotilla_shard::{DatabaseView, Shard, ShardError};
+
+use crate::Node;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
     VolumeId { database_id: database_id.0, epoch: shard.epoch }
 }
 
 pub(super) struct ShardVolume {
-    context: Arc<ShardContext>,
+    node: Arc<Node>,
     shard: Arc<Shard>,
     name: DatabaseName,
     database_id: DatabaseId,
@@ -21,7 +23,7 @@ pub(super) struct ShardVolume {
 }
 
 struct ShardSnapshot {
-    context: Arc<ShardContext>,
+    node: Arc<Node>,
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
     version: Option<Arc<Version>>,
@@ -29,13 +31,13 @@ struct ShardSnapshot {
 
 impl ShardVolume {
     pub fn new(
-        context: Arc<ShardContext>,
+        node: Arc<Node>,
         shard: Arc<Shard>,
         name: DatabaseName,
         database: DatabaseView,
     ) -> Self {
         Self {
-            context,
+            node,
             shard,
             name,
             database_id: database.metadata.id,
@@ -44,8 +46,8 @@ impl ShardVolume {
     }
 
     fn create_snapshot(&self, version: Result<Arc<Version>, ShardError>) -> Arc<dyn Snapshot> {
-        let (context, shard) = (self.context.clone(), self.shard.clone());
-        Arc::new(ShardSnapshot { context, shard, version: version.ok() })
+        let (node, shard) = (self.node.clone(), self.shard.clone());
+        Arc::new(ShardSnapshot { node, shard, version: version.ok() })
     }
 }
 
@@ -67,8 +69,8 @@ impl Volume for ShardVolume {
         self.create_snapshot(self.shard.get_durable_version(&self.name, self.database_id))
     }
 
-    async fn wait_for_write_capacity(&self) {
-        self.shard.wait_for_write_capacity(&self.name, self.database_id).await;
+    async fn wait_for_write_capacity(&self) -> bool {
+        self.shard.wait_for_write_capacity(&self.name, self.database_id).await
     }
 }
 
@@ -83,11 +85,14 @@ impl Snapshot for ShardSnapshot {
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         let version = self.version.as_ref().ok_or(VolumeError::Closed)?;
-        let page_store = &self.context.page_store;
+        let page_store = &self.node.context.page_store;
         if let Some(page) = page_store.read_cached_page(version, page_number) {
             return Ok(page);
         }
-        match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
+        let volume_id = create_volume_id(&self.shard, version.database_id);
+        let waiting_count = self.node.engine.get_request_count(volume_id).saturating_sub(1);
+        page_store.prefetch_for_queue(version, waiting_count);
+        match self.node.runtime.block_on(page_store.read_page(version, page_number)) {
             Some(Ok(page)) => Ok(page),
             // The request is repeated until its own timeout, like one that waits for an owner.
             Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),

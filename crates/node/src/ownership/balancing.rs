@@ -1,4 +1,4 @@
-//! Evens out shard counts with the least busy shards, and load with the busiest ones.
+//! Evens out shard counts, and moves single busy shards where that leaves the load uneven.
 //!
 //! Only the giving node decides, from its own view, so no coordinator is needed. The two kinds of move
 //! do not undo each other, and a load move must lower the maximum, so shards do not flap.
@@ -89,7 +89,7 @@ impl Node {
             is_needy && count + 1 < own_count
         });
         let surplus = own_count.saturating_sub(mean as u32);
-        if surplus == 0 {
+        if surplus == 0 || peers.is_empty() {
             return;
         }
         // Peers that lack more come first. Chance spreads the nodes that give over those that take.
@@ -98,7 +98,15 @@ impl Node {
             Reverse(u64::from(get_deficit(count)) * (self.runtime.generate_random_u64() >> 32))
         });
         let move_count = (surplus / 4).clamp(*MOVES_PER_ROUND.start(), *MOVES_PER_ROUND.end());
-        let mut movable = &shards[..move_count.min(surplus) as usize];
+        let move_count = move_count.min(surplus) as usize;
+        // An even sample of all load levels gives a new node its share of the load. Otherwise the least
+        // busy shards move, which leaves the result of load moves in place.
+        let needs_load = f64::from(peers[0].0.get_load()) * LOAD_TOLERANCE
+            < f64::from(self.cluster.own.get_load());
+        let step = if needs_load { shards.len() / move_count } else { 1 };
+        let sample: Vec<_> =
+            shards.into_iter().skip(step / 2).step_by(step).take(move_count).collect();
+        let mut movable = &sample[..];
         let offers = peers.iter().take(MAX_OFFERS_PER_ROUND).filter_map(|(peer, peer_count)| {
             let count = get_deficit(*peer_count).min((own_count - peer_count) / 2) as usize;
             let group = movable.split_off(..count.min(movable.len()))?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use flotilla_cluster::Route;
 use flotilla_format::{DatabaseMetadata, DatabaseName, ShardId};
 use flotilla_runtime::Pool;
-use flotilla_shard::{ClaimOutcome, Shard, claim_shards};
+use flotilla_shard::{ClaimOutcome, DatabaseView, Shard, claim_shards};
 use futures::{StreamExt, stream};
 
 use crate::errors::report_storage_failure;
@@ -25,7 +25,8 @@ const SWEEP_INTERVAL_PER_ORPHAN: Duration = Duration::from_micros(5);
 const FAILURE_RETENTION: Duration = Duration::from_secs(2);
 /// Bounds the segment bytes that are in memory at once.
 const MAX_CLAIM_GROUP_SIZE: usize = 512;
-const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(600);
+/// A database with a commit in this time is prefetched. Any other costs its next request a round trip.
+const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_PREFETCHES: usize = 16;
 
 impl Node {
@@ -166,16 +167,21 @@ impl Node {
         self.cluster.signal_change();
     }
 
-    async fn prefetch_active_databases(self: Arc<Self>, shards: Vec<Arc<Shard>>) {
+    pub(super) fn list_active_databases(
+        &self,
+        shard: &Shard,
+    ) -> impl Iterator<Item = (DatabaseName, DatabaseView)> + use<> {
         let window_ms = PREFETCH_ACTIVITY_WINDOW.as_millis() as u64;
         let oldest_time_ms = self.context.get_unix_time_ms().saturating_sub(window_ms);
+        let databases = shard.list_databases().into_iter();
+        databases.filter(move |(_, view)| view.metadata.last_commit_at_ms >= oldest_time_ms)
+    }
+
+    async fn prefetch_active_databases(self: Arc<Self>, shards: Vec<Arc<Shard>>) {
         let mut databases = Vec::new();
         for shard in shards {
-            let active =
-                shard.list_databases().into_iter().map(|(name, view)| (name, view.metadata));
-            let active =
-                active.filter(|(_, metadata)| metadata.last_commit_at_ms >= oldest_time_ms);
-            databases.extend(active.map(|(name, metadata)| (shard.clone(), name, metadata)));
+            let active = self.list_active_databases(&shard);
+            databases.extend(active.map(|(name, view)| (shard.clone(), name, view.metadata)));
         }
         databases.sort_by_key(|(.., metadata)| Reverse(metadata.last_commit_at_ms));
         // The shards of a planned move arrive one by one, and share the concurrency limit.

@@ -19,6 +19,7 @@ const MAX_CONCURRENT_MOVES: usize = 16;
 /// How long a move waits for a moment without open transactions, which it would abort.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const WARMING_TIMEOUT: Duration = Duration::from_secs(2);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_ROUND_DELAY: Duration = Duration::from_millis(50);
 
@@ -74,7 +75,8 @@ impl Node {
             return;
         }
         if shard.is_serving() {
-            match shard.release(self.wait_for_transactions(&shard)).await {
+            let warming = self.warm_target(&shard, target.as_deref());
+            match shard.release(warming, self.wait_for_transactions(&shard)).await {
                 Ok(()) => self.hand_over(&shard, target).await,
                 Err(error) => {
                     tracing::error!(shard = %shard.id, %error, "cannot release a shard");
@@ -87,6 +89,30 @@ impl Node {
             }
         }
         self.end_transitions(&[shard.id]);
+    }
+
+    /// Has `target` fetch the blocks of the active databases that this node has cached.
+    async fn warm_target(&self, shard: &Shard, target: Option<&Member>) {
+        let page_store = &self.context.page_store;
+        let layers: Vec<_> = (self.list_active_databases(shard))
+            .flat_map(|(_, database)| page_store.list_cached_blocks(&database.version))
+            .collect();
+        let Some(target) = target.filter(|_| !layers.is_empty()) else { return };
+        let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
+        let request = PeerRequest::WarmCache(shard.id);
+        let call = self.cluster.call::<()>(target, &request, body);
+        self.runtime.run_with_timeout(WARMING_TIMEOUT, call).await;
+    }
+
+    /// The receiving side of `warm_target`.
+    pub(crate) async fn warm_cache(&self, shard: ShardId, body: Bytes) {
+        let page_store = self.context.page_store.clone();
+        let warming = async move {
+            let layers = postcard::from_bytes_exact(&body).unwrap_or_default();
+            page_store.warm_cache(shard, layers).await;
+        };
+        let warming = self.runtime.run_until_dropped(Pool::Background, warming);
+        self.runtime.run_with_timeout(WARMING_TIMEOUT, warming).await;
     }
 
     async fn wait_for_transactions(&self, shard: &Shard) {

@@ -159,7 +159,7 @@ impl Volume for MemoryVolume {
         state.durable.as_ref().unwrap_or(&state.latest).clone()
     }
 
-    async fn wait_for_write_capacity(&self) {
-        self.has_write_capacity.subscribe().wait_for(|has_capacity| *has_capacity).await.unwrap();
+    async fn wait_for_write_capacity(&self) -> bool {
+        self.has_write_capacity.subscribe().wait_for(|has_capacity| *has_capacity).await.is_ok()
     }
 }

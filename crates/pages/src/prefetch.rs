@@ -1,0 +1,154 @@
+//! Fetches blocks before a read needs them. `journal/page-cache.md` has the measurements.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_format::{LayerRef, ShardId};
+use flotilla_runtime::Pool;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use crate::blocks::get_block_count;
+use crate::layer::get_region_layers;
+use crate::{Layer, PageStore, Version};
+
+/// A region whose layers are within this size is fetched whole, in one round trip.
+const WHOLE_FETCH_BYTES: u32 = 4 << 20;
+/// For a scan: about 170 MB/s at a round trip of 12 ms.
+const READ_AHEAD_BLOCK_COUNT: usize = 8;
+/// Each request that waits behind a miss is likely to miss this many blocks itself.
+const BLOCKS_PER_WAITING_REQUEST: usize = 2;
+/// The limit on fetches that no request waits for: up to 1 GB/s.
+pub(crate) const MAX_CONCURRENT_PREFETCHES: usize = 48;
+
+/// Returns the layers of the first region, each with the blocks that a first query is likely to read.
+fn list_initial_blocks(version: &Version) -> impl Iterator<Item = (&Arc<Layer>, Range<usize>)> {
+    let layers = get_region_layers(&version.layers, 0);
+    let is_small = is_small_region(layers);
+    layers
+        .iter()
+        .map(move |layer| (layer, 0..if is_small { get_block_count(&layer.reference) } else { 1 }))
+}
+
+fn is_small_region(layers: &[Arc<Layer>]) -> bool {
+    layers.iter().map(|layer| layer.reference.length).sum::<u32>() <= WHOLE_FETCH_BYTES
+}
+
+fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
+    layers
+        .iter()
+        .flat_map(|layer| (0..get_block_count(&layer.reference)).map(move |block| (layer, block)))
+}
+
+impl PageStore {
+    /// Waits for the one-time fetch of a small database, or of the first blocks of a large one.
+    ///
+    /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
+    /// after a takeover would start one for each database.
+    pub async fn load_initial_blocks(self: &Arc<Self>, version: &Version) {
+        if get_region_layers(&version.layers, 0)
+            .iter()
+            .all(|layer| layer.initial_load.initialized())
+        {
+            return;
+        }
+        let loads = list_initial_blocks(version).map(|(layer, blocks)| {
+            layer.initial_load.get_or_init(|| self.start_fetches(layer, blocks))
+        });
+        join_all(loads).await;
+    }
+
+    /// Fetches the blocks of `load_initial_blocks` at a low priority. Call it on `Pool::Background`.
+    pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
+        let blocks = list_initial_blocks(version)
+            .flat_map(|(layer, blocks)| blocks.map(move |block| (layer.clone(), block)));
+        self.prefetch_blocks(blocks.collect()).await;
+    }
+
+    /// Call it when a read of `version` misses while `waiting_count` other requests wait for the
+    /// database. Writers run one at a time, so each of their misses would cost the queue a round trip.
+    pub fn prefetch_for_queue(self: &Arc<Self>, version: &Version, waiting_count: usize) {
+        let id = version.database_id;
+        if waiting_count == 0 || !self.prefetching_databases.lock().insert(id) {
+            return;
+        }
+        let (page_store, layers) = (self.clone(), version.layers.clone());
+        self.store.get_runtime().spawn(Pool::Background, async move {
+            let mut blocks: Vec<_> = list_blocks(&layers)
+                .filter(|(layer, block)| !page_store.is_block_cached(&layer.reference, *block))
+                .map(|(layer, block)| (layer.clone(), block))
+                .collect();
+            // A layer's index is in its first block, and every read of its region needs it.
+            blocks.sort_by_key(|(_, block)| *block > 0);
+            blocks.truncate(waiting_count * BLOCKS_PER_WAITING_REQUEST);
+            page_store.prefetch_blocks(blocks).await;
+            page_store.prefetching_databases.lock().remove(&id);
+        });
+    }
+
+    /// Returns the cached blocks of `version`, for the `warm_cache` of the shard's next owner.
+    pub fn list_cached_blocks(&self, version: &Version) -> Vec<(LayerRef, Vec<u32>)> {
+        let list_layer_blocks = |layer: &Arc<Layer>| {
+            let blocks = (0..get_block_count(&layer.reference))
+                .filter(|&block| self.is_block_cached(&layer.reference, block));
+            (layer.reference, blocks.map(|block| block as u32).collect())
+        };
+        version.layers.iter().map(list_layer_blocks).collect()
+    }
+
+    /// Fetches blocks of a shard that this node is about to claim. Call it on `Pool::Background`.
+    pub async fn warm_cache(self: &Arc<Self>, shard: ShardId, layers: Vec<(LayerRef, Vec<u32>)>) {
+        let blocks = layers.into_iter().flat_map(|(reference, mut blocks)| {
+            blocks.retain(|&block| (block as usize) < get_block_count(&reference));
+            let layer = Layer::open_unowned(shard, reference);
+            blocks.into_iter().map(move |block| (layer.clone(), block as usize))
+        });
+        self.prefetch_blocks(blocks.collect()).await;
+    }
+
+    /// Starts the fetches that go with a miss of `block` in `layer`, one of `region_layers`.
+    pub(crate) fn read_ahead(
+        self: &Arc<Self>,
+        region_layers: &[Arc<Layer>],
+        layer: &Arc<Layer>,
+        block: usize,
+    ) {
+        // With a failing disk every read misses, and reading ahead would only evict its own blocks.
+        if self.is_block_fetched(&layer.reference, block) {
+            return;
+        }
+        for layer in region_layers {
+            drop(self.start_fetches(layer, 0..1));
+        }
+        if block > 0 && self.is_block_cached(&layer.reference, block - 1) {
+            drop(self.start_fetches(layer, block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT));
+        }
+    }
+
+    /// Starts to fetch those of `blocks` that are not cached, and returns their completion.
+    fn start_fetches(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        blocks: Range<usize>,
+    ) -> impl Future<Output = ()> + use<> {
+        let fetches: Vec<_> = (blocks.start..blocks.end.min(get_block_count(&layer.reference)))
+            .filter(|&block| !self.is_block_cached(&layer.reference, block))
+            .map(|block| self.fetch_block(layer, block))
+            .collect();
+        async {
+            for fetch in fetches {
+                // A read of the block reports the error.
+                drop(fetch.await);
+            }
+        }
+    }
+
+    /// A block's fetch starts only once it has a permit, so a read never waits in this queue.
+    async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
+        let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
+            let _permit = self.prefetch_permits.acquire().await;
+            self.start_fetches(&layer, block..block + 1).await;
+        };
+        stream::iter(blocks).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
+    }
+}
