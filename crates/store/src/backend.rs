@@ -53,6 +53,7 @@ pub trait StoreBackend: Send + Sync + 'static {
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError>;
 
+    /// Returns the part of `range` that the object has, which may be empty.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError>;
 
     /// Returns every object under `prefix`, which ends in `/`, in any order.

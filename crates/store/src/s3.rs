@@ -199,6 +199,10 @@ impl StoreBackend for S3Backend {
         let result = match self.client.get_opts(&self.get_path(key)?, options).await {
             Ok(result) => result,
             Err(error) if is_missing_key(&error) => return Err(StoreError::NotFound),
+            Err(error) if get_status(&error) == Some(416) => {
+                let version = ObjectVersion { e_tag: None, generation: None };
+                return Ok(StoredObject { bytes: Bytes::new(), version });
+            }
             Err(error) => return Err(describe_failure(error)),
         };
         let version = ObjectVersion {
@@ -224,8 +228,12 @@ impl StoreBackend for S3Backend {
     }
 }
 
+fn get_status(error: &object_store::Error) -> Option<u16> {
+    find_request_error(error).and_then(RetryError::status).map(|status| status.as_u16())
+}
+
 fn is_rejection(error: &object_store::Error) -> bool {
-    match find_request_error(error).and_then(RetryError::status).map(|status| status.as_u16()) {
+    match get_status(error) {
         Some(304 | 409 | 412) => true,
         _ => is_missing_key(error),
     }

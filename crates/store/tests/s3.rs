@@ -85,7 +85,7 @@ async fn ranges_and_empty_objects_are_read() {
     backend.put("key", CONTENT, PutCondition::None).await.unwrap();
     assert_eq!(backend.get("key", Some(2..5)).await.unwrap().bytes, "234");
     assert_eq!(backend.get("key", Some(8..50)).await.unwrap().bytes, "89");
-    assert!(matches!(backend.get("key", Some(10..12)).await, Err(StoreError::Failed(_))));
+    assert_eq!(backend.get("key", Some(10..12)).await.unwrap().bytes, "");
     backend.put("key", Bytes::new(), PutCondition::None).await.unwrap();
     assert_eq!(backend.get("key", None).await.unwrap().bytes, "");
 }
