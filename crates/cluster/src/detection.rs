@@ -140,7 +140,7 @@ impl Cluster {
             }
             let receive_time = self.runtime.get_monotonic_time();
             let mut required_silence = match symptom {
-                PingResult::Refused => 2 * HEARTBEAT_INTERVAL,
+                PingResult::Refused => HEARTBEAT_INTERVAL * 5 / 4,
                 _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
                 _ => 3 * HEARTBEAT_INTERVAL,
             };

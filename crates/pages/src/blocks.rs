@@ -18,6 +18,15 @@ use crate::{Layer, PageError, PageStore};
 pub(crate) const BLOCK_BYTES: usize = 256 << 10;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// When a fetched block is written to the disk cache.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum DiskWrite {
+    /// After the fetch has completed, or never if the disk is too far behind.
+    Deferred,
+    /// Before the fetch completes, so that prefetching runs at the speed of the disk.
+    Awaited,
+}
+
 pub(crate) fn get_block_count(layer: &LayerRef) -> usize {
     (layer.length as usize).div_ceil(BLOCK_BYTES)
 }
@@ -27,8 +36,8 @@ fn get_block_position(layer: &LayerRef, block: usize) -> PackPosition {
 }
 
 impl PageStore {
-    /// Decodes bytes `range` of `layer` if the disk has them and `decode` accepts them.
-    pub(crate) fn read_from_disk<T>(
+    /// Decodes bytes `range` of `layer` if they are cached and `decode` accepts them.
+    pub(crate) fn read_from_cache<T>(
         &self,
         layer: &LayerRef,
         range: Range<usize>,
@@ -41,8 +50,14 @@ impl PageStore {
         let mut bytes = vec![0; range.len()];
         let mut is_readable = true;
         for (block, within_block, within_bytes) in blocks() {
-            let disk_block = self.disk_blocks.get(&get_block_position(layer, block))?;
-            is_readable &= disk_block.read(&mut bytes[within_bytes], within_block.start).is_ok();
+            let position = get_block_position(layer, block);
+            if let Some(disk_block) = self.disk_blocks.get(&position) {
+                is_readable &=
+                    disk_block.read(&mut bytes[within_bytes], within_block.start).is_ok();
+            } else {
+                bytes[within_bytes]
+                    .copy_from_slice(&self.get_recent_block(position)?[within_block]);
+            }
         }
         let value = is_readable.then(|| decode(&bytes).ok()).flatten();
         if value.is_none() {
@@ -69,25 +84,25 @@ impl PageStore {
         }
         let blocks = || split_range(range.start, range.len(), BLOCK_BYTES);
         let pieces = blocks().map(|(block, within_block, _)| {
-            let fetch = self.fetch_block(layer, block);
+            let fetch = self.fetch_block(layer, block, DiskWrite::Deferred);
             async { fetch.await.map(|bytes| bytes.slice(within_block)) }
         });
         decode(&try_join_all(pieces).await?.concat()).map_err(|error| {
             // The bytes may have been damaged in transit, so the next read fetches them again.
             for (block, ..) in blocks() {
-                self.fetched_blocks.remove(&get_block_position(&layer.reference, block));
+                self.evict_block(get_block_position(&layer.reference, block));
             }
             report(error).into()
         })
     }
 
-    pub(crate) fn is_block_fetched(&self, layer: &LayerRef, block: usize) -> bool {
-        self.fetched_blocks.contains_key(&get_block_position(layer, block))
+    fn get_recent_block(&self, position: PackPosition) -> Option<Bytes> {
+        self.recent_blocks.lock().get(position).cloned()
     }
 
     pub(crate) fn is_block_cached(&self, layer: &LayerRef, block: usize) -> bool {
-        self.disk_blocks.contains_key(&get_block_position(layer, block))
-            || self.is_block_fetched(layer, block)
+        let position = get_block_position(layer, block);
+        self.disk_blocks.contains_key(&position) || self.get_recent_block(position).is_some()
     }
 
     /// Starts the fetch at once.
@@ -95,24 +110,46 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         block: usize,
+        disk_write: DiskWrite,
     ) -> impl Future<Output = Result<Bytes, PageError>> + use<> {
         let (page_store, layer) = (self.clone(), layer.clone());
         self.store.get_runtime().run_on(Pool::Background, async move {
+            let runtime = page_store.store.get_runtime();
             let position = get_block_position(&layer.reference, block);
-            let length = BLOCK_BYTES.min(layer.reference.length as usize - block * BLOCK_BYTES);
-            let range = u64::from(position.1)..u64::from(position.1) + length as u64;
-            let store = &page_store.store;
-            let fetch = page_store.fetched_blocks.get_or_insert_async(&position, async {
-                metrics::counter!("flotilla_cache_fetches_total").increment(1);
-                let permit = page_store.fetch_permits.acquire().await;
-                let bytes = store.read_range(&layer.pack.key, range).await?;
-                drop(permit);
-                page_store.write_to_disk(position, &bytes);
-                Ok(bytes)
-            });
-            let result = store.get_runtime().run_with_timeout(FETCH_TIMEOUT, fetch).await;
-            result.unwrap_or(Err(PageError::Timeout(FETCH_TIMEOUT)))
+            let shared_block = page_store.recent_blocks.lock().begin_fetch(position);
+            let fetch = shared_block.get_or_try_init(|| page_store.download_block(&layer, block));
+            let result = runtime.run_with_timeout(FETCH_TIMEOUT, fetch).await;
+            let is_new = page_store.recent_blocks.lock().end_fetch(position);
+            let bytes = result.ok_or(PageError::Timeout(FETCH_TIMEOUT))??.clone();
+            if is_new && disk_write == DiskWrite::Awaited {
+                page_store.write_in_turn(position, Some(bytes.clone())).await;
+            } else if is_new {
+                let page_store = page_store.clone();
+                runtime.spawn(Pool::Background, async move {
+                    page_store.write_in_turn(position, None).await;
+                });
+            }
+            Ok(bytes)
         })
+    }
+
+    async fn download_block(&self, layer: &Layer, block: usize) -> Result<Bytes, ObjectError> {
+        let start = u64::from(get_block_position(&layer.reference, block).1);
+        let length = BLOCK_BYTES.min(layer.reference.length as usize - block * BLOCK_BYTES);
+        metrics::counter!("flotilla_cache_fetches_total").increment(1);
+        let _permit = self.fetch_permits.acquire().await;
+        let bytes = self.store.read_range(&layer.pack.key, start..start + length as u64).await?;
+        // A small response may be a slice of the HTTP client's much larger buffer.
+        Ok(if length < BLOCK_BYTES / 4 { Bytes::copy_from_slice(&bytes) } else { bytes })
+    }
+
+    /// Without `bytes`, a block that has left memory before its turn is not written.
+    async fn write_in_turn(&self, position: PackPosition, bytes: Option<Bytes>) {
+        let _permit = self.disk_write_permits.acquire().await;
+        match bytes.or_else(|| self.get_recent_block(position)) {
+            Some(bytes) => self.write_to_disk(position, &bytes),
+            None => metrics::counter!("flotilla_cache_skipped_writes_total").increment(1),
+        }
     }
 
     /// Caches a layer that this node has just written.
@@ -133,8 +170,12 @@ impl PageStore {
     pub(crate) fn evict_layer(&self, layer: &LayerRef) {
         self.indexes.remove(&(layer.pack, layer.offset));
         for block in 0..get_block_count(layer) {
-            self.disk_blocks.remove(&get_block_position(layer, block));
-            self.fetched_blocks.remove(&get_block_position(layer, block));
+            self.evict_block(get_block_position(layer, block));
         }
+    }
+
+    fn evict_block(&self, position: PackPosition) {
+        self.disk_blocks.remove(&position);
+        self.recent_blocks.lock().remove(position);
     }
 }

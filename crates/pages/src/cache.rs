@@ -3,7 +3,6 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_format::{DatabaseId, FormatError, LayerIndex, LayerPage, PackId};
 use flotilla_store::{ObjectError, Store};
 use foldhash::fast::FixedState;
@@ -15,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
 use crate::prefetch::MAX_CONCURRENT_PREFETCHES;
+use crate::recent_blocks::RecentBlocks;
 use crate::{CacheDevice, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
@@ -23,6 +23,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 96;
 const MIN_FETCHED_BYTES: u64 = 16 << 20;
 /// Leaves most of the store client's concurrency to blobs, segments and manifests.
 const MAX_CONCURRENT_FETCHES: usize = 160;
+/// The kernel serializes writes to one file, so more would only block more threads.
+const MAX_CONCURRENT_DISK_WRITES: usize = 1;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {
@@ -66,11 +68,11 @@ pub struct PageStore {
     pub(crate) store: Store,
     pub(crate) pages: Cache<PageKey, Page>,
     pub(crate) indexes: Cache<PackPosition, Arc<LayerIndex>>,
-    /// Blocks just fetched. It merges concurrent fetches, and stands in for a failing disk.
-    pub(crate) fetched_blocks: Cache<PackPosition, Bytes>,
+    pub(crate) recent_blocks: Mutex<RecentBlocks>,
     pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
     pub(crate) disk: Arc<Disk>,
     pub(crate) fetch_permits: Semaphore,
+    pub(crate) disk_write_permits: Semaphore,
     pub(crate) prefetch_permits: Semaphore,
     /// The databases for which `prefetch_for_queue` is running.
     pub(crate) prefetching_databases: Mutex<BTreeSet<DatabaseId>>,
@@ -80,14 +82,14 @@ impl PageStore {
     pub fn new(store: Store, device: Arc<dyn CacheDevice>, config: CacheConfig) -> Arc<Self> {
         let get_index_size =
             |index: &Arc<LayerIndex>| (index.0.len() * size_of::<LayerPage>()) as u64;
-        let fetched_bytes = (config.memory_bytes / 8).max(MIN_FETCHED_BYTES);
+        let fetched_bytes = (config.memory_bytes / 4).max(MIN_FETCHED_BYTES);
         // A block is written before its insertion evicts another.
         let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
         Arc::new(Self {
             store,
             pages: create_cache(config.memory_bytes / 8 * 5, 4096, |page| page.len() as u64),
-            indexes: create_cache(config.memory_bytes / 4, 2048, get_index_size),
-            fetched_blocks: create_cache(fetched_bytes, 64 << 10, |b| b.len() as u64),
+            indexes: create_cache(config.memory_bytes / 8, 2048, get_index_size),
+            recent_blocks: Mutex::new(RecentBlocks::new(fetched_bytes)),
             disk_blocks: create_cache(
                 config.disk_bytes.saturating_sub(reserve_bytes),
                 128 << 10,
@@ -95,6 +97,7 @@ impl PageStore {
             ),
             disk: Disk::new(device, config.disk_bytes),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             prefetching_databases: Mutex::default(),
         })
@@ -105,7 +108,7 @@ impl PageStore {
         CacheConfig {
             memory_bytes: self.pages.weight()
                 + self.indexes.weight()
-                + self.fetched_blocks.weight(),
+                + self.recent_blocks.lock().get_used_bytes(),
             disk_bytes: self.disk_blocks.weight(),
         }
     }

@@ -12,6 +12,7 @@ mod merge;
 mod pack_writer;
 mod prefetch;
 mod reader;
+mod recent_blocks;
 mod version;
 
 pub use cache::{CacheConfig, PageError, PageStore};

@@ -163,7 +163,7 @@ impl PageStore {
             index.0.into_iter().map(verify_page).collect()
         };
         let range = 0..reference.length as usize;
-        match self.read_from_disk(reference, range.clone(), decode) {
+        match self.read_from_cache(reference, range.clone(), decode) {
             Some(pages) => Ok(pages),
             None => self.read_from_store(layer, range, decode).await,
         }

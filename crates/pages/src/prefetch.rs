@@ -8,6 +8,7 @@ use flotilla_runtime::Pool;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
+use crate::blocks::DiskWrite::{self, Awaited, Deferred};
 use crate::blocks::get_block_count;
 use crate::layer::get_region_layers;
 use crate::{Layer, PageStore, Version};
@@ -53,7 +54,7 @@ impl PageStore {
             return;
         }
         let loads = list_initial_blocks(version).map(|(layer, blocks)| {
-            layer.initial_load.get_or_init(|| self.start_fetches(layer, blocks))
+            layer.initial_load.get_or_init(|| self.start_fetches(layer, blocks, Deferred))
         });
         join_all(loads).await;
     }
@@ -113,15 +114,15 @@ impl PageStore {
         layer: &Arc<Layer>,
         block: usize,
     ) {
-        // With a failing disk every read misses, and reading ahead would only evict its own blocks.
-        if self.is_block_fetched(&layer.reference, block) {
-            return;
-        }
         for layer in region_layers {
-            drop(self.start_fetches(layer, 0..1));
+            drop(self.start_fetches(layer, 0..1, Deferred));
         }
         if block > 0 && self.is_block_cached(&layer.reference, block - 1) {
-            drop(self.start_fetches(layer, block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT));
+            drop(self.start_fetches(
+                layer,
+                block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT,
+                Deferred,
+            ));
         }
     }
 
@@ -130,10 +131,11 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         blocks: Range<usize>,
+        disk_write: DiskWrite,
     ) -> impl Future<Output = ()> + use<> {
         let fetches: Vec<_> = (blocks.start..blocks.end.min(get_block_count(&layer.reference)))
             .filter(|&block| !self.is_block_cached(&layer.reference, block))
-            .map(|block| self.fetch_block(layer, block))
+            .map(|block| self.fetch_block(layer, block, disk_write))
             .collect();
         async {
             for fetch in fetches {
@@ -147,7 +149,7 @@ impl PageStore {
     async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
         let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
             let _permit = self.prefetch_permits.acquire().await;
-            self.start_fetches(&layer, block..block + 1).await;
+            self.start_fetches(&layer, block..block + 1, Awaited).await;
         };
         stream::iter(blocks).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
     }

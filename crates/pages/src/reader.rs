@@ -123,7 +123,7 @@ impl PageStore {
         on_miss: OnMiss,
         decode: impl Fn(&[u8]) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
-        if let Some(value) = self.read_from_disk(&layer.reference, range.clone(), &decode) {
+        if let Some(value) = self.read_from_cache(&layer.reference, range.clone(), &decode) {
             return Ok(value);
         }
         if on_miss == OnMiss::Fail {

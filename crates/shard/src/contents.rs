@@ -57,6 +57,7 @@ impl ShardContents {
                 Payload::Inline(bytes) => bytes,
                 Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
             };
+            store.get_runtime().yield_blocking();
             contents.apply_record(packs, Record::decode(&bytes)?, bytes.len() as u64)?;
         }
         contents.inherited_bytes = std::mem::take(&mut contents.backlog_bytes);

@@ -27,7 +27,9 @@ const FAILURE_RETENTION: Duration = Duration::from_secs(2);
 const MAX_CLAIM_GROUP_SIZE: usize = 512;
 /// A database with a commit in this time is prefetched. Any other costs its next request a round trip.
 const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
-const MAX_CONCURRENT_PREFETCHES: usize = 16;
+/// Leaves the network and the disk to the requests that have waited for a takeover.
+const PREFETCH_DELAY: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_PREFETCHES: usize = 4;
 
 impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
@@ -178,6 +180,7 @@ impl Node {
     }
 
     async fn prefetch_active_databases(self: Arc<Self>, shards: Vec<Arc<Shard>>) {
+        self.runtime.sleep(PREFETCH_DELAY).await;
         let mut databases = Vec::new();
         for shard in shards {
             let active = self.list_active_databases(&shard);
