@@ -41,7 +41,7 @@ impl Execution {
         };
         let name = self.request.database.clone();
         node.context.page_store.load_initial_blocks(&database.version).await;
-        let volume = ShardVolume::new(self.node.clone(), self.shard.clone(), name, database);
+        let volume = ShardVolume::new(node, self.shard.clone(), name, database);
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
         let result = node.engine.execute(Arc::new(volume), request, committer).await;

@@ -1,12 +1,12 @@
 //! Presents a database of a shard to the SQL engine.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
-use flotilla_engine::{Page, Snapshot, Volume, VolumeError, VolumeId};
+use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_pages::{PageError, Version};
-use flotilla_shard::{DatabaseView, Shard, ShardError};
+use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
 use crate::Node;
 
@@ -15,7 +15,8 @@ pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> Volume
 }
 
 pub(super) struct ShardVolume {
-    node: Arc<Node>,
+    context: Arc<ShardContext>,
+    engine: Weak<Engine>,
     shard: Arc<Shard>,
     name: DatabaseName,
     database_id: DatabaseId,
@@ -23,21 +24,19 @@ pub(super) struct ShardVolume {
 }
 
 struct ShardSnapshot {
-    node: Arc<Node>,
+    context: Arc<ShardContext>,
+    /// Weak, because the engine holds the snapshots of open transactions.
+    engine: Weak<Engine>,
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
     version: Option<Arc<Version>>,
 }
 
 impl ShardVolume {
-    pub fn new(
-        node: Arc<Node>,
-        shard: Arc<Shard>,
-        name: DatabaseName,
-        database: DatabaseView,
-    ) -> Self {
+    pub fn new(node: &Node, shard: Arc<Shard>, name: DatabaseName, database: DatabaseView) -> Self {
         Self {
-            node,
+            context: node.context.clone(),
+            engine: Arc::downgrade(&node.engine),
             shard,
             name,
             database_id: database.metadata.id,
@@ -46,8 +45,9 @@ impl ShardVolume {
     }
 
     fn create_snapshot(&self, version: Result<Arc<Version>, ShardError>) -> Arc<dyn Snapshot> {
-        let (node, shard) = (self.node.clone(), self.shard.clone());
-        Arc::new(ShardSnapshot { node, shard, version: version.ok() })
+        let (context, engine, shard) =
+            (self.context.clone(), self.engine.clone(), self.shard.clone());
+        Arc::new(ShardSnapshot { context, engine, shard, version: version.ok() })
     }
 }
 
@@ -85,14 +85,15 @@ impl Snapshot for ShardSnapshot {
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         let version = self.version.as_ref().ok_or(VolumeError::Closed)?;
-        let page_store = &self.node.context.page_store;
+        let page_store = &self.context.page_store;
         if let Some(page) = page_store.read_cached_page(version, page_number) {
             return Ok(page);
         }
         let volume_id = create_volume_id(&self.shard, version.database_id);
-        let waiting_count = self.node.engine.get_request_count(volume_id).saturating_sub(1);
-        page_store.prefetch_for_queue(version, waiting_count);
-        match self.node.runtime.block_on(page_store.read_page(version, page_number)) {
+        let request_count =
+            self.engine.upgrade().map_or(0, |engine| engine.get_request_count(volume_id));
+        page_store.prefetch_for_queue(version, request_count.saturating_sub(1));
+        match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
             Some(Ok(page)) => Ok(page),
             // The request is repeated until its own timeout, like one that waits for an owner.
             Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),
