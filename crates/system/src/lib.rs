@@ -2,6 +2,7 @@
 
 mod blocking;
 mod clock;
+mod foreground;
 mod platform;
 mod priority;
 
