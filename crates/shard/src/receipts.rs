@@ -68,6 +68,12 @@ impl Receipts {
             .map(|held| &held.receipt)
     }
 
+    pub fn find_databases_with_key(&self, key: &str) -> impl Iterator<Item = DatabaseId> {
+        self.client_bytes.keys().copied().filter(move |&database_id| {
+            self.receipts.contains_key(&ReceiptKey::Client { database_id, key: key.to_owned() })
+        })
+    }
+
     pub fn copy_all(&self) -> Vec<Receipt> {
         self.receipts.values().map(|held| held.receipt.clone()).collect()
     }

@@ -177,6 +177,13 @@ impl Shard {
         Ok(self.lock_if_serving()?.contents.receipts.get(key).cloned())
     }
 
+    /// Returns whether a database that no longer exists had a request with the client's `key`.
+    pub fn has_receipt_of_deleted_database(&self, key: &str) -> bool {
+        let contents = &self.state.lock().contents;
+        let exists = |id| contents.databases.values().any(|database| database.metadata.id == id);
+        !contents.receipts.find_databases_with_key(key).all(exists)
+    }
+
     pub fn get_client_receipt_bytes(&self, id: DatabaseId) -> u64 {
         self.state.lock().contents.receipts.get_client_bytes(id)
     }

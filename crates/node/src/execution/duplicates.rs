@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey};
-use flotilla_shard::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES};
+use flotilla_shard::{CLIENT_RECEIPT_RETENTION, DatabaseView, MAX_CLIENT_RECEIPT_BYTES};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
@@ -152,6 +152,18 @@ impl Execution {
                 Err(NodeError::new(429, "IDEMPOTENCY_LIMIT", message).into())
             }
             _ => Ok(check),
+        }
+    }
+
+    /// Opens the database for a repeated attempt with the client's `key`. The receipt of an earlier
+    /// attempt is out of reach if the database was deleted or the token was revoked since.
+    pub(super) async fn reopen_database(&self, key: &str) -> Result<DatabaseView, Failure> {
+        match self.open_database().await {
+            Err(Failure::Refused(error)) => Err(report_unknown_outcome(&error.message).into()),
+            Ok(_) if self.shard.has_receipt_of_deleted_database(key) => {
+                Err(report_unknown_outcome("the database may have been replaced").into())
+            }
+            result => result,
         }
     }
 

@@ -78,7 +78,10 @@ impl Execution {
             return Err(NodeError::new(403, "FORBIDDEN", message).into());
         }
         match self.request.operation {
-            Operation::Pipeline | Operation::Cursor => self.execute_sql(&node).await,
+            Operation::Pipeline | Operation::Cursor => {
+                let is_repeated = origin.is_some_and(|origin| origin.attempt.unknown_count > 0);
+                self.execute_sql(&node, is_repeated).await
+            }
             Operation::Create { max_size_bytes } => {
                 self.create_empty_database(max_size_bytes).await
             }

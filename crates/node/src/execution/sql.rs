@@ -16,8 +16,15 @@ use crate::errors::{Failure, report_storage_failure};
 use crate::{Credential, Node, NodeError, Operation, Reply};
 
 impl Execution {
-    pub(super) async fn execute_sql(&mut self, node: &Node) -> Result<Reply, Failure> {
-        let database = self.open_database().await?;
+    pub(super) async fn execute_sql(
+        &mut self,
+        node: &Node,
+        is_repeated: bool,
+    ) -> Result<Reply, Failure> {
+        let database = match &self.request.idempotency_key {
+            Some(key) if is_repeated => self.reopen_database(key).await?,
+            _ => self.open_database().await?,
+        };
         let database_id = database.metadata.id;
         let _client_lock = match self.request.idempotency_key.take() {
             Some(key) => match self.check_client_key(node, database_id, key).await? {
