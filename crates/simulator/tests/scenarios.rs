@@ -67,6 +67,11 @@ fn forwarded_write_runs_exactly_once_when_its_sender_is_frozen() {
 }
 
 #[test]
+fn repeated_write_has_an_unknown_outcome_after_a_deletion() {
+    assert_seeds_pass(Scenario::DeletionBeforeRepeat, 8);
+}
+
+#[test]
 fn read_lease_expires_before_a_successor_writes() {
     assert_seeds_pass(Scenario::ReadLease, 10);
 }

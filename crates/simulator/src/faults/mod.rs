@@ -90,12 +90,13 @@ impl Cluster {
     }
 }
 
-/// Returns a duration that is as likely to be shorter as to be longer than failure detection takes.
+/// Returns a duration that is shorter than failure detection, longer, or now and then longer than the
+/// collection of a sealed log.
 fn generate_fault_duration() -> Duration {
-    random::generate_log_uniform_duration(if random::generate_bool(0.5) {
-        4..1024
-    } else {
-        1024..4096
+    random::generate_log_uniform_duration(match random::generate_integer(0..20) {
+        0 => 4096..16_384,
+        1..10 => 1024..4096,
+        _ => 4..1024,
     })
 }
 

@@ -43,6 +43,8 @@ pub async fn run_segment_during_stall() -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
         let owner = cluster.find_owner(0)?;
         cluster.write_all_databases(Target::Any).await?;
+        // Lets a repeat of that write's batch pass.
+        sleep(Duration::from_millis(20)).await;
         let first_key = Arc::new(OnceLock::new());
         let repeats = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
             !get_batch_lsns(request).is_empty()

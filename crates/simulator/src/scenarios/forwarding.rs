@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_checker::OperationKind;
+use flotilla_node::Operation;
 use flotilla_peer::Lane;
 use futures::future::join;
 
 use super::script::{
     Owner, measure_duration, require_duration, require_success, run_script, wait_for_match,
 };
-use crate::client::Target;
+use crate::client::{Target, UNKNOWN_CODE, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Interception, Method, Phase};
 use crate::executor::{random, sleep};
@@ -45,6 +47,39 @@ pub async fn run_lost_reply() -> Result<(), Failure> {
         require_success("the repeated write", [write.await])?;
         let repeat_count = get_statistics().get_count("flotilla_repeated_requests_total");
         require(repeat_count > 0, || "no request found its receipt".to_owned())
+    })
+    .await
+}
+
+/// The reply to a write with an `Idempotency-Key` is lost, and the database is deleted, or
+/// replaced, before the write is repeated. It must neither run again nor be reported as without effect.
+pub async fn run_deletion_before_repeat() -> Result<(), Failure> {
+    const BODY: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"CREATE TABLE t (x)"}}]}"#;
+    run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let send_to_owner = async |operation| {
+            let request = create_request("deleted", operation, Bytes::new());
+            let result = cluster.send_request(Target::Only(owner.index), 0, request).await;
+            result.map(drop).map_err(|error| Failure::from(error.message))
+        };
+        send_to_owner(Operation::Create { max_size_bytes: None }).await?;
+        let reply = hold_next_reply(cluster, &owner);
+        let mut write = create_request("deleted", Operation::Pipeline, BODY.into());
+        write.idempotency_key = Some("key".to_owned());
+        let delete_meanwhile = async {
+            wait_for_match(&reply).await?;
+            send_to_owner(Operation::Delete).await?;
+            if random::generate_bool(0.5) {
+                send_to_owner(Operation::Create { max_size_bytes: None }).await?;
+            }
+            reply.discard_messages();
+            Ok::<_, Failure>(())
+        };
+        let write = cluster.send_request(Target::AnyExcept(owner.index), 0, write);
+        let (result, deletion) = join(write, delete_meanwhile).await;
+        deletion?;
+        let is_unknown = result.as_ref().is_err_and(|error| error.code == UNKNOWN_CODE);
+        require(is_unknown, || format!("the repeated write returned {result:?}"))
     })
     .await
 }

@@ -34,6 +34,8 @@ pub enum Scenario {
     ReadLease,
     /// The reply to a forwarded write is lost.
     LostReply,
+    /// A database is deleted before a write with an `Idempotency-Key` is repeated.
+    DeletionBeforeRepeat,
     /// A frozen node repeats a forwarded write on itself.
     FrozenSender,
     /// Each node drains and restarts under load.
@@ -56,6 +58,7 @@ impl Scenario {
             Self::SnapshotAheadOfSegments => fencing::run_snapshot_ahead_of_segments().await,
             Self::ReadLease => fencing::run_read_lease().await,
             Self::LostReply => forwarding::run_lost_reply().await,
+            Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::StoreOutage => forwarding::run_store_outage().await,

@@ -18,6 +18,8 @@ use crate::faults::Fault;
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(6);
 const BURST_COUNT: u32 = 20;
+/// With a smaller cache, one request makes dozens of store requests in sequence.
+const MIN_USEFUL_CACHE_BYTES: u64 = 1 << 20;
 
 pub async fn run_random_faults() -> Result<(), Failure> {
     let cluster = Cluster::new(draw_cluster_config());
@@ -66,8 +68,7 @@ fn draw_cluster_config() -> ClusterConfig {
     let shard_count = choose_item(&[1, 2, 3, 4, 8]);
     let mut config = ClusterConfig::new(machine_count, shard_count, random::generate_integer(1..6));
     let memory_cache_bytes = choose_item(&[0, 64 << 10, 256 << 20, 256 << 20]);
-    // Without a cache, one request makes dozens of store requests in sequence.
-    let short_timeout_ms = if memory_cache_bytes < 1 << 20 { 10_000 } else { 1000 };
+    let short_timeout_ms = if memory_cache_bytes < MIN_USEFUL_CACHE_BYTES { 10_000 } else { 1000 };
     config.node = NodeConfig {
         batch_interval: choose_duration(&[1, 3, 3, 10]),
         read_lease: choose_duration(&[0, 0, 0, 0, 0, 30, 300, 2000]),
@@ -87,7 +88,10 @@ fn draw_cluster_config() -> ClusterConfig {
 
 fn draw_background_faults(cluster: &Cluster) {
     let draw_probability = || choose_item(&[0.0, 0.0, 0.002, 0.02]);
-    let (min_latency_ms, max_latency_ms) = choose_item(&[(0, 2), (5, 10), (5, 10), (1, 40)]);
+    let has_cache = cluster.config.node.memory_cache_bytes >= MIN_USEFUL_CACHE_BYTES;
+    let slow_latency_ms = if has_cache { (50, 100) } else { (1, 40) };
+    let (min_latency_ms, max_latency_ms) =
+        choose_item(&[(0, 2), (5, 10), (5, 10), (1, 40), slow_latency_ms]);
     let store_profile = StoreProfile {
         latency: Duration::from_millis(min_latency_ms)..Duration::from_millis(max_latency_ms),
         stall_probability: choose_item(&[0.001, 0.01, 0.05]),
