@@ -11,14 +11,10 @@ use flotilla_sqlite::MemoryAccount;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::admission::Queue;
 use crate::connection_pool::PoolKey;
-use crate::delay_monitor::DelayMonitor;
 use crate::stream_table::StreamTable;
 use crate::{EngineConfig, SqlError, Volume, VolumeError};
-
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// Long enough to drain the requests that accumulate during a takeover.
-const MAX_BURST_DURATION: Duration = Duration::from_secs(5);
 
 /// The number of live `CounterGuard`s.
 #[derive(Default)]
@@ -57,7 +53,8 @@ pub(crate) struct Database {
     pub request_count: Counter,
     pub transaction_count: Counter,
     pub waiting_writer_count: Counter,
-    pub queue_monitor: DelayMonitor,
+    pub writer_queue: Queue,
+    pub reader_queue: Queue,
     // Tokio's semaphores are first in, first out.
     write_lock: Arc<Semaphore>,
     pub reader_permits: Arc<Semaphore>,
@@ -83,7 +80,8 @@ impl Database {
             request_count: Counter::default(),
             transaction_count: Counter::default(),
             waiting_writer_count: Counter::default(),
-            queue_monitor: DelayMonitor::new(TARGET_QUEUE_DELAY, MAX_BURST_DURATION),
+            writer_queue: Queue::default(),
+            reader_queue: Queue::default(),
             write_lock: create_semaphore(1),
             reader_permits: create_semaphore(config.max_readers_per_database),
             transaction_permits: create_semaphore(config.max_readers_per_database),

@@ -8,11 +8,10 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
 
-use crate::admission::create_dispatch_monitor;
+use crate::admission::NodeMonitor;
 use crate::baton::Baton;
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
-use crate::delay_monitor::DelayMonitor;
 use crate::execution;
 use crate::job::Job;
 use crate::plan::Plan;
@@ -34,7 +33,7 @@ pub struct Engine {
     budget: Arc<MemoryBudget>,
     databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
     next_pool_key: AtomicU64,
-    pub(crate) dispatch_monitor: DelayMonitor,
+    pub(crate) monitor: NodeMonitor,
 }
 
 impl Engine {
@@ -47,7 +46,7 @@ impl Engine {
             config,
             databases: RwLock::default(),
             next_pool_key: AtomicU64::new(0),
-            dispatch_monitor: create_dispatch_monitor(),
+            monitor: NodeMonitor::default(),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine
@@ -94,13 +93,15 @@ impl Engine {
         let engine = self.clone();
         let dispatch_time = self.runtime.get_monotonic_time();
         let run_job = move || {
-            let now = engine.runtime.get_monotonic_time();
-            engine.dispatch_monitor.record_delay(now.saturating_sub(dispatch_time), now);
+            let start_time = engine.runtime.get_monotonic_time();
             let result = execution::run(&engine, &database, &job, stream, committer);
-            drop((admission, reservation));
-            result
+            drop((admission, reservation, job));
+            (result, engine.runtime.get_elapsed_time(start_time))
         };
-        self.runtime.run_blocking(run_job).await
+        let (result, execution_time) = self.runtime.run_blocking(run_job).await;
+        let now = self.runtime.get_monotonic_time();
+        self.monitor.record_delay(now.saturating_sub(dispatch_time + execution_time), now);
+        result
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.

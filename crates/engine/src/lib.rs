@@ -8,7 +8,6 @@ mod baton;
 mod config;
 mod connection_pool;
 mod database;
-mod delay_monitor;
 mod engine;
 mod execution;
 mod job;

@@ -12,12 +12,6 @@ const ENDLESS_ROWS: &str =
     "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)";
 const MIB: usize = 1 << 20;
 
-fn create_client(config: EngineConfig) -> Client {
-    let client = Client::with_config(config);
-    client.create_table();
-    client
-}
-
 fn create_client_with_little_memory() -> Client {
     let memory = MemoryLimits {
         max_bytes_per_database: 16 * MIB,
@@ -240,51 +234,6 @@ fn streams_with_connections_are_limited() {
     assert_eq!(client.open_stream().execute(COUNT), "0");
     streams[0].execute("COMMIT");
     client.open_stream().execute("BEGIN");
-}
-
-#[test]
-fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
-    let mut client =
-        create_client(EngineConfig { max_requests_per_database: 3, ..Default::default() });
-    client.execute("BEGIN IMMEDIATE");
-    let start_writer = || client.open_stream().start(build_requests(&[INSERT]));
-    let writers = [start_writer(), start_writer(), start_writer()];
-    assert_eq!(get_refusal(wait_for(start_writer())), (429, "TOO_MANY_REQUESTS"));
-    client.open_database(2).create_table();
-    client.execute("COMMIT");
-    wait_for(futures::future::try_join_all(writers)).unwrap();
-    assert_eq!(client.execute(COUNT), "3");
-}
-
-#[test]
-fn burst_after_takeover_fits() {
-    let mut client = Client::with_table();
-    client.volume.has_write_capacity.send_replace(false);
-    let insert = format!("INSERT INTO items VALUES (length('{}'))", "x".repeat(11_000));
-    let writers: Vec<_> = (0..6000).map(|_| client.start(build_requests(&[&insert]))).collect();
-    client.platform.advance_clock(Duration::from_secs(2));
-    client.volume.has_write_capacity.send_replace(true);
-    wait_for(futures::future::try_join_all(writers)).unwrap();
-    assert_eq!(client.execute(COUNT), "6000");
-}
-
-#[test]
-fn overloaded_node_refuses_the_busiest_database_first() {
-    let mut client = Client::with_table();
-    let mut busy_client = client.open_database(2);
-    busy_client.volume.has_write_capacity.send_replace(false);
-    let _waiting_writer = busy_client.start(build_requests(&["CREATE TABLE items(value)"]));
-    *client.platform.dispatch_delay.lock() = Duration::from_millis(50);
-    for _ in 0..110 {
-        client.execute(COUNT);
-    }
-    assert_eq!(
-        get_refusal(busy_client.try_send(build_requests(&["SELECT 1"]))),
-        (429, "OVERLOADED")
-    );
-    *client.platform.dispatch_delay.lock() = Duration::ZERO;
-    client.execute(COUNT);
-    assert_eq!(busy_client.execute("SELECT 1"), "1");
 }
 
 #[test]

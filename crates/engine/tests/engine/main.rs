@@ -3,6 +3,7 @@
 mod differential;
 mod isolation;
 mod limits;
+mod overload;
 mod protocol;
 mod sql_features;
 mod streams;

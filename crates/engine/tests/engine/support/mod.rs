@@ -221,3 +221,10 @@ pub fn assert_transaction_is_aborted(client: &mut Client, expected_code: &str) {
     assert_eq!(response.results[0]["response"]["is_autocommit"], false);
     client.execute("ROLLBACK");
 }
+
+/// Returns a client of a database with the empty table `items(value)`.
+pub fn create_client(config: EngineConfig) -> Client {
+    let client = Client::with_config(config);
+    client.create_table();
+    client
+}

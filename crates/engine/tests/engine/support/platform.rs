@@ -1,13 +1,14 @@
 //! A platform whose clock only the test advances, so that no time limit depends on the machine's speed.
 
 use std::pin::Pin;
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use flotilla_runtime::{Platform, Pool};
 use futures::future::BoxFuture;
+use parking_lot::RwLock;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -18,8 +19,8 @@ pub static TOKIO: LazyLock<Runtime> =
 pub struct ManualClockPlatform {
     time: watch::Sender<Duration>,
     yield_count: AtomicUsize,
-    /// Added to the clock between the submission and the start of each blocking job.
-    pub dispatch_delay: parking_lot::Mutex<Duration>,
+    /// Blocking jobs do not start while a test holds this lock for writing.
+    pub job_lock: Arc<RwLock<()>>,
 }
 
 impl ManualClockPlatform {
@@ -38,11 +39,11 @@ impl Platform for ManualClockPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let dispatch_delay = *self.dispatch_delay.lock();
-        if !dispatch_delay.is_zero() {
-            self.advance_clock(dispatch_delay);
-        }
-        TOKIO.spawn_blocking(job);
+        let job_lock = self.job_lock.clone();
+        TOKIO.spawn_blocking(move || {
+            drop(job_lock.read());
+            job();
+        });
     }
 
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {

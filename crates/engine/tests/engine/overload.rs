@@ -1,0 +1,80 @@
+//! Bursts wait, and overload is refused.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flotilla_engine::EngineConfig;
+
+use crate::support::*;
+
+#[test]
+fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
+    let mut client =
+        create_client(EngineConfig { max_requests_per_database: 3, ..Default::default() });
+    client.execute("BEGIN IMMEDIATE");
+    let start_writer = || client.open_stream().start(build_requests(&[INSERT]));
+    let writers = [start_writer(), start_writer(), start_writer()];
+    assert_eq!(get_refusal(wait_for(start_writer())), (429, "TOO_MANY_REQUESTS"));
+    client.open_database(2).create_table();
+    client.execute("COMMIT");
+    wait_for(futures::future::try_join_all(writers)).unwrap();
+    assert_eq!(client.execute(COUNT), "3");
+}
+
+#[test]
+fn burst_after_takeover_fits() {
+    let mut client = Client::with_table();
+    client.volume.has_write_capacity.send_replace(false);
+    let insert = format!("INSERT INTO items VALUES (length('{}'))", "x".repeat(11_000));
+    let writers: Vec<_> = (0..6000).map(|_| client.start(build_requests(&[&insert]))).collect();
+    client.platform.advance_clock(Duration::from_secs(2));
+    client.volume.has_write_capacity.send_replace(true);
+    wait_for(futures::future::try_join_all(writers)).unwrap();
+    assert_eq!(client.execute(COUNT), "6000");
+}
+
+#[test]
+fn growing_queue_is_refused() {
+    let mut client = Client::with_table();
+    let mut writers = VecDeque::new();
+    client.execute("BEGIN IMMEDIATE");
+    // In each 50 ms, three transactions arrive and one ends.
+    let refusal = loop {
+        writers.extend(
+            (0..3).map(|_| client.open_stream().start(build_requests(&["BEGIN IMMEDIATE"]))),
+        );
+        client.platform.advance_clock(Duration::from_millis(50));
+        client.execute("COMMIT");
+        match wait_for(writers.pop_front().unwrap()) {
+            Ok(response) => client.baton = response.baton,
+            refusal => break refusal,
+        }
+        assert!(writers.len() < 200, "no request was refused");
+    };
+    assert_eq!(get_refusal(refusal), (429, "OVERLOADED"));
+    client.open_database(2).create_table();
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+}
+
+#[test]
+fn overloaded_node_refuses_the_busiest_database_first() {
+    let client = Client::with_table();
+    let mut busy_client = client.open_database(2);
+    busy_client.volume.has_write_capacity.send_replace(false);
+    let _waiting_writer = busy_client.start(build_requests(&["CREATE TABLE items(value)"]));
+    // Each round is one window of the monitor, in which every request waits 300 ms for its thread.
+    let run_round = |delay| {
+        let blocked_jobs = client.platform.job_lock.write();
+        let readers: Vec<_> = (3..30)
+            .map(|id| client.open_database(id).start(build_requests(&["SELECT 1"])))
+            .collect();
+        client.platform.advance_clock(delay);
+        drop(blocked_jobs);
+        wait_for(futures::future::try_join_all(readers)).unwrap();
+    };
+    (0..15).for_each(|_| run_round(Duration::from_millis(300)));
+    let result = busy_client.try_send(build_requests(&["SELECT 1"]));
+    assert_eq!(get_refusal(result), (429, "OVERLOADED"));
+    client.platform.advance_clock(Duration::from_millis(500));
+    assert_eq!(busy_client.execute("SELECT 1"), "1");
+}
