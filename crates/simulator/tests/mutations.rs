@@ -1,5 +1,7 @@
 //! Evidence that the checks can fail: without each safety rule, clients see a guarantee broken.
 
+use std::process::Command;
+
 use flotilla_checker::Rule;
 use flotilla_runtime::mutation::Mutation;
 use flotilla_simulator::{Experiment, Scenario};
@@ -60,4 +62,20 @@ define_mutation_tests! {
         ServeDuringRelease in RollingRestart violates P1Durability,
     ignoring_receipts_is_caught:
         IgnoreReceipts in LostReply violates ExactlyOnce,
+}
+
+#[test]
+fn default_build_has_no_mutations() {
+    let has_mutations = |selection: &[&str]| {
+        let output = Command::new(env!("CARGO"))
+            .args(["tree", "--offline", "--edges=features", "--invert=flotilla-runtime"])
+            .args(selection)
+            .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8_lossy(&output.stdout).contains(r#"feature "mutations""#)
+    };
+    assert!(!has_mutations(&[]), "a default member of the workspace enables the mutations");
+    assert!(has_mutations(&["--package=flotilla-simulator"]));
 }
