@@ -20,7 +20,7 @@ pub(crate) use duplicates::Duplicates;
 pub(crate) use transfers::Transfers;
 pub(crate) use volume::create_volume_id;
 
-use crate::errors::{Failure, report_unknown_outcome};
+use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
 use crate::protocol::Attempt;
 use crate::{Credential, Node, NodeError, Operation, Reply, Request, TokenScope};
 
@@ -135,6 +135,13 @@ impl Execution {
         let result =
             self.node.runtime.run_with_timeout(self.node.config.request_timeout, confirmation);
         result.await.ok_or_else(|| report_unknown_outcome("the object store is unreachable").into())
+    }
+
+    /// A page may be missing only because a successor has deleted its layer since the request began,
+    /// so the failure is reported only after a new confirmation.
+    async fn report_page_failure(&mut self, cause: String) -> Failure {
+        self.ticket = self.node.context.log.begin_read();
+        self.confirm_ownership().await.err().unwrap_or(report_storage_failure(cause).into())
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::Execution;
 use super::duplicates::Check;
 use super::volume::ShardVolume;
-use crate::errors::{Failure, report_storage_failure};
+use crate::errors::Failure;
 use crate::{Credential, Node, NodeError, Operation, Reply};
 
 impl Execution {
@@ -104,17 +104,13 @@ impl Execution {
         try_join(durability, confirmation).await.map(drop)
     }
 
-    async fn convert_error(&self, error: SqlError) -> Failure {
+    async fn convert_error(&mut self, error: SqlError) -> Failure {
         match error {
             SqlError::Refused { status, code, message } => {
                 NodeError::new(status, code, message).into()
             }
             SqlError::Volume(VolumeError::Closed) => Failure::Moved,
-            // A page may be missing only because a successor has deleted its layer.
-            SqlError::Volume(VolumeError::Failed(cause)) => match self.confirm_ownership().await {
-                Ok(()) => report_storage_failure(cause).into(),
-                Err(failure) => failure,
-            },
+            SqlError::Volume(VolumeError::Failed(cause)) => self.report_page_failure(cause).await,
         }
     }
 }

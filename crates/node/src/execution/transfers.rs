@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::Execution;
 use super::admin::validate_size_limit;
-use crate::errors::{Failure, report_bad_request, report_storage_failure};
+use crate::errors::{Failure, report_bad_request};
 use crate::{Credential, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
 
 const MAX_TRANSFER_COUNT: usize = 256;
@@ -60,7 +60,11 @@ impl Execution {
         })
     }
 
-    pub(super) async fn read_export(&self, id: TransferId, region: u32) -> Result<Reply, Failure> {
+    pub(super) async fn read_export(
+        &mut self,
+        id: TransferId,
+        region: u32,
+    ) -> Result<Reply, Failure> {
         if !matches!(self.request.credential, Credential::Admin) {
             self.open_database().await?;
         }
@@ -77,10 +81,7 @@ impl Execution {
             Ok(bytes) => Ok(Reply::Body(bytes.into())),
             Err(_) if !self.shard.is_serving() => Err(report_lost_transfer()),
             Err(PageError::Timeout(_)) => Err(Failure::Moved),
-            Err(error) => {
-                self.confirm_ownership().await?;
-                Err(report_storage_failure(error).into())
-            }
+            Err(error) => Err(self.report_page_failure(error.to_string()).await),
         }
     }
 
