@@ -86,6 +86,8 @@ pub struct Takeover {
     pub fault_time_s: f64,
     pub duration_ms: f64,
     pub probed_database_count: usize,
+    /// The times from the fault until the first probe, half of them and 99% of them were acknowledged.
+    pub progress_ms: [f64; 3],
     /// Commits to the victims' databases that were sent to other nodes and failed.
     pub failed_commit_count: u64,
     /// The maximum over the survivors.

@@ -101,12 +101,13 @@ impl Report {
             let phases = takeover.phases_ms.iter().map(|(phase, ms)| format!("{phase} {ms:.0}"));
             writeln!(
                 output,
-                "takeover after {} of {:?}: {:.0} ms for {} databases ({}), {} commits failed, \
-                 bystander p99 {:.1} ms",
+                "takeover after {} of {:?}: {:.0} ms for {} databases (first, 50%, 99%: {:.0?}; {}), \
+                 {} commits failed, bystander p99 {:.1} ms",
                 takeover.fault,
                 takeover.victims,
                 takeover.duration_ms,
                 takeover.probed_database_count,
+                takeover.progress_ms,
                 phases.collect::<Vec<_>>().join(", "),
                 takeover.failed_commit_count,
                 takeover.bystanders.p99_ms,

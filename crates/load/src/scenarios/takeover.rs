@@ -296,7 +296,18 @@ impl Measurement {
         let (affected_commits, bystander_commits): (Vec<&Sample>, Vec<_>) = commits
             .filter(|commit| !self.victims.contains(&commit.node.into()))
             .partition(|commit| self.victim_databases.contains(&commit.database));
+        let probes = samples
+            .iter()
+            .filter(|sample| sample.class == Class::Probe && sample.outcome == Outcome::Success);
+        let mut end_times: Vec<_> = probes.map(Sample::get_end_time).collect();
+        end_times.retain(|time| (self.fault_time..=self.last_probe_time).contains(time));
+        end_times.sort();
+        let get_progress_ms = |percent: usize| {
+            let time = end_times.get(end_times.len() * percent / 100);
+            time.map_or(0.0, |time| (*time - self.fault_time).as_secs_f64() * 1000.0)
+        };
         let takeover = report::Takeover {
+            progress_ms: [0, 50, 99].map(get_progress_ms),
             victims: self.victims,
             fault_time_s: self.fault_time.as_secs_f64(),
             duration_ms: (self.last_probe_time - self.fault_time).as_secs_f64() * 1000.0,
