@@ -9,9 +9,12 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum, value_parser};
 use flotilla_testkit::{CacheState, Cluster, Metrics, Node};
 use flotilla_teststore::{ControlClient, Fault, FaultEffect, FaultId, KeyClass, RequestKind};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use humantime::parse_duration;
 use rand::RngExt;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::task::JoinHandle;
 
 use super::{Analysis, filter_commits};
 use crate::client::Outcome;
@@ -26,6 +29,8 @@ use crate::run::worker::{PreparedCommit, Worker};
 use crate::run::workload::SCENARIO_STREAM;
 
 const PROBE_CONCURRENCY: usize = 2000;
+/// The probes start during this time, in which no takeover ends. As one burst, they would delay bystanders.
+const PROBE_START_PERIOD: Duration = Duration::from_millis(400);
 const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that the fault stays in place after the takeover, which the bystanders' figures include.
@@ -179,10 +184,10 @@ impl Takeover {
         tokio::time::sleep(Duration::from_secs_f64(rng.random_range(0.5..2.5))).await;
 
         let victim = &victims[0];
-        let mut store_fault = None;
+        let (mut store_fault, mut kills) = (None, Vec::new());
         let fault_time = run.get_elapsed();
         match fault {
-            FaultKind::Kill => kill_node(victim).await?,
+            FaultKind::Kill => kills.push(kill_node(victim)?),
             FaultKind::Pause => victim.pause(),
             FaultKind::CutStore => {
                 let fault = Fault::new(FaultEffect::Hang).with_caller(&victim.access_key_id);
@@ -197,7 +202,7 @@ impl Takeover {
         // The probes cover the second victim's databases too, so they must follow its fault.
         if let Some(delay) = self.second_kill_after {
             run.sleep_until(fault_time + delay).await;
-            kill_node(&victims[1]).await?;
+            kills.push(kill_node(&victims[1])?);
         }
         let probing =
             worker.spawn(probe_databases(worker.clone(), candidates, victim.index, fault_time));
@@ -206,6 +211,7 @@ impl Takeover {
         tokio::time::sleep(OBSERVATION_TIME).await;
         let phases_ms = compare_phases(&metrics_before, &scrape_nodes(&run.balancer).await);
 
+        try_join_all(kills).await?;
         victim.resume();
         if let Some(id) = store_fault {
             store.remove_fault(id).await?;
@@ -228,9 +234,12 @@ impl Takeover {
     }
 }
 
-async fn kill_node(node: &Arc<Node>) -> Result<()> {
+/// The result completes when the process has ended, which can take longer than the takeover.
+fn kill_node(node: &Arc<Node>) -> Result<JoinHandle<()>> {
+    let pid = node.get_pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
+    kill_process(pid.context("the victim is not running")?, Signal::KILL)?;
     let node = node.clone();
-    Ok(tokio::task::spawn_blocking(move || node.kill()).await?)
+    Ok(tokio::task::spawn_blocking(move || node.kill()))
 }
 
 async fn list_owned_databases(run: &Run, nodes: &[Arc<Node>]) -> Result<BTreeSet<u32>> {
@@ -248,7 +257,10 @@ async fn probe_databases(
     fault_time: Duration,
 ) -> Result<()> {
     let (worker, run) = (&worker, &worker.run);
-    let probe_database = |database: u32| async move {
+    let start_time = run.get_elapsed();
+    let spacing = PROBE_START_PERIOD / databases.len() as u32;
+    let probe_database = |(index, database): (u32, u32)| async move {
+        run.sleep_until(start_time + spacing * index).await;
         let mut rng = create_rng(run.seed ^ fault_time.as_secs(), database.into());
         while run.get_elapsed() < fault_time + TAKEOVER_TIMEOUT {
             let mut request =
@@ -265,7 +277,8 @@ async fn probe_databases(
         anyhow::bail!("database {name} did not commit within {TAKEOVER_TIMEOUT:?} of the fault")
     };
     // No probe may be dropped in flight, because the ledger needs its outcome.
-    let results = stream::iter(databases).map(probe_database).buffer_unordered(PROBE_CONCURRENCY);
+    let results =
+        stream::iter((0..).zip(databases)).map(probe_database).buffer_unordered(PROBE_CONCURRENCY);
     results.collect::<Vec<_>>().await.into_iter().collect()
 }
 
