@@ -10,6 +10,7 @@ use std::time::Duration;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::future::{Either, join, select};
+use parking_lot::Mutex;
 
 use crate::heartbeat::HEARTBEAT_INTERVAL;
 use crate::protocol::ControlRequest;
@@ -21,7 +22,9 @@ const WATCHED_MEMBER_COUNT: usize = 3;
 const MAX_WATCHED_MEMBER_COUNT: usize = 48;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(300);
-const POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// A reply that is this late starts the observation of the heartbeat, which alone decides.
+const SUSPICION_DELAY: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After an outage of the store, nodes recover at different times.
 const SILENCE_AFTER_OUTAGE: Duration = Duration::from_secs(3);
 
@@ -86,7 +89,8 @@ impl Cluster {
 
     async fn watch_member(self: Arc<Self>, member: Arc<Member>, is_suspected: Arc<AtomicBool>) {
         loop {
-            let first_result = self.ping(&member).await;
+            let ping = self.runtime.run_with_timeout(SUSPICION_DELAY, self.ping(&member));
+            let first_result = ping.await.unwrap_or(PingResult::Unreachable);
             is_suspected.store(first_result != PingResult::Healthy, Ordering::Relaxed);
             if first_result != PingResult::Healthy && self.investigate(&member, first_result).await
             {
@@ -110,15 +114,20 @@ impl Cluster {
 
     /// Returns whether the member has failed, or else has answered a ping in good health.
     async fn investigate(&self, member: &Member, first_result: PingResult) -> bool {
+        let symptom = Mutex::new(first_result);
         let keep_pinging = async {
             let mut result = first_result;
             while !matches!(result, PingResult::Healthy | PingResult::Gone) {
-                self.runtime.sleep(PING_INTERVAL).await;
+                let interval = self.runtime.sleep(PING_INTERVAL);
                 result = self.ping(member).await;
+                *symptom.lock() = result;
+                if !matches!(result, PingResult::Healthy | PingResult::Gone) {
+                    interval.await;
+                }
             }
             result == PingResult::Gone
         };
-        match select(pin!(keep_pinging), pin!(self.wait_for_silence(member, first_result))).await {
+        match select(pin!(keep_pinging), pin!(self.wait_for_silence(member, &symptom))).await {
             Either::Left((has_failed, _)) => has_failed,
             Either::Right(_) => true,
         }
@@ -128,7 +137,7 @@ impl Cluster {
     ///
     /// Only time counts in which this node's own requests are answered promptly. So an outage of the
     /// store, or a pause of this node, fences nobody.
-    async fn wait_for_silence(&self, member: &Member, symptom: PingResult) {
+    async fn wait_for_silence(&self, member: &Member, symptom: &Mutex<PingResult>) {
         let mut last_change = None;
         loop {
             let send_time = self.runtime.get_monotonic_time();
@@ -139,9 +148,12 @@ impl Cluster {
                 return;
             }
             let receive_time = self.runtime.get_monotonic_time();
+            let symptom = *symptom.lock();
             let mut required_silence = match symptom {
                 PingResult::Refused => HEARTBEAT_INTERVAL * 5 / 4,
                 _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
+                // The member has missed two heartbeats already.
+                PingResult::Unhealthy => 2 * HEARTBEAT_INTERVAL,
                 _ => 3 * HEARTBEAT_INTERVAL,
             };
             required_silence += self.scale_store_latency(2);
