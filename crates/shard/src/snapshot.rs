@@ -14,7 +14,7 @@ use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
 use crate::Shard;
 
 /// A pack of which less than one part in this many is live is rewritten.
-const SPARSE_PACK_FACTOR: u32 = 3;
+const SPARSE_PACK_FACTOR: u32 = 2;
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
 
