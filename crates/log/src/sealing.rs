@@ -16,6 +16,9 @@ use futures::future::try_join_all;
 use crate::sealed::{list_slots, take_gap_free_entries};
 use crate::segments::write_segments;
 
+/// Smaller than other segments, because a takeover waits for their upload.
+const LAST_SEGMENT_BYTES: usize = 1 << 20;
+
 pub enum FreezeOutcome {
     /// This call changed the record from live to sealing.
     Frozen(Versioned<NodeRecord>),
@@ -62,7 +65,9 @@ pub async fn seal_log(
     let slots = resolve_slots(store, target, &record).await?;
     let entries = take_gap_free_entries(slots, record.segmented_lsn);
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
-    let segments = [record.segments, write_segments(store, target, entries).await].concat();
+    let segments =
+        [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES).await]
+            .concat();
     if record.read_lease_ms > 0 && !is_mutated(Mutation::SkipLeaseWait) {
         lease_timer.await;
     }

@@ -34,9 +34,10 @@ pub(crate) async fn write_segments(
     store: &Store,
     incarnation: IncarnationId,
     entries: Vec<LogEntry>,
+    segment_bytes: usize,
 ) -> Vec<SegmentRef> {
     let runtime = store.get_runtime();
-    let uploads = encode_segments(entries, SEGMENT_BYTES).map(|(bytes, index_length)| {
+    let uploads = encode_segments(entries, segment_bytes).map(|(bytes, index_length)| {
         let segment = SegmentRef { id: runtime.generate_random_u64(), index_length };
         let store = store.clone();
         runtime.run_on(Pool::Background, async move {
@@ -94,7 +95,7 @@ impl Log {
             if segmented_lsn <= checkpointed_lsn {
                 entries.clear();
             }
-            let segments = write_segments(store, self.incarnation, entries).await;
+            let segments = write_segments(store, self.incarnation, entries, SEGMENT_BYTES).await;
             groups.push_back(SegmentGroup { last_lsn: segmented_lsn, segments, blobs });
         }
         let dropped_count =

@@ -10,6 +10,7 @@ use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{Store, StoreBackends};
+use parking_lot::Mutex;
 
 use crate::execution::{Duplicates, Transfers};
 use crate::ownership::Ownership;
@@ -41,6 +42,7 @@ pub struct Node {
     pub(crate) engine: Arc<Engine>,
     pub(crate) ownership: Ownership,
     pub(crate) open_requests: OpenRequests,
+    pub(crate) next_retry_time: Mutex<Duration>,
     pub(crate) duplicates: Duplicates,
     pub(crate) transfers: Transfers,
     this: Weak<Self>,
@@ -89,6 +91,7 @@ impl Node {
             context,
             ownership: Ownership::default(),
             open_requests: OpenRequests::default(),
+            next_retry_time: Mutex::default(),
             duplicates: Duplicates::default(),
             transfers: Transfers::default(),
             this: this.clone(),

@@ -20,6 +20,10 @@ use crate::{Node, NodeError, Reply, Request};
 
 /// How long a request waits for news of its shard before it tries again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One event wakes all requests that wait for a takeover. They resume at this spacing, so that requests
+/// for other shards do not queue behind them.
+const RETRY_SPACING: Duration = Duration::from_micros(60);
+const MIN_RETRY_TURN_DELAY: Duration = Duration::from_millis(1);
 /// After this many failed attempts, the request checks in the store who owns the shard.
 const ATTEMPTS_PER_LOOKUP: u32 = 4;
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
@@ -121,7 +125,11 @@ impl Node {
         delivery: &mut Delivery<'a>,
     ) -> Result<Reply, NodeError> {
         let shard_id = request.database.get_shard(self.shard_count);
+        let mut is_retry = false;
         loop {
+            if std::mem::replace(&mut is_retry, true) {
+                self.wait_for_retry_turn().await;
+            }
             let change = self.cluster.wait_for_change(RETRY_DELAY);
             if let Some(shard) = self.get_serving_shard(shard_id) {
                 let attempt = delivery.get_attempt().filter(|attempt| attempt.unknown_count > 0);
@@ -161,6 +169,18 @@ impl Node {
                 (Destination::None, _) => {}
             }
             change.await;
+        }
+    }
+
+    async fn wait_for_retry_turn(&self) {
+        let now = self.runtime.get_monotonic_time();
+        let delay = {
+            let mut next_time = self.next_retry_time.lock();
+            *next_time = now.max(*next_time) + RETRY_SPACING;
+            *next_time - now
+        };
+        if delay > MIN_RETRY_TURN_DELAY {
+            self.runtime.sleep(delay).await;
         }
     }
 

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
-use crate::prefetch::MAX_CONCURRENT_PREFETCHES;
+use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
 use crate::{CacheDevice, Page};
 
@@ -21,8 +21,8 @@ use crate::{CacheDevice, Page};
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
 const MIN_FETCHED_BYTES: u64 = 16 << 20;
-/// Leaves most of the store client's concurrency to blobs, segments and manifests.
-const MAX_CONCURRENT_FETCHES: usize = 160;
+/// Leaves part of the store client's concurrency to blobs, segments and manifests.
+const MAX_CONCURRENT_FETCHES: usize = 256;
 /// The kernel serializes writes to one file, so more would only block more threads.
 const MAX_CONCURRENT_DISK_WRITES: usize = 1;
 
@@ -73,6 +73,7 @@ pub struct PageStore {
     pub(crate) disk: Arc<Disk>,
     pub(crate) fetch_permits: Semaphore,
     pub(crate) disk_write_permits: Semaphore,
+    pub(crate) load_permits: Arc<Semaphore>,
     pub(crate) prefetch_permits: Semaphore,
     /// The databases for which `prefetch_for_queue` is running.
     pub(crate) prefetching_databases: Mutex<BTreeSet<DatabaseId>>,
@@ -98,6 +99,7 @@ impl PageStore {
             disk: Disk::new(device, config.disk_bytes),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
+            load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             prefetching_databases: Mutex::default(),
         })

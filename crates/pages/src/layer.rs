@@ -20,7 +20,7 @@ pub struct Pack {
 pub struct Layer {
     pub reference: LayerRef,
     pub(crate) pack: Arc<Pack>,
-    /// Set once `PageStore::load_initial_blocks` has run for this layer.
+    /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
     pub(crate) initial_load: OnceCell<()>,
     page_store: Weak<PageStore>,
 }

@@ -20,4 +20,5 @@ pub use device::{CacheDevice, NoCacheDevice};
 pub use layer::{Layer, Layers, Pack, PackSet};
 pub use merge::LayerUpdate;
 pub use pack_writer::PackWriter;
+pub use prefetch::LoadGuard;
 pub use version::{Page, Version};

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_format::{LayerRef, ShardId};
 use flotilla_runtime::Pool;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use tokio::sync::oneshot;
 
 use crate::blocks::DiskWrite::{self, Awaited, Deferred};
 use crate::blocks::get_block_count;
@@ -21,18 +23,23 @@ const READ_AHEAD_BLOCK_COUNT: usize = 8;
 const BLOCKS_PER_WAITING_REQUEST: usize = 2;
 /// The limit on fetches that no request waits for: up to 1 GB/s.
 pub(crate) const MAX_CONCURRENT_PREFETCHES: usize = 48;
+/// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
+/// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
+/// would queue ahead of the requests for warm databases.
+pub(crate) const MAX_LOADING_BLOCKS: usize = 160;
+/// A slow request does not hold up other databases for longer.
+const LOAD_GUARD_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Returns the layers of the first region, each with the blocks that a first query is likely to read.
-fn list_initial_blocks(version: &Version) -> impl Iterator<Item = (&Arc<Layer>, Range<usize>)> {
-    let layers = get_region_layers(&version.layers, 0);
-    let is_small = is_small_region(layers);
-    layers
-        .iter()
-        .map(move |layer| (layer, 0..if is_small { get_block_count(&layer.reference) } else { 1 }))
+/// Counts towards `MAX_LOADING_BLOCKS` until it is dropped.
+pub struct LoadGuard {
+    _sender: oneshot::Sender<()>,
 }
 
-fn is_small_region(layers: &[Arc<Layer>]) -> bool {
-    layers.iter().map(|layer| layer.reference.length).sum::<u32>() <= WHOLE_FETCH_BYTES
+/// Returns the blocks that a first query is likely to read.
+fn list_initial_blocks(version: &Version) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
+    let layers = get_region_layers(&version.layers, 0);
+    let size: u32 = layers.iter().map(|layer| layer.reference.length).sum();
+    list_blocks(layers).filter(move |(_, block)| size <= WHOLE_FETCH_BYTES || *block == 0)
 }
 
 fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
@@ -42,27 +49,42 @@ fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usiz
 }
 
 impl PageStore {
-    /// Waits for the one-time fetch of a small database, or of the first blocks of a large one.
+    /// Waits for the one-time fetch of a small database, or of the first blocks of a large one. Drop the
+    /// result once the request has run.
     ///
     /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
     /// after a takeover would start one for each database.
-    pub async fn load_initial_blocks(self: &Arc<Self>, version: &Version) {
-        if get_region_layers(&version.layers, 0)
-            .iter()
-            .all(|layer| layer.initial_load.initialized())
-        {
-            return;
+    pub async fn load_initial_blocks(self: &Arc<Self>, version: &Version) -> Option<LoadGuard> {
+        let mut guard = None;
+        let load = async { guard = self.fetch_initial_blocks(version).await };
+        version.layers.first()?.initial_load.get_or_init(|| load).await;
+        guard
+    }
+
+    async fn fetch_initial_blocks(self: &Arc<Self>, version: &Version) -> Option<LoadGuard> {
+        let blocks = list_initial_blocks(version);
+        let missing_count =
+            blocks.filter(|(layer, block)| !self.is_block_cached(&layer.reference, *block)).count();
+        if missing_count == 0 {
+            return None;
         }
-        let loads = list_initial_blocks(version).map(|(layer, blocks)| {
-            layer.initial_load.get_or_init(|| self.start_fetches(layer, blocks, Deferred))
+        let permit_count = missing_count.clamp(2, MAX_LOADING_BLOCKS) as u32;
+        let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
+        let fetches = list_initial_blocks(version)
+            .map(|(layer, block)| self.start_fetches(layer, block..block + 1, Deferred));
+        join_all(fetches.collect::<Vec<_>>()).await;
+        let (sender, receiver) = oneshot::channel();
+        let runtime = self.store.get_runtime().clone();
+        self.store.get_runtime().spawn(Pool::Foreground, async move {
+            runtime.run_with_timeout(LOAD_GUARD_TIMEOUT, receiver).await;
+            drop(permits);
         });
-        join_all(loads).await;
+        Some(LoadGuard { _sender: sender })
     }
 
     /// Fetches the blocks of `load_initial_blocks` at a low priority. Call it on `Pool::Background`.
     pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
-        let blocks = list_initial_blocks(version)
-            .flat_map(|(layer, blocks)| blocks.map(move |block| (layer.clone(), block)));
+        let blocks = list_initial_blocks(version).map(|(layer, block)| (layer.clone(), block));
         self.prefetch_blocks(blocks.collect()).await;
     }
 

@@ -47,11 +47,12 @@ impl Execution {
             abandonment: self.abandonment.clone(),
         };
         let name = self.request.database.clone();
-        node.context.page_store.load_initial_blocks(&database.version).await;
+        let load_guard = node.context.page_store.load_initial_blocks(&database.version).await;
         let volume = ShardVolume::new(node, self.shard.clone(), name, database);
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
         let result = node.engine.execute(Arc::new(volume), request, committer).await;
+        drop(load_guard);
         let end_time = node.runtime.get_monotonic_time();
         let outcome = match result {
             Ok(outcome) => outcome,
