@@ -105,3 +105,13 @@ fn rolling_restart_fails_no_request() {
 fn store_outage_fences_no_node() {
     assert_seeds_pass(Scenario::StoreOutage, 10);
 }
+
+#[test]
+fn busy_databases_spread_over_the_nodes_and_then_stay() {
+    assert_seeds_pass(Scenario::BusyDatabases, 4);
+}
+
+#[test]
+fn joining_node_gets_its_share_of_the_active_databases() {
+    assert_seeds_pass(Scenario::JoiningNode, 4);
+}

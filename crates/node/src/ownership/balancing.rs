@@ -1,7 +1,8 @@
-//! Evens out shard counts, and moves single busy shards where that leaves the load uneven.
+//! Evens out shard counts with shards of at most average load, and load with the busiest shards.
 //!
 //! Only the giving node decides, from its own view, so no coordinator is needed. The two kinds of move
-//! do not undo each other, and a load move must lower the maximum, so shards do not flap.
+//! do not undo each other, and a load move must lower the maximum, so shards do not flap. See
+//! `journal/balancing.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -54,7 +55,7 @@ impl Node {
             {
                 load_move_time = self.runtime.get_monotonic_time();
             } else {
-                self.move_surplus_shards(shards).await;
+                self.move_surplus_shards(shards, &loads).await;
             }
         }
     }
@@ -78,7 +79,14 @@ impl Node {
         f64::from(self.shard_count) / (self.list_accepting_peers().len() + 1) as f64
     }
 
-    async fn move_surplus_shards(self: &Arc<Self>, shards: Vec<Arc<Shard>>) {
+    fn get_mean_load(&self) -> f64 {
+        let peers = self.list_accepting_peers();
+        let peer_load: f64 = peers.iter().map(|(peer, _)| f64::from(peer.get_load())).sum();
+        (peer_load + f64::from(self.cluster.own.get_load())) / (peers.len() + 1) as f64
+    }
+
+    /// `shards` is sorted by load.
+    async fn move_surplus_shards(self: &Arc<Self>, mut shards: Vec<Arc<Shard>>, loads: &Loads) {
         let (own_count, mean) = (shards.len() as u32, self.get_mean_shard_count());
         let tolerance = (mean * COUNT_TOLERANCE).max(1.0);
         let has_surplus = f64::from(own_count) >= mean + tolerance;
@@ -98,30 +106,30 @@ impl Node {
             Reverse(u64::from(get_deficit(count)) * (self.runtime.generate_random_u64() >> 32))
         });
         let move_count = (surplus / 4).clamp(*MOVES_PER_ROUND.start(), *MOVES_PER_ROUND.end());
-        let move_count = move_count.min(surplus) as usize;
-        // An even sample of all load levels gives a new node its share of the load. Otherwise the least
-        // busy shards move, which leaves the result of load moves in place.
-        let needs_load = f64::from(peers[0].0.get_load()) * LOAD_TOLERANCE
-            < f64::from(self.cluster.own.get_load());
-        let step = if needs_load { shards.len() / move_count } else { 1 };
-        let sample: Vec<_> =
-            shards.into_iter().skip(step / 2).step_by(step).take(move_count).collect();
-        let mut movable = &sample[..];
+        let mut movable_count = move_count.min(surplus);
+        let (own_load, mean_load) = (f64::from(self.cluster.own.get_load()), self.get_mean_load());
         let offers = peers.iter().take(MAX_OFFERS_PER_ROUND).filter_map(|(peer, peer_count)| {
-            let count = get_deficit(*peer_count).min((own_count - peer_count) / 2) as usize;
-            let group = movable.split_off(..count.min(movable.len()))?;
+            let count =
+                get_deficit(*peer_count).min((own_count - peer_count) / 2).min(movable_count);
+            movable_count -= count;
+            // A peer below the mean gets load in proportion to the shards. Others get the least busy.
+            let peer_load = f64::from(peer.get_load());
+            let max_load = (mean_load / mean * f64::from(count))
+                .min(mean_load - peer_load)
+                .min((own_load - peer_load) / 2.0);
+            let group = remove_group(&mut shards, loads, count as usize, max_load);
             (!group.is_empty()).then(|| self.offer_shards(peer, group))
         });
         join_all(offers.collect::<Vec<_>>()).await;
     }
 
     /// Moves as many of `shards` as `peer` takes.
-    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: &[Arc<Shard>]) {
+    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: Vec<Arc<Shard>>) {
         let offer = PeerRequest::OfferShards(shards.len() as u32);
         let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
         if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-            let accepted = shards.iter().take(count as usize);
-            let moves = accepted.map(|shard| (shard.clone(), Some(peer.clone())));
+            let accepted = shards.into_iter().take(count as usize);
+            let moves = accepted.map(|shard| (shard, Some(peer.clone())));
             self.move_shards(moves.collect()).await;
         }
     }
@@ -150,8 +158,7 @@ impl Node {
         }
         let mut peers: Vec<_> =
             self.list_accepting_peers().into_iter().map(|(peer, _)| peer).collect();
-        let total_load: f64 = peers.iter().map(|peer| f64::from(peer.get_load())).sum();
-        let mean = (total_load + f64::from(own_load)) / (peers.len() + 1) as f64;
+        let mean = self.get_mean_load();
         peers.retain(|peer| f64::from(peer.get_load()) <= mean);
         if f64::from(own_load) < mean * LOAD_TOLERANCE || peers.is_empty() {
             return false;
@@ -172,4 +179,22 @@ impl Node {
         self.move_shards(vec![(shard.clone(), Some(peer))]).await;
         true
     }
+}
+
+/// Removes the busiest `count` adjacent shards whose loads add up to at most `max_load`, or else the
+/// least busy ones. `shards` is sorted by load.
+fn remove_group(
+    shards: &mut Vec<Arc<Shard>>,
+    loads: &Loads,
+    count: usize,
+    max_load: f64,
+) -> Vec<Arc<Shard>> {
+    let get_load = |shard: &Arc<Shard>| loads[&shard.id];
+    let mut group_load: f64 = shards[..count].iter().map(get_load).sum();
+    let steps = shards.iter().zip(&shards[count..]).take_while(|(dropped, added)| {
+        group_load += get_load(added) - get_load(dropped);
+        group_load <= max_load
+    });
+    let start = steps.count();
+    shards.drain(start..start + count).collect()
 }

@@ -1,5 +1,6 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
+mod balancing;
 mod fencing;
 mod forwarding;
 mod hazards;
@@ -42,6 +43,10 @@ pub enum Scenario {
     RollingRestart,
     /// The store is unreachable for 30 s.
     StoreOutage,
+    /// One node owns all of a few busy databases.
+    BusyDatabases,
+    /// A node joins while most shards are idle.
+    JoiningNode,
 }
 
 impl Scenario {
@@ -62,6 +67,8 @@ impl Scenario {
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
+            Self::BusyDatabases => balancing::run_busy_databases().await,
+            Self::JoiningNode => balancing::run_joining_node().await,
         }
     }
 }

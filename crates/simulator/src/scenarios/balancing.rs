@@ -1,0 +1,91 @@
+//! The placement of shards under uneven load.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use flotilla_checker::OperationKind;
+use futures::future::join_all;
+
+use super::script::{require_success, run_script};
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::executor::sleep;
+use crate::failure::{Failure, require};
+use crate::statistics::get_statistics;
+
+const NODE_COUNT: usize = 4;
+const JOINING_NODE: usize = 0;
+
+/// One busy database for each node starts on one node. They must spread, and then stay.
+pub async fn run_busy_databases() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(NODE_COUNT, 64, 48);
+    config.node.min_rebalance_load = 10;
+    run_script(config, async |cluster| {
+        let mut databases = cluster.list_one_database_per_shard();
+        let counts = cluster.count_by_owner(&databases)?;
+        let fullest = (0..NODE_COUNT).max_by_key(|&index| counts[index]);
+        databases.retain(|&database| cluster.find_owner(database).ok().map(|o| o.index) == fullest);
+        databases.truncate(NODE_COUNT);
+
+        let interval = Duration::from_millis(50);
+        cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
+        let counts = cluster.count_by_owner(&databases)?;
+        require(counts == [1; NODE_COUNT], || format!("busy databases by node: {counts:?}"))?;
+
+        let get_move_count = || get_statistics().get_count("flotilla_shard_moves_total");
+        let initial_count = get_move_count();
+        cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
+        let move_count = get_move_count() - initial_count;
+        require(move_count == 0, || format!("{move_count} shards moved under a constant load"))
+    })
+    .await
+}
+
+/// The load is too low for load moves, so the moves that even out shard counts must spread it.
+pub async fn run_joining_node() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(NODE_COUNT, 256, 96), async |cluster| {
+        let databases = cluster.list_one_database_per_shard();
+        let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(10));
+        cluster.machines[JOINING_NODE].kill();
+        cluster.read_periodically(&databases, interval, duration).await?;
+        cluster.machines[JOINING_NODE].start();
+        cluster.read_periodically(&databases, interval, duration).await?;
+        let counts = cluster.count_by_owner(&databases)?;
+        let share = (counts[JOINING_NODE] * NODE_COUNT) as f64 / databases.len() as f64;
+        require((0.6..1.4).contains(&share), || format!("active databases by node: {counts:?}"))
+    })
+    .await
+}
+
+impl Cluster {
+    fn list_one_database_per_shard(&self) -> Vec<usize> {
+        let mut databases: Vec<_> = (0..self.config.workload.database_count).collect();
+        databases.sort_by_key(|&database| self.get_shard(database));
+        databases.dedup_by_key(|database| self.get_shard(*database));
+        databases
+    }
+
+    fn count_by_owner(&self, databases: &[usize]) -> Result<[usize; NODE_COUNT], Failure> {
+        let mut counts = [0; NODE_COUNT];
+        for &database in databases {
+            counts[self.find_owner(database)?.index] += 1;
+        }
+        Ok(counts)
+    }
+
+    async fn read_periodically(
+        self: &Rc<Self>,
+        databases: &[usize],
+        interval: Duration,
+        duration: Duration,
+    ) -> Result<(), Failure> {
+        let target = Target::AnyExcept(JOINING_NODE);
+        let read = |&database| self.run_operation(target, OperationKind::Read, database);
+        let mut reads = Vec::new();
+        for _ in 0..duration.div_duration_f64(interval) as usize {
+            reads.extend(databases.iter().map(read));
+            sleep(interval).await;
+        }
+        require_success("a read", join_all(reads).await)
+    }
+}
