@@ -145,6 +145,9 @@ pub struct RunOptions {
     /// The resolution of the time series
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_period)]
     pub bucket: Duration,
+    /// The time between samples of the nodes' metrics and the store's counters
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_period)]
+    pub sample_interval: Duration,
 }
 
 pub fn parse_period(text: &str) -> anyhow::Result<Duration> {

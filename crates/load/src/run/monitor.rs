@@ -16,7 +16,6 @@ use super::workload::FLOOR_CALLER;
 use crate::client::balancer::Balancer;
 use crate::report::{NodeSample, ResourceSample, Resources, StoreUsage};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 const CPU_SERIES: &str = "process_cpu_seconds_total";
 
@@ -51,7 +50,7 @@ impl Monitor {
 
     pub async fn sample_until(mut self, run: Arc<Run>, end: CancellationToken) -> Resources {
         while !end.is_cancelled() {
-            end.run_until_cancelled(tokio::time::sleep(SAMPLE_INTERVAL)).await;
+            end.run_until_cancelled(tokio::time::sleep(run.options.run.sample_interval)).await;
             self.take_sample(run.get_elapsed()).await;
         }
         self.resources.generator_cpu_s = get_generator_cpu_seconds() - self.initial_generator_cpu_s;
