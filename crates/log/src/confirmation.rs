@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::Log;
+use crate::log::add_waiter;
 
 /// Reads that arrive within this time share a GET.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(500);
@@ -79,7 +80,7 @@ impl Log {
                 {
                     return;
                 }
-                state.waiters.push((ticket, sender));
+                add_waiter(&mut state.waiters, (ticket, sender), |(_, sender)| sender.is_closed());
             }
             self.confirmations.request_signal.notify_one();
             receiver.await.unwrap_or_default();

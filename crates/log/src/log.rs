@@ -36,6 +36,16 @@ pub(crate) struct LogState {
     pub live_blob_ids: BTreeSet<u64>,
 }
 
+/// Removes the waiters that have left before the vector grows, since an outage wakes none.
+pub(crate) fn add_waiter<T>(waiters: &mut Vec<T>, waiter: T, has_left: impl Fn(&T) -> bool) {
+    if waiters.len() == waiters.capacity() {
+        waiters.retain(|waiter| !has_left(waiter));
+        // The spare capacity amortizes the scan.
+        waiters.reserve(waiters.len());
+    }
+    waiters.push(waiter);
+}
+
 /// The writing side of this incarnation's log. When it learns that it is fenced, it cancels the
 /// runtime, which ends the incarnation.
 pub struct Log {
@@ -146,7 +156,11 @@ impl Log {
                 if state.batcher.get_durable_lsn() >= lsn {
                     return;
                 }
-                state.waiters.entry(lsn).or_default().push(sender);
+                add_waiter(
+                    state.waiters.entry(lsn).or_default(),
+                    sender,
+                    oneshot::Sender::is_closed,
+                );
             }
             receiver.await.unwrap_or_default();
         }

@@ -56,7 +56,7 @@ impl Execution {
         &mut self,
         database: NewDatabase,
     ) -> Result<Reply, Failure> {
-        self.node.context.wait_for_log_capacity().await;
+        self.wait_unless_abandoned(self.node.context.wait_for_log_capacity()).await?;
         let result =
             self.shard.create_database(&self.request.database, database, self.receipt.take());
         self.finish_change(result).await
@@ -91,7 +91,7 @@ impl Execution {
         let result = self.shard.delete_database(&self.request.database, id, self.receipt.take());
         self.check(result).await?;
         self.node.engine.close_volume(create_volume_id(&self.shard, id));
-        self.shard.wait_until_durable().await;
+        self.wait_until_shard_is_durable().await?;
         Ok(Reply::Done)
     }
 
@@ -114,7 +114,7 @@ impl Execution {
         result: Result<DatabaseView, ShardError>,
     ) -> Result<Reply, Failure> {
         let database = self.check(result).await?;
-        self.shard.wait_until_durable().await;
+        self.wait_until_shard_is_durable().await?;
         Ok(self.create_info_reply(&database))
     }
 

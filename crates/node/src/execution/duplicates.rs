@@ -139,7 +139,7 @@ impl Execution {
             self.check_key(node, ReceiptKey::Client { database_id, key }, request_hash).await?;
         match &check {
             Check::Repeated(receipt) if receipt.request_hash != request_hash => {
-                self.shard.wait_until_durable().await;
+                self.wait_until_shard_is_durable().await?;
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(422, "IDEMPOTENCY_KEY_REUSED", message).into())
             }
@@ -184,7 +184,7 @@ impl Execution {
 
     pub(super) async fn repeat_reply(&self, receipt: Receipt) -> Result<Reply, Failure> {
         metrics::counter!("flotilla_repeated_requests_total").increment(1);
-        self.shard.wait_until_durable().await;
+        self.wait_until_shard_is_durable().await?;
         match self.request.operation {
             Operation::Pipeline | Operation::Cursor => Ok(Reply::Body(receipt.response)),
             Operation::Delete => Ok(Reply::Done),

@@ -107,7 +107,7 @@ impl Execution {
     async fn open_database(&self) -> Result<DatabaseView, Failure> {
         let (database, metadata_lsn) =
             self.check(self.shard.find_database(&self.request.database)).await?;
-        self.node.context.log.wait_until_durable(metadata_lsn).await;
+        self.wait_unless_abandoned(self.node.context.log.wait_until_durable(metadata_lsn)).await?;
         if !is_credential_current(&self.request.credential, &database.metadata) {
             self.confirm_ownership().await?;
             let message =
@@ -126,7 +126,19 @@ impl Execution {
     }
 
     async fn wait_until_shard_is_visible(&self) -> Result<(), Failure> {
-        futures::future::join(self.confirm_ownership(), self.shard.wait_until_durable()).await.0
+        futures::future::try_join(self.confirm_ownership(), self.wait_until_shard_is_durable())
+            .await
+            .map(drop)
+    }
+
+    async fn wait_until_shard_is_durable(&self) -> Result<(), Failure> {
+        self.wait_unless_abandoned(self.shard.wait_until_durable()).await
+    }
+
+    /// During an outage of the store, waiting executions would otherwise accumulate without limit.
+    async fn wait_unless_abandoned<T>(&self, wait: impl Future<Output = T>) -> Result<T, Failure> {
+        let result = self.abandonment.run_until_cancelled(wait).await;
+        result.ok_or_else(|| report_unknown_outcome("the caller has stopped waiting").into())
     }
 
     /// It has a timeout, because nothing else bounds the reads that wait during an outage of the store.

@@ -47,7 +47,8 @@ impl Execution {
             abandonment: self.abandonment.clone(),
         };
         let name = self.request.database.clone();
-        let load_guard = node.context.page_store.load_initial_blocks(&database.version).await;
+        let load = node.context.page_store.load_initial_blocks(&database.version);
+        let load_guard = self.wait_unless_abandoned(load).await?;
         let volume = ShardVolume::new(node, self.shard.clone(), name, database);
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
@@ -97,7 +98,7 @@ impl Execution {
         let durability = async {
             let wait =
                 self.shard.wait_for_transaction(&self.request.database, id, outcome.transaction_id);
-            wait.await.map_err(|_| Failure::Moved)
+            self.wait_unless_abandoned(wait).await?.map_err(|_| Failure::Moved)
         };
         let confirmation = async {
             if outcome.needs_confirmation { self.confirm_ownership().await } else { Ok(()) }
