@@ -13,24 +13,24 @@ use crate::executor::sleep;
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
 
-const NODE_COUNT: usize = 4;
+const MACHINE_COUNT: usize = 4;
 const JOINING_NODE: usize = 0;
 
 /// One busy database for each node starts on one node. They must spread, and then stay.
 pub async fn run_busy_databases() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(NODE_COUNT, 64, 48);
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 64, 48);
     config.node.min_rebalance_load = 10;
     run_script(config, async |cluster| {
         let mut databases = cluster.list_one_database_per_shard();
         let counts = cluster.count_by_owner(&databases)?;
-        let fullest = (0..NODE_COUNT).max_by_key(|&index| counts[index]);
+        let fullest = (0..MACHINE_COUNT).max_by_key(|&index| counts[index]);
         databases.retain(|&database| cluster.find_owner(database).ok().map(|o| o.index) == fullest);
-        databases.truncate(NODE_COUNT);
+        databases.truncate(MACHINE_COUNT);
 
         let interval = Duration::from_millis(50);
         cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
         let counts = cluster.count_by_owner(&databases)?;
-        require(counts == [1; NODE_COUNT], || format!("busy databases by node: {counts:?}"))?;
+        require(counts == [1; MACHINE_COUNT], || format!("busy databases by node: {counts:?}"))?;
 
         let get_move_count = || get_statistics().get_count("flotilla_shard_moves_total");
         let initial_count = get_move_count();
@@ -43,7 +43,7 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
 
 /// The load is too low for load moves, so the moves that even out shard counts must spread it.
 pub async fn run_joining_node() -> Result<(), Failure> {
-    run_script(ClusterConfig::new(NODE_COUNT, 256, 96), async |cluster| {
+    run_script(ClusterConfig::new(MACHINE_COUNT, 256, 96), async |cluster| {
         let databases = cluster.list_one_database_per_shard();
         let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(10));
         cluster.machines[JOINING_NODE].kill();
@@ -51,7 +51,7 @@ pub async fn run_joining_node() -> Result<(), Failure> {
         cluster.machines[JOINING_NODE].start();
         cluster.read_periodically(&databases, interval, duration).await?;
         let counts = cluster.count_by_owner(&databases)?;
-        let share = (counts[JOINING_NODE] * NODE_COUNT) as f64 / databases.len() as f64;
+        let share = (counts[JOINING_NODE] * MACHINE_COUNT) as f64 / databases.len() as f64;
         require((0.6..1.4).contains(&share), || format!("active databases by node: {counts:?}"))
     })
     .await
@@ -65,8 +65,8 @@ impl Cluster {
         databases
     }
 
-    fn count_by_owner(&self, databases: &[usize]) -> Result<[usize; NODE_COUNT], Failure> {
-        let mut counts = [0; NODE_COUNT];
+    fn count_by_owner(&self, databases: &[usize]) -> Result<[usize; MACHINE_COUNT], Failure> {
+        let mut counts = [0; MACHINE_COUNT];
         for &database in databases {
             counts[self.find_owner(database)?.index] += 1;
         }
