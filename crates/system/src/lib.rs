@@ -2,7 +2,6 @@
 
 mod blocking;
 mod clock;
-mod foreground;
 mod platform;
 mod priority;
 

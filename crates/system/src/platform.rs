@@ -12,12 +12,11 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::blocking::{self, BlockingPool};
 use crate::clock::{read_clock, start_timer};
-use crate::foreground::ForegroundPool;
 use crate::priority::{BACKGROUND_NICE_INCREMENT, lower_priority};
 
-/// The threads of each `Pool`, and the threads that run SQL.
+/// A tokio runtime for each `Pool`, and the threads that run SQL.
 pub struct SystemPlatform {
-    foreground: ForegroundPool,
+    foreground: TaskPool,
     log: TaskPool,
     background: TaskPool,
     blocking: BlockingPool,
@@ -30,15 +29,16 @@ impl SystemPlatform {
     }
 
     pub fn with_core_count(core_count: usize) -> io::Result<Arc<Self>> {
-        let task_thread_count = (core_count / 2).clamp(2, 16);
+        let background_thread_count = (core_count / 2).clamp(2, 16);
         // Each further thread of a pool adds wake-ups to every request: see journal/commit-path.md.
         let log_thread_count = 1 + core_count / 32;
-        let foreground = ForegroundPool::start(task_thread_count)?;
+        let foreground_thread_count = (core_count * 3 / 8).clamp(2, 12);
+        let foreground = TaskPool::start("foreground", foreground_thread_count, 0)?;
         Ok(Arc::new(Self {
             log: TaskPool::start("log", log_thread_count, 0)?,
             background: TaskPool::start(
                 "background",
-                task_thread_count,
+                background_thread_count,
                 BACKGROUND_NICE_INCREMENT,
             )?,
             blocking: BlockingPool::start(core_count, foreground.handle.clone())?,
@@ -61,11 +61,12 @@ impl SystemPlatform {
 
 impl Platform for SystemPlatform {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
-        match pool {
-            Pool::Foreground => self.foreground.spawn(task),
-            Pool::Log => drop(self.log.handle.spawn(task)),
-            Pool::Background => drop(self.background.handle.spawn(task)),
-        }
+        let task_pool = match pool {
+            Pool::Foreground => &self.foreground,
+            Pool::Log => &self.log,
+            Pool::Background => &self.background,
+        };
+        task_pool.handle.spawn(task);
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
