@@ -11,6 +11,7 @@ pub(crate) struct Plan {
     pub pipeline: Pipeline,
     /// An estimate of the memory of `pipeline`.
     pub size_bytes: usize,
+    pub has_statement: bool,
     has_write: bool,
     /// The ids that are executed before this request stores a text for them.
     earlier_sql_ids: BTreeSet<i32>,
@@ -37,8 +38,14 @@ impl Plan {
         for request in &pipeline.requests {
             analysis.add_request(request);
         }
-        let Analysis { has_write, earlier_sql_ids, element_bytes, .. } = analysis;
-        Ok(Self { pipeline, size_bytes: body.len() + element_bytes, has_write, earlier_sql_ids })
+        let Analysis { has_statement, has_write, earlier_sql_ids, element_bytes, .. } = analysis;
+        Ok(Self {
+            pipeline,
+            size_bytes: body.len() + element_bytes,
+            has_statement,
+            has_write,
+            earlier_sql_ids,
+        })
     }
 
     /// Returns whether any statement writes, judging by its text. Such a request takes the write lock
@@ -50,6 +57,7 @@ impl Plan {
 
 #[derive(Default)]
 struct Analysis {
+    has_statement: bool,
     has_write: bool,
     earlier_sql_ids: BTreeSet<i32>,
     /// Whether each text that this request has stored so far writes.
@@ -83,6 +91,7 @@ impl Analysis {
     }
 
     fn add_source(&mut self, source: &SqlSource) {
+        self.has_statement = true;
         match source {
             _ if self.has_write => {}
             SqlSource::Text(text) => self.has_write = sql::contains_write(text),

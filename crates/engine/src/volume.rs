@@ -30,6 +30,9 @@ pub trait Volume: Send + Sync {
     /// Waits while checkpoints are too far behind to accept a write to this database. Returns false
     /// at once if too many writes are waiting already.
     async fn wait_for_write_capacity(&self) -> bool;
+
+    /// Announces a request that will probably only read, so that its confirmation can run beside it.
+    fn prepare_read(&self) {}
 }
 
 /// Publishes a request's changes together with its response, and returns the new transaction id.

@@ -20,7 +20,7 @@ use crate::Log;
 use crate::log::add_waiter;
 
 /// Reads that arrive within this time share a GET.
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(500);
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(250);
 /// An idle node also checks its record this often, to learn that it is fenced.
 const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -35,6 +35,8 @@ struct ConfirmationState {
     next_ticket: ConfirmationTicket,
     /// All tickets below this one are confirmed.
     first_unconfirmed: ConfirmationTicket,
+    /// The ticket of the latest read that has asked for a request before it waits.
+    announced_ticket: ConfirmationTicket,
     lease_end_time: Duration,
     waiters: Vec<(ConfirmationTicket, oneshot::Sender<()>)>,
 }
@@ -66,6 +68,16 @@ impl Log {
     /// Marks the start of a read.
     pub fn begin_read(&self) -> ConfirmationTicket {
         self.confirmations.state.lock().next_ticket
+    }
+
+    /// Starts the request that the reads in progress will wait for in `confirm_read`.
+    pub fn request_confirmation(&self) {
+        let mut state = self.confirmations.state.lock();
+        if self.runtime.get_monotonic_time() >= state.lease_end_time {
+            state.announced_ticket = state.next_ticket;
+            drop(state);
+            self.confirmations.request_signal.notify_one();
+        }
     }
 
     /// Waits for proof that this incarnation was not sealed when `ticket` was taken.
@@ -122,6 +134,9 @@ impl Log {
         loop {
             let newest_waiter = {
                 let state = self.confirmations.state.lock();
+                if state.announced_ticket > last_ticket {
+                    return;
+                }
                 state.waiters.iter().map(|(ticket, _)| *ticket).max()
             };
             let delay = match newest_waiter {

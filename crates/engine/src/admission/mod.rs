@@ -44,6 +44,9 @@ impl Engine {
             self.check_load(database, arrival_time)?;
             reservation.resize(job.plan.size_bytes)?;
             request_guard = Some(database.request_count.increment());
+            if !is_write && job.plan.has_statement {
+                job.volume.prepare_read();
+            }
         }
         let deadline = arrival_time + self.config.queue_timeout;
         // The statements of an aborted transaction fail without waiting.

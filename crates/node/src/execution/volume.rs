@@ -69,6 +69,10 @@ impl Volume for ShardVolume {
         self.create_snapshot(self.shard.get_durable_version(&self.name, self.database_id))
     }
 
+    fn prepare_read(&self) {
+        self.context.log.request_confirmation();
+    }
+
     async fn wait_for_write_capacity(&self) -> bool {
         self.shard.wait_for_write_capacity(&self.name, self.database_id).await
     }
