@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::blocking::{self, BlockingPool};
 use crate::clock::{read_clock, start_timer};
-use crate::priority::{BACKGROUND_NICE_INCREMENT, lower_priority};
+use crate::priority::{BACKGROUND_NICE_INCREMENT, set_priority};
 
 /// A tokio runtime for each `Pool`, and the threads that run SQL.
 pub struct SystemPlatform {
@@ -117,7 +117,7 @@ impl TaskPool {
         let runtime = Builder::new_multi_thread()
             .thread_name(name)
             .worker_threads(thread_count)
-            .on_thread_start(move || lower_priority(gettid(), nice_increment))
+            .on_thread_start(move || set_priority(gettid(), nice_increment))
             .enable_all()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })

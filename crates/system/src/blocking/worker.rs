@@ -17,7 +17,7 @@ use super::Job;
 use super::scheduler::Scheduler;
 use super::time_slices::TIME_SLICE;
 use crate::clock::read_clock;
-use crate::priority::{LONG_JOB_NICE_INCREMENT, lower_priority, yield_core};
+use crate::priority::{LONG_JOB_NICE_INCREMENT, set_priority, yield_core};
 
 /// SQLite recurses over expressions, compound queries and triggers. Unused stack is not resident.
 const STACK_BYTES: usize = 16 << 20;
@@ -55,7 +55,7 @@ impl Worker {
     /// Lowers the thread's priority. That is irreversible, so the thread exits after its job.
     pub fn demote(&self) {
         if !self.is_demoted.swap(true, Ordering::Relaxed) {
-            lower_priority(self.thread_id, LONG_JOB_NICE_INCREMENT);
+            set_priority(self.thread_id, LONG_JOB_NICE_INCREMENT);
             metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
         }
     }
@@ -124,6 +124,7 @@ impl JobContext {
 
     fn run_jobs(&self) {
         let _timer_context = self.scheduler.timer_runtime.enter();
+        set_priority(self.worker.thread_id, 0);
         let mut is_new_thread = true;
         while let Some(job) = self.scheduler.wait_for_job(&self.worker, is_new_thread) {
             is_new_thread = false;
