@@ -34,7 +34,7 @@ impl ClusterConfig {
     pub fn new(machine_count: usize, shard_count: u32, database_count: usize) -> Self {
         let workload = WorkloadConfig {
             payload_bytes: 16..1500,
-            large_payload_bytes: 140_000..200_000,
+            large_payload_bytes: 70_000..400_000,
             ..WorkloadConfig::new(random::generate_u64(), database_count)
         };
         let node = NodeConfig::new(String::new());

@@ -9,11 +9,14 @@ use std::time::Duration;
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 
+use super::scheduler::draw_preemption;
 use super::{ProcessId, sleep};
 
 const STACK_BYTES: usize = 2 << 20;
 /// The computation time between two preemption points.
 const YIELD_INTERVAL: Duration = Duration::from_micros(100);
+/// A preemption point is this many times as likely to be preempted as the step of a task.
+const YIELD_PREEMPTION_FACTOR: f64 = 20.0;
 
 /// The waker of the job's task, or `None` if its process was killed.
 type Resumption = Option<Waker>;
@@ -96,6 +99,7 @@ pub fn block_on(mut future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
 pub fn yield_job() {
     if let Some(job) = RUNNING_JOB.take() {
         RUNNING_JOB.set(Some(job));
-        block_on(pin!(sleep(YIELD_INTERVAL)));
+        let duration = draw_preemption(YIELD_PREEMPTION_FACTOR).unwrap_or(YIELD_INTERVAL);
+        block_on(pin!(sleep(duration)));
     }
 }
