@@ -9,16 +9,21 @@ use flotilla_checker::{Workload, WorkloadConfig, get_database_name};
 use flotilla_format::keys::{format_manifest_key, format_node_key};
 use flotilla_format::{DatabaseName, IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
 use flotilla_node::{NodeConfig, NodeError};
+use flotilla_runtime::{Pool, Runtime};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
 use crate::copies::DatabaseCopy;
-use crate::environment::{Effect, Interception, Network, Phase, Store, StoreRequest};
-use crate::executor::{random, wait_until};
+use crate::environment::{
+    Effect, Interception, Network, Phase, SimulatedPlatform, Store, StoreRequest,
+};
+use crate::executor::{ProcessId, random, wait_until};
 use crate::failure::{Failure, require};
-use crate::machine::Machine;
+use crate::machine::{Machine, run_in_process};
 
 pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
+/// The machine index in the store requests of `run_store_tool`.
+pub const TOOL_MACHINE: usize = 9999;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
@@ -99,6 +104,18 @@ impl Cluster {
 
     pub async fn wait_for_pending_operations(&self) {
         join_all(self.pending_operations.take()).await;
+    }
+
+    /// Runs `tool` in a process that has access to the store, but is no member of the cluster.
+    pub async fn run_store_tool<T: 'static>(
+        &self,
+        tool: impl AsyncFnOnce(flotilla_store::Store) -> T + 'static,
+    ) -> T {
+        let process = ProcessId::create("tool".to_owned());
+        let runtime = Runtime::new(Arc::new(SimulatedPlatform::new(process)));
+        let backends = self.store.connect(TOOL_MACHINE, process);
+        let store = flotilla_store::Store::new(runtime, &backends, Pool::Background);
+        run_in_process(process, tool(store)).await.expect("no fault kills a tool")
     }
 
     /// Intercepts the store requests that match `filter`.

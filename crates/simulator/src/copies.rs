@@ -1,11 +1,15 @@
 //! Exports and imports, which the checked workload lacks. They pin layers and write packs outside
 //! snapshots, so they race with garbage collection in their own ways.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use flotilla_checker::{Outcome, get_database_name};
+use flotilla_format::ShardId;
 use flotilla_node::{NodeError, Operation, Reply};
+use flotilla_pages::PageError;
+use flotilla_shard::inspect::BucketReader;
 
 use crate::client::{Target, UNKNOWN_CODE, create_request};
 use crate::cluster::Cluster;
@@ -17,9 +21,24 @@ const PAUSE_RANGE_MS: std::ops::Range<u64> = 1..1024;
 
 /// A database that was imported, or whose import was attempted.
 pub struct DatabaseCopy {
-    name: String,
+    pub name: String,
     file: Bytes,
     outcome: Outcome,
+}
+
+impl DatabaseCopy {
+    /// Requires that `file` is intact or absent, as the outcome of the import says.
+    pub fn check_file(&self, file: Option<&Bytes>) -> Result<(), Failure> {
+        let is_intact = file.map(|file| *file == self.file);
+        let is_valid = match is_intact {
+            Some(is_intact) => is_intact && self.outcome != Outcome::Failed,
+            None => self.outcome != Outcome::Succeeded,
+        };
+        let Self { name, outcome, .. } = self;
+        require(is_valid, || {
+            format!("the import of {name} was {outcome:?}, but intact: {is_intact:?}")
+        })
+    }
 }
 
 impl Cluster {
@@ -54,20 +73,30 @@ impl Cluster {
         Some(DatabaseCopy { name, file, outcome })
     }
 
-    /// Requires that `copy` is intact or absent, as the outcome of its import says.
-    pub async fn check_copy(&self, copy: &DatabaseCopy) -> Result<(), Failure> {
-        let DatabaseCopy { name, file, outcome } = copy;
-        let export = self.export_database(name, false).await;
-        let is_valid = match &export {
-            Ok((_, exported_file)) => *outcome != Outcome::Failed && exported_file == file,
-            Err(error) => *outcome != Outcome::Succeeded && error.status == 404,
-        };
-        require(is_valid, || {
-            let result = export.map(|(_, exported_file)| exported_file == file);
-            format!(
-                "the import of {name} was {outcome:?}, but comparing its export gives {result:?}"
-            )
-        })
+    /// Returns the file of database `name`, or `None` if there is no such database.
+    pub async fn export_file(&self, name: &str) -> Result<Option<Bytes>, Failure> {
+        match self.export_database(name, false).await {
+            Ok((_, file)) => Ok(Some(file)),
+            Err(error) if error.status == 404 => Ok(None),
+            Err(error) => Err(format!("cannot export {name}: {error}").into()),
+        }
+    }
+
+    /// Returns the files of all databases of one region, read without a node as `flotilla export` does.
+    pub async fn read_files_from_bucket(&self) -> Result<BTreeMap<String, Bytes>, Failure> {
+        let result = self.run_store_tool(async |store| {
+            let (reader, mut files) = (BucketReader::open(store).await?, BTreeMap::new());
+            for shard in (0..reader.shard_count).map(ShardId) {
+                for (name, database) in reader.read_shard(shard).await? {
+                    if database.version.get_region_count() == 1 {
+                        let file = reader.read_region(&database.version, 0).await?;
+                        files.insert(name.to_string(), file.into());
+                    }
+                }
+            }
+            Ok::<_, PageError>(files)
+        });
+        result.await.map_err(|error| format!("cannot read the bucket: {error}").into())
     }
 
     /// Returns the page size and the file of a database of one region.

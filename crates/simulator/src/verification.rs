@@ -36,12 +36,16 @@ impl Cluster {
             machine.disk.erase();
             machine.config.replace_with(|config| NodeConfig::new(config.peer_address.clone()));
         }
+        let bucket_files = self.read_files_from_bucket().await;
         let restart =
             self.start_machines(random::generate_integer(0..self.machines.len()).min(2) + 1).await;
         self.workload.read_back(&self.create_client(Target::Any)).await;
-        let copies = self.copies.take();
-        let copy_checks = try_join_all(copies.iter().map(|copy| self.check_copy(copy))).await;
-        self.check_history().and(recovery).and(restart).and(copy_checks)?;
+        self.check_history().and(recovery).and(restart)?;
+        let bucket_files = bucket_files?;
+        for copy in self.copies.take() {
+            copy.check_file(bucket_files.get(&copy.name))?;
+            copy.check_file(self.export_file(&copy.name).await?.as_ref())?;
+        }
         if let Some(error) = self.first_server_error.get() {
             return Err(format!("a client got {error:?}").into());
         }

@@ -225,7 +225,8 @@ pub fn set_preemption_probability(probability: f64) {
 /// Returns the duration of a preemption, with `factor` times the probability that a step has.
 pub fn draw_preemption(factor: f64) -> Option<Duration> {
     let probability = with_scheduler(|scheduler| scheduler.preemption_probability) * factor;
-    random::generate_bool(probability).then(|| random::generate_log_uniform_duration(PREEMPTION_RANGE_MS))
+    random::generate_bool(probability)
+        .then(|| random::generate_log_uniform_duration(PREEMPTION_RANGE_MS))
 }
 
 /// Makes a panic fail the run even if product code catches it.

@@ -13,7 +13,7 @@ use crate::environment::Interception;
 use crate::executor::{random, sleep};
 use crate::statistics::count_event;
 
-pub use processes::{OUTSIDE_SEALER, seal_from_outside};
+pub use processes::seal_from_outside;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "snake_case")]

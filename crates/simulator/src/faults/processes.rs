@@ -1,25 +1,21 @@
 //! Faults of processes and their clocks.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
-use flotilla_runtime::{Pool, Runtime};
 use futures::future::join_all;
 
 use super::trigger::pause_at_random_step;
 use super::{end_interceptions, generate_fault_duration};
 use crate::client::Target;
 use crate::cluster::Cluster;
-use crate::environment::{Effect, Method, SimulatedPlatform};
-use crate::executor::{ProcessId, random, run_with_timeout, sleep};
-use crate::machine::{Machine, run_in_process};
+use crate::environment::{Effect, Method};
+use crate::executor::{random, run_with_timeout, sleep};
+use crate::machine::Machine;
 use crate::statistics::count_event;
 
-/// The machine index in the store requests of `seal_from_outside`.
-pub const OUTSIDE_SEALER: usize = 9999;
 /// The time after which a supervisor kills a process that is still draining.
 const DRAIN_TIMEOUT_RANGE_MS: std::ops::Range<u64> = 32..8192;
 
@@ -157,12 +153,8 @@ impl Cluster {
 
 /// Seals `target` with the production code, from a process that is no member and tells nobody.
 pub async fn seal_from_outside(cluster: &Cluster, target: IncarnationId) {
-    let process = ProcessId::create("sealer".to_owned());
-    let runtime = Runtime::new(Arc::new(SimulatedPlatform::new(process)));
-    let backends = cluster.store.connect(OUTSIDE_SEALER, process);
-    let store = flotilla_store::Store::new(runtime, &backends, Pool::Background);
     let writer = IncarnationId(random::generate_u64());
-    let sealing = run_in_process(process, async move {
+    let sealing = cluster.run_store_tool(async move |store| {
         let (FreezeOutcome::Frozen(record) | FreezeOutcome::AlreadyFrozen(record)) =
             freeze_log(&store, writer, target).await?;
         seal_log(&store, writer, target, record).await

@@ -12,11 +12,11 @@ use super::script::{
     wait_for_match,
 };
 use crate::client::Target;
-use crate::cluster::ClusterConfig;
+use crate::cluster::{ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::{run_with_timeout, sleep};
 use crate::failure::Failure;
-use crate::faults::{OUTSIDE_SEALER, seal_from_outside};
+use crate::faults::seal_from_outside;
 
 /// The owner has an upload in flight in every slot of its window when it is sealed.
 pub async fn run_full_slot_window() -> Result<(), Failure> {
@@ -72,7 +72,7 @@ pub async fn run_slow_sealer() -> Result<(), Failure> {
     config.node.snapshot_period = Duration::from_secs(5);
     run_script(config, async |cluster| {
         let owner = cluster.find_owner(0)?;
-        let listing = cluster.hold_requests(OUTSIDE_SEALER, Method::List, "log/");
+        let listing = cluster.hold_requests(TOOL_MACHINE, Method::List, "log/");
         let write_meanwhile = async move {
             wait_for_match(&listing).await?;
             cluster.run_burst(Target::Any, 40, Duration::from_secs(2)).await;

@@ -12,11 +12,11 @@ use super::script::{
     Owner, measure_duration, require_duration, require_success, run_script, wait_for_match,
 };
 use crate::client::{Target, UNKNOWN_CODE, create_request};
-use crate::cluster::{Cluster, ClusterConfig};
+use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Interception, Method, Phase};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
-use crate::faults::{OUTSIDE_SEALER, seal_from_outside};
+use crate::faults::seal_from_outside;
 use crate::statistics::get_statistics;
 
 /// Holds the next reply of `owner` to a forwarded request.
@@ -100,7 +100,7 @@ pub async fn run_frozen_sender() -> Result<(), Failure> {
         wait_for_match(&reply).await?;
 
         let hidden_record = cluster.hide_node_record(&sender);
-        let held_sealer = cluster.hold_requests(OUTSIDE_SEALER, Method::List, "log/");
+        let held_sealer = cluster.hold_requests(TOOL_MACHINE, Method::List, "log/");
         let move_shard = async move {
             let _interceptions = (hidden_record, held_sealer);
             sleep(Duration::from_secs(12)).await;

@@ -78,6 +78,7 @@ fn draw_cluster_config() -> ClusterConfig {
         memory_cache_bytes,
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
         request_timeout: choose_duration(&[short_timeout_ms, 60_000]),
+        min_rebalance_load: choose_item(&[1, 3000]),
         ..config.node
     };
     for (_, weight) in &mut config.workload.mix {
