@@ -19,6 +19,13 @@ FENCED = "flotilla_fenced_total"
 TAKEOVERS = "flotilla_takeovers_total"
 
 
+@contextlib.contextmanager
+def pause_process(node: Node) -> Iterator[None]:
+    node.get_process().send_signal(signal.SIGSTOP)
+    yield
+    node.get_process().send_signal(signal.SIGCONT)
+
+
 @dataclass
 class Target:
     """A node, and the probe databases that it owns."""
@@ -42,6 +49,7 @@ class FaultInjector:
             self.kill_node,
             self.drain_node,
             self.pause_node,
+            self.pause_isolated_node,
             self.cut_node_from_store,
             self.hold_store_requests,
             self.cut_node_from_peers,
@@ -164,14 +172,14 @@ class FaultInjector:
         self.cluster.start_nodes([target.node], delete_caches=False)
 
     def pause_node(self) -> None:
-        @contextlib.contextmanager
-        def stop_process(node: Node) -> Iterator[None]:
-            node.get_process().send_signal(signal.SIGSTOP)
-            yield
-            node.get_process().send_signal(signal.SIGCONT)
-
         target = self.choose_target()
-        self.replace_running_node(target, stop_process(target.node))
+        self.replace_running_node(target, pause_process(target.node))
+
+    def pause_isolated_node(self) -> None:
+        target = self.choose_target()
+        self.replace_running_node(
+            target, self.isolate_node(target.node, pause_process(target.node))
+        )
 
     def cut_node_from_store(self) -> None:
         target = self.choose_target()
@@ -183,15 +191,25 @@ class FaultInjector:
         """The uploads of the old owner reach the store after the takeover."""
         target = self.choose_target()
         fault = self.cluster.inject_store_fault("hold", caller=target.node.name)
-        self.replace_running_node(target, fault)
+        self.replace_running_node(target, self.isolate_node(target.node, fault))
 
     def cut_node_from_peers(self) -> None:
         """All nodes still reach the store, so either side may replace the other."""
         target = self.choose_target()
+        with self.isolate_node(target.node, contextlib.nullcontext()):
+            self.send_probes(2)
+
+    @contextlib.contextmanager
+    def isolate_node(
+        self, node: Node, fault: contextlib.AbstractContextManager[None]
+    ) -> Iterator[None]:
+        """Cuts `node` from its peers until after `fault`, so only the store can fence it."""
         proxy = self.cluster.proxy
         chunk_count = proxy.delayed_chunk_count
-        proxy.isolated_host = target.node.host
-        self.send_probes(3)
+        with fault:
+            proxy.isolated_host = node.host
+            yield
+        time.sleep(1)
         proxy.isolated_host = None
         self.report.check_condition("faults", proxy.delayed_chunk_count > chunk_count, "no cut")
 
