@@ -9,6 +9,7 @@ mod heartbeat;
 mod isolation;
 mod membership;
 mod protocol;
+mod relay;
 mod takeover;
 mod view;
 

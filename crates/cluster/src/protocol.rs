@@ -22,6 +22,11 @@ struct RequestHeader<T> {
 enum AnyRequest<T> {
     Control(ControlRequest),
     Node(T),
+    /// Asks the member to send `header` and the body to `target`. The reply is that of `target`.
+    Relay {
+        target: IncarnationId,
+        header: Bytes,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,12 +92,14 @@ pub fn encode_reply(reply: &impl Serialize, body: Bytes) -> Message {
 impl Cluster {
     /// Sends a request of the node. It has no timeout, but fails once `target` is sealed.
     pub async fn call<R: DeserializeOwned>(
-        &self,
+        self: &Arc<Self>,
         target: &Member,
         request: &impl Serialize,
         body: Bytes,
     ) -> Result<(R, Bytes), CallError> {
-        self.send(target, Lane::Data, AnyRequest::Node(request), body).await
+        let path = self.select_path(target);
+        let call = self.send(target, path.relay, Lane::Data, AnyRequest::Node(request), body);
+        path.failure.run_until_cancelled(call).await.unwrap_or(Err(CallError::Unknown))
     }
 
     pub(crate) async fn call_control<R: DeserializeOwned>(
@@ -100,28 +107,46 @@ impl Cluster {
         target: &Member,
         request: ControlRequest,
     ) -> Result<R, CallError> {
+        self.call_control_through(target, None, request).await
+    }
+
+    pub(crate) async fn call_control_through<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        relay: Option<IncarnationId>,
+        request: ControlRequest,
+    ) -> Result<R, CallError> {
         let request = AnyRequest::<()>::Control(request);
-        Ok(self.send(target, Lane::Control, request, Bytes::new()).await?.0)
+        Ok(self.send(target, relay, Lane::Control, request, Bytes::new()).await?.0)
     }
 
     async fn send<R: DeserializeOwned>(
         &self,
         target: &Member,
+        relay: Option<IncarnationId>,
         lane: Lane,
         request: AnyRequest<impl Serialize>,
         body: Bytes,
     ) -> Result<(R, Bytes), CallError> {
         let sender = self.own.incarnation;
-        let header = encode_header(&RequestHeader { sender, target: target.incarnation, request });
-        let call = self.services.transport.call(&target.address, lane, Message { header, body });
-        let reply = match target.sealed.run_until_cancelled(call).await {
+        let mut header =
+            encode_header(&RequestHeader { sender, target: target.incarnation, request });
+        let relay = relay.and_then(|relay| self.get_view().get_member(relay).cloned());
+        if let Some(relay) = &relay {
+            let request = AnyRequest::<()>::Relay { target: target.incarnation, header };
+            header = encode_header(&RequestHeader { sender, target: relay.incarnation, request });
+        }
+        let next_hop = relay.as_deref().unwrap_or(target);
+        let call = self.services.transport.call(&next_hop.address, lane, Message { header, body });
+        let call = next_hop.sealed.run_until_cancelled(call);
+        let reply = match target.sealed.run_until_cancelled(call).await.flatten() {
             Some(Ok(reply)) if !reply.header.is_empty() => reply,
             Some(Err(TransportError::Refused)) => return Err(CallError::Refused),
             _ => return Err(CallError::Unknown),
         };
         match postcard::from_bytes_exact(&reply.header) {
             Ok(ReplyHeader::Accepted(header)) => {
-                target.contact_times.lock().last_reply = self.runtime.get_monotonic_time();
+                next_hop.contact_times.lock().last_reply = self.runtime.get_monotonic_time();
                 Ok((header, reply.body))
             }
             Ok(ReplyHeader::TargetIsGone) => Err(CallError::TargetIsGone),
@@ -136,8 +161,9 @@ impl Cluster {
         }
     }
 
-    pub async fn receive<T: DeserializeOwned>(self: &Arc<Self>, header: &[u8]) -> Received<T> {
-        let Ok(RequestHeader { sender, target, request }) = postcard::from_bytes_exact(header)
+    pub async fn receive<T: DeserializeOwned>(self: &Arc<Self>, message: &Message) -> Received<T> {
+        let Ok(RequestHeader { sender, target, request }) =
+            postcard::from_bytes_exact(&message.header)
         else {
             return Received::Reply(encode_refusal(ReplyHeader::Malformed));
         };
@@ -155,6 +181,10 @@ impl Cluster {
         }
         match request {
             AnyRequest::Node(request) => Received::Request(request, sender),
+            AnyRequest::Relay { target, header } => {
+                let message = Message { header, body: message.body.clone() };
+                Received::Reply(self.relay_message(target, message).await)
+            }
             AnyRequest::Control(request) => {
                 Received::Reply(self.handle_control(sender, request).await)
             }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::relay::Link;
+
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -48,6 +50,7 @@ pub struct Member {
     pub address: String,
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
+    pub(crate) link: Mutex<Link>,
     pub(crate) sealed: CancellationToken,
 }
 
@@ -142,6 +145,7 @@ impl View {
             address: address.to_owned(),
             state: Mutex::default(),
             contact_times: Mutex::default(),
+            link: Mutex::default(),
             sealed: CancellationToken::new(),
         };
         (!self.is_sealed(incarnation)).then(|| {

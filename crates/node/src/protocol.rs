@@ -63,7 +63,7 @@ pub(crate) enum ForwardReply {
 impl MessageHandler for Node {
     async fn handle_message(&self, message: Message) -> Message {
         let node = self.get_arc();
-        let (request, sender) = match node.cluster.receive(&message.header).await {
+        let (request, sender) = match node.cluster.receive(&message).await {
             Received::Reply(reply) => return reply,
             Received::Request(request, sender) => (request, sender),
         };

@@ -107,3 +107,19 @@ async fn databases_serve_while_the_responses_of_their_owner_are_lost() -> Result
 async fn databases_serve_while_their_owner_reaches_no_peer() -> Result<()> {
     cut_peers(LinkState::Connected, LinkState::Blocked).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_between_two_nodes_is_relayed_and_fences_nobody() -> Result<()> {
+    let mut fixture = Fixture::start(configure_cluster(3).with_peer_proxies()).await?;
+    let incarnations = fixture.get_incarnations().await?;
+    let network = fixture.cluster.get_network();
+    network.partition_node(0, [1]);
+    for index in [0, 1] {
+        fixture.commit_to_all_databases(&[fixture.cluster.get_node(index)]).await?;
+    }
+    ensure!(network.get_blocked_transfer_count() > 0, "the cut blocked nothing");
+    ensure!(fixture.get_incarnations().await? == incarnations, "a node was fenced");
+    network.restore_links();
+    fixture.commit_to_all_databases(&fixture.cluster.get_nodes()).await?;
+    fixture.verify().await.map(drop)
+}
