@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flotilla_format::keys::format_segment_key;
 use flotilla_format::{LogEntry, Section, SectionRef};
+use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, Store, decode_object};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 
 /// Sections that are at most this far apart are read in one request.
-const MAX_GAP_BYTES: u64 = 48 << 10;
+const MAX_GAP_BYTES: u64 = 128 << 10;
 const MAX_REQUEST_BYTES: u64 = 1 << 20;
+/// More would open connections and touch fresh memory, which costs more than the round trips it saves.
+const MAX_CONCURRENT_READS: usize = 96;
 
 pub(crate) struct FetchedSections(BTreeMap<SectionRef, Result<Bytes, ObjectError>>);
 
@@ -24,16 +27,13 @@ impl FetchedSections {
                 None => groups.push(vec![section]),
             }
         }
-        let reads = groups.into_iter().map(|group| async move {
-            let range = group[0].get_range().start..group[group.len() - 1].get_range().end;
-            let result = store.read_range(&format_section_key(&group[0]), range.clone()).await;
-            group.into_iter().map(move |section| {
-                let start = (section.get_range().start - range.start) as usize;
-                let slice = |bytes: Bytes| bytes.slice(start..start + section.length as usize);
-                (section, result.clone().map(slice))
-            })
-        });
-        Self(join_all(reads).await.into_iter().flatten().collect())
+        let read_group = |group| {
+            store
+                .get_runtime()
+                .run_on(Pool::Background, read_adjacent_sections(store.clone(), group))
+        };
+        let reads = stream::iter(groups).map(read_group).buffer_unordered(MAX_CONCURRENT_READS);
+        Self(reads.flat_map(stream::iter).collect().await)
     }
 
     /// Separates `sections`, so that their bytes are freed when they have been decoded.
@@ -48,6 +48,22 @@ impl FetchedSections {
         }
         Ok(entries)
     }
+}
+
+/// Copies the sections out of the response, whose memory the next request can then reuse.
+async fn read_adjacent_sections(
+    store: Store,
+    group: Vec<SectionRef>,
+) -> Vec<(SectionRef, Result<Bytes, ObjectError>)> {
+    let range = group[0].get_range().start..group[group.len() - 1].get_range().end;
+    let result = store.read_range(&format_section_key(&group[0]), range.clone()).await;
+    let copy_section = |section: SectionRef| {
+        let start = (section.get_range().start - range.start) as usize;
+        let copy =
+            |bytes: Bytes| Bytes::copy_from_slice(&bytes[start..][..section.length as usize]);
+        (section, result.clone().map(copy))
+    };
+    group.into_iter().map(copy_section).collect()
 }
 
 fn format_section_key(section: &SectionRef) -> String {
