@@ -1,0 +1,51 @@
+# Failure detection
+
+## Problem
+
+Detection is the largest part of a takeover. Safety does not depend on it, but a false takeover closes a node's
+connections and empties its cache. It must tell a dead, paused or cut-off node from a store stall of 300 ms, a store
+outage, and a watcher that is itself slow.
+
+## Design
+
+Three peers ping each node every 100 ms. A failed ping, or one that is 100 ms late, only starts a suspicion. The
+watcher then reads the node's heartbeat in the store every 20 ms, and fences the node once it has stood still:
+
+| Latest ping | Required silence, plus 2 store latencies | Why |
+|---|---|---|
+| Another incarnation answers | None | The process has restarted |
+| Refused | 250 ms | No process listens. One heartbeat interval rules out a firewall |
+| The node reports that it does not reach the store | 400 ms | It has missed two heartbeats already |
+| No answer | 600 ms | Heartbeats are separate requests, 200 ms apart, so stalls of 300 ms leave gaps of at most 500 ms |
+| Not refused, within 5 s of the watcher's own store failure | 3 s | Nodes recover from an outage at different times |
+
+Silence counts only while the watcher's own heartbeats succeed and its polls are prompt. So an outage, or a paused
+watcher, fences nobody. A node whose log makes no progress for 2 s stops its heartbeats.
+
+A node that is cut from its peers but not from the store keeps its heartbeat, so no peer fences it. It notices that
+nobody pings it, probes its peers in both directions, and seals its own log if it is on the smaller side.
+
+A cut between two nodes leaves both on the larger side. After 400 ms without a reply, and a failed ping, the sender
+relays its requests through a third node that does reach the target, until a direct ping succeeds.
+
+## What was tried
+
+| Version | Problem | Change |
+|---|---|---|
+| The first failed ping chose the required silence | In 6 of 8 kills the first ping met a reset, or a process that was still freeing its memory, so a kill took as long as a pause: 620 instead of 270 ms | Use the latest ping |
+| 400 ms of silence after a refusal, polls every 40 ms | Over half of the 1 s target | 250 ms and 20 ms |
+| Suspicion after the ping's timeout of 300 ms | The silence was counted from 350 ms after a pause | Suspicion after 100 ms. The required silence is unchanged |
+| No relay | Requests between a cut pair waited for the request timeout of 60 s | Relay. Fencing one of the two was rejected: it costs a takeover, and the node could not rejoin while the cut lasts |
+
+The gains of the first three are computed from the constants. Measured together, on the same VM, the first commit
+after a kill came at 616 and 705 ms, of which 280 and 340 ms were sealing, claiming and replay.
+
+Not changed: 600 ms for a silent node. It is also the longest freeze of a process that costs no takeover.
+
+## Known weakness
+
+Pings are answered on the foreground pool and heartbeats are written on the log pool. In one run, throttled
+snapshots let writes queue without a limit in an 8-core VM, each polling every 10 ms. Pings timed out while
+heartbeats advanced, which looks like a partition, and nodes fenced themselves six times in two minutes. With the
+queue bounded ([checkpoints.md](checkpoints.md)) the same run has no false takeover, but any other way to saturate
+the foreground pool for over 400 ms can have the same effect.
