@@ -14,6 +14,9 @@ use crate::Access;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_ENCODED_BYTES: usize = 128;
+/// Precedes a baton whose transaction has lost a request. A node that does not know the database's id
+/// cannot encode a new baton.
+pub(crate) const ABORT_PREFIX: char = '!';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
@@ -41,14 +44,27 @@ impl Baton {
 
     /// Returns `None` unless `text` was encoded with the same `database_id` and `access`.
     pub fn decode(text: &str, database_id: u128, access: Access) -> Option<Self> {
-        if text.len() > MAX_ENCODED_BYTES {
-            return None;
-        }
-        let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (payload, checksum) = bytes.split_last_chunk()?;
-        let is_valid = *checksum == compute_checksum(payload, database_id, access);
-        postcard::from_bytes_exact(payload).ok().filter(|_| is_valid)
+        let (payload, checksum) = split_checksum(text)?;
+        let is_valid = checksum == compute_checksum(&payload, database_id, access);
+        postcard::from_bytes_exact(&payload).ok().filter(|_| is_valid)
     }
+}
+
+/// Returns the baton `text` with `ABORT_PREFIX`, or `None` if it is not inside a transaction.
+pub(crate) fn mark_transaction_as_aborted(text: &str) -> Option<String> {
+    let text = text.strip_prefix(ABORT_PREFIX).unwrap_or(text);
+    let baton: Baton = postcard::from_bytes_exact(&split_checksum(text)?.0).ok()?;
+    baton.has_transaction.then(|| format!("{ABORT_PREFIX}{text}"))
+}
+
+fn split_checksum(text: &str) -> Option<(Vec<u8>, [u8; 8])> {
+    if text.len() > MAX_ENCODED_BYTES {
+        return None;
+    }
+    let mut bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+    let checksum = *bytes.last_chunk()?;
+    bytes.truncate(bytes.len() - size_of::<u64>());
+    Some((bytes, checksum))
 }
 
 fn compute_checksum(payload: &[u8], database_id: u128, access: Access) -> [u8; 8] {

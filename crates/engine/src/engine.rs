@@ -9,7 +9,7 @@ use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
 
 use crate::admission::NodeMonitor;
-use crate::baton::Baton;
+use crate::baton::{ABORT_PREFIX, Baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
 use crate::execution;
@@ -17,7 +17,7 @@ use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
 use crate::stream_table::Garbage;
-use crate::{Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
+use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
 
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
@@ -65,13 +65,9 @@ impl Engine {
         let database = self.get_database(volume_id);
         let arrival_time = self.runtime.get_monotonic_time();
         let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
-        let baton = plan.pipeline.baton.as_ref().map(|text| {
-            Baton::decode(text, volume_id.database_id, access).ok_or_else(|| {
-                let message = "the baton was not issued for this database and access level";
-                SqlError::refuse(400, "BATON_INVALID", message)
-            })
-        });
-        let baton = baton.transpose()?;
+        let baton = plan.pipeline.baton.as_ref();
+        let baton =
+            baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
         let stream = match &baton {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, Session::default())),
@@ -201,6 +197,28 @@ impl Engine {
         metrics::gauge!("flotilla_sql_idle_connections")
             .set(self.pool.get_connection_count() as f64);
     }
+}
+
+/// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an
+/// unknown stream, whose transaction `StreamTable::take` reports as lost.
+fn accept_baton(
+    text: &str,
+    database: &Database,
+    volume_id: VolumeId,
+    access: Access,
+) -> Result<Baton, SqlError> {
+    let aborted_text = text.strip_prefix(ABORT_PREFIX);
+    let baton = Baton::decode(aborted_text.unwrap_or(text), volume_id.database_id, access);
+    let baton = baton.ok_or_else(|| {
+        let message = "the baton was not issued for this database and access level";
+        SqlError::refuse(400, "BATON_INVALID", message)
+    })?;
+    if aborted_text.is_none() {
+        return Ok(baton);
+    }
+    let stream = database.streams.lock().close(&baton.stream_id);
+    drop(stream);
+    Ok(Baton { stream_id: generate_stream_id(&database.runtime), ..baton })
 }
 
 async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {

@@ -27,11 +27,7 @@ impl Plan {
     }
 
     pub fn decode(endpoint: Endpoint, body: &[u8]) -> Result<Self, SqlError> {
-        let pipeline = match endpoint {
-            Endpoint::Pipeline => Pipeline::decode(body),
-            Endpoint::Cursor => Pipeline::decode_cursor(body),
-        };
-        let pipeline = pipeline.map_err(|error| {
+        let pipeline = decode_pipeline(endpoint, body).map_err(|error| {
             SqlError::refuse(400, "BAD_REQUEST", format!("invalid Hrana request: {error}"))
         })?;
         let mut analysis = Analysis::default();
@@ -52,6 +48,13 @@ impl Plan {
     /// before its first statement, so its reads are never stale.
     pub fn contains_write(&self, stored_sql: &StoredSql) -> bool {
         self.has_write || self.earlier_sql_ids.iter().any(|&id| stored_sql.contains_write(id))
+    }
+}
+
+pub(crate) fn decode_pipeline(endpoint: Endpoint, body: &[u8]) -> serde_json::Result<Pipeline> {
+    match endpoint {
+        Endpoint::Pipeline => Pipeline::decode(body),
+        Endpoint::Cursor => Pipeline::decode_cursor(body),
     }
 }
 

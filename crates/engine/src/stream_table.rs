@@ -71,6 +71,13 @@ impl StreamTable {
         Ok(stream)
     }
 
+    /// Invalidates the stream's baton, and returns its state for the caller to drop.
+    pub fn close(&mut self, stream_id: &StreamId) -> Option<Box<Stream>> {
+        let entry = self.entries.get_mut(stream_id)?;
+        entry.expected_baton = None;
+        entry.stream.take()
+    }
+
     /// Makes `baton` the one that continues its stream.
     pub fn insert(&mut self, baton: &Baton, access: Access, stream: Option<Stream>, now: Duration) {
         let stream = stream.filter(Stream::has_state).map(Box::new);

@@ -103,7 +103,8 @@ impl ResponseWriter {
         self.write("}}},");
     }
 
-    pub fn write_error(&mut self, error: &Error) {
+    /// `error` has the fields of `Error`.
+    pub fn write_error(&mut self, error: &impl Serialize) {
         self.write_field(r#"{"type":"error","error":"#, error);
         self.write(if self.is_cursor { "}\n" } else { "}," });
     }

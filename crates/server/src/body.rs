@@ -7,12 +7,13 @@ use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::budget::{MemoryBudget, Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::limits::{
-    CHUNK_BYTES, MAX_CONTROL_REQUEST_BYTES, MAX_REQUEST_BYTES, get_transfer_timeout,
+    CHUNK_BYTES, MAX_CONTROL_REQUEST_BYTES, MAX_REQUEST_BYTES, REFUSED_BODY_TIMEOUT,
+    get_transfer_timeout,
 };
 
 /// Collects a request in one buffer, which a database's budget covers.
@@ -112,31 +113,74 @@ impl BodyReader {
     }
 }
 
-async fn fill_buffer(buffer: &mut RequestBuffer<'_>, body: Body) -> Result<(), ApiError> {
-    buffer.reserve_bytes(body.size_hint().lower()).await?;
-    let mut reader = BodyReader::new(body);
+/// After an error, `buffer` starts with what has been read, up to `CHUNK_BYTES`.
+async fn fill_buffer(
+    buffer: &mut RequestBuffer<'_>,
+    reader: &mut BodyReader,
+) -> Result<(), ApiError> {
+    buffer.reserve_bytes(reader.body.size_hint().lower()).await?;
     while let Some(chunk) = reader.read_chunk().await? {
-        buffer.reserve_bytes(chunk.len() as u64).await?;
+        if let Err(error) = buffer.reserve_bytes(chunk.len() as u64).await {
+            buffer.bytes.truncate(CHUNK_BYTES);
+            buffer.bytes.extend(chunk.iter().take(CHUNK_BYTES - buffer.bytes.len()));
+            return Err(error);
+        }
         buffer.append_bytes(&chunk).await;
     }
     Ok(())
 }
 
-/// Reads a Hrana request, which counts against the database's budget until it is dropped.
-pub async fn read_sql_body(
-    budget: &Arc<MemoryBudget>,
-    database: &DatabaseName,
-    body: Body,
-) -> Result<Bytes, ApiError> {
-    let mut buffer = RequestBuffer::new(budget, database);
-    fill_buffer(&mut buffer, body).await?;
-    Ok(attach_reservation(buffer.bytes, buffer.reservation))
+/// The body of a Hrana request, which stays available for the response to an error.
+pub struct SqlBody {
+    /// `None` once the whole body has been read.
+    reader: Option<BodyReader>,
+    /// The whole body, or else at most its first `CHUNK_BYTES`.
+    bytes: Bytes,
+}
+
+impl SqlBody {
+    pub fn new(body: Body) -> Self {
+        Self { reader: Some(BodyReader::new(body)), bytes: Bytes::new() }
+    }
+
+    /// Returns the body, which counts against the database's budget until it and `self` are dropped.
+    pub async fn read_all(
+        &mut self,
+        budget: &Arc<MemoryBudget>,
+        database: &DatabaseName,
+    ) -> Result<Bytes, ApiError> {
+        if let Some(reader) = &mut self.reader {
+            let mut buffer = RequestBuffer::new(budget, database);
+            if let Err(error) = fill_buffer(&mut buffer, reader).await {
+                self.bytes = buffer.bytes.iter().take(CHUNK_BYTES).copied().collect();
+                return Err(error);
+            }
+            (self.reader, self.bytes) =
+                (None, attach_reservation(buffer.bytes, buffer.reservation));
+        }
+        Ok(self.bytes.clone())
+    }
+
+    /// Returns the body if it has been read, or else as much of its start as arrives in time.
+    pub async fn recover_bytes(self) -> Bytes {
+        let Some(mut reader) = self.reader else { return self.bytes };
+        let mut prefix = Vec::from(self.bytes);
+        let read_prefix = async {
+            while prefix.len() < CHUNK_BYTES
+                && let Ok(Some(chunk)) = reader.read_chunk().await
+            {
+                prefix.extend(chunk.iter().take(CHUNK_BYTES - prefix.len()));
+            }
+        };
+        drop(timeout(REFUSED_BODY_TIMEOUT, read_prefix).await);
+        prefix.into()
+    }
 }
 
 /// Reads the JSON body of an admin request, whatever its content type. No body means `{}`.
 pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiError> {
     let mut buffer = RequestBuffer::new_control();
-    fill_buffer(&mut buffer, body).await?;
+    fill_buffer(&mut buffer, &mut BodyReader::new(body)).await?;
     let bytes = if buffer.bytes.is_empty() { b"{}" } else { &buffer.bytes[..] };
     serde_json::from_slice(bytes).map_err(|error| {
         ApiError::from_invalid_request(format!("the request body is invalid: {error}"))
@@ -155,7 +199,7 @@ mod tests {
     async fn read_chunks(chunks: Vec<Bytes>, has_end: bool) -> Result<Bytes, ApiError> {
         let tail = stream::pending().take(usize::from(!has_end));
         let body = Body::from_stream(stream::iter(chunks).chain(tail).map(Ok::<_, Infallible>));
-        read_sql_body(&Arc::default(), &"app".parse().unwrap(), body).await
+        SqlBody::new(body).read_all(&Arc::default(), &"app".parse().unwrap()).await
     }
 
     proptest! {
@@ -178,6 +222,20 @@ mod tests {
         assert_eq!(read_chunks(chunks.clone(), true).await.unwrap().len(), MAX_REQUEST_BYTES);
         chunks.push("x".into());
         assert_eq!(read_chunks(chunks, false).await.unwrap_err().0.status, 413);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn start_of_a_failed_body_is_recovered() {
+        let large_chunk = Bytes::from(vec![b'b'; MAX_REQUEST_BYTES]);
+        let expected = [b"a", &large_chunk[..CHUNK_BYTES - 1]].concat();
+        for (chunks, expected) in
+            [(vec!["a".into()], &b"a"[..]), (vec!["a".into(), large_chunk], &expected)]
+        {
+            let chunks = stream::iter(chunks).chain(stream::pending());
+            let mut body = SqlBody::new(Body::from_stream(chunks.map(Ok::<Bytes, Infallible>)));
+            body.read_all(&Arc::default(), &"app".parse().unwrap()).await.unwrap_err();
+            assert!(body.recover_bytes().await == expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

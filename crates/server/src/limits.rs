@@ -22,6 +22,9 @@ pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
 /// connection, and a client that is still sending would never see the error.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a refused request has to send its first `CHUNK_BYTES`, which hold its baton.
+pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(1);
+
 const MIN_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 
 /// Returns the time after its start at which a transfer that has moved `byte_count` bytes times out.

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, Node, Operation, Reply, Request};
-use flotilla_runtime::Runtime;
+use flotilla_runtime::{Pool, Runtime};
 use flotilla_transfer::Transfers;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -12,6 +12,7 @@ use tokio_util::task::TaskTracker;
 use crate::budget::MemoryBudget;
 use crate::error::ApiError;
 use crate::exporter::RequestMetrics;
+use crate::limits::CHUNK_BYTES;
 use crate::{Authenticator, MetricsExporter};
 
 /// The settings and services of the client port, which outlive an incarnation.
@@ -52,6 +53,18 @@ impl ServerState {
         database: &DatabaseName,
     ) -> Result<Credential, ApiError> {
         self.config.authenticator.authenticate(token, database, self.runtime.get_unix_time())
+    }
+
+    /// Runs `job`, which copies or parses `byte_count` bytes, on the background pool if they are many.
+    pub async fn process_bytes<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if byte_count <= CHUNK_BYTES {
+            return job();
+        }
+        self.runtime.run_on(Pool::Background, async move { job() }).await
     }
 
     /// Executes an operation that has no body, with the admin's rights.

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Transaction, connect } from "@tursodatabase/serverless";
+import { type Connection, type Transaction, connect } from "@tursodatabase/serverless";
 import { createClient } from "@tursodatabase/serverless/compat";
 
 import { createDatabase, createObserver, getConfig, queryColumn } from "./fixture.ts";
@@ -78,6 +78,37 @@ test("a refused request does not turn its transaction into autocommitted stateme
   await connection.exec("ROLLBACK");
   assert.deepEqual(await connection.all(SELECT_NAMES), [{ name: "a" }]);
 });
+
+const REFUSALS: Record<string, [(connection: Connection) => Promise<unknown>, RegExp]> = {
+  "an oversized cursor": [
+    (connection) => connection.run("SELECT ?", "a".repeat(33 << 20)),
+    /larger than the limit/,
+  ],
+  "an oversized pipeline": [
+    (connection) => connection.exec(`SELECT '${"a".repeat(33 << 20)}'`),
+    /larger than the limit/,
+  ],
+  "an invalid request": [(connection) => connection.run("SELECT ?", "\ud800"), /invalid Hrana/],
+  "an invalid token": [
+    (connection) => connection.exec("SELECT 1", { requestHeaders: { Authorization: "Bearer a" } }),
+    /token is invalid/,
+  ],
+};
+
+for (const [name, [sendRequest, expectedError]] of Object.entries(REFUSALS)) {
+  test(`${name} aborts its transaction`, async () => {
+    const { connection, observer } = await createMigratedDatabase();
+    await connection.exec("BEGIN");
+    await connection.run("DELETE FROM authors");
+    await assert.rejects(sendRequest(connection), expectedError);
+    await assert.rejects(connection.run("INSERT INTO authors VALUES (2, 'b')"), /ROLLBACK/);
+    await assert.rejects(connection.exec("COMMIT"), /ROLLBACK/);
+    assert.equal(connection.inTransaction, true);
+    await connection.exec("ROLLBACK");
+    await connection.run("INSERT INTO authors VALUES (3, 'c')");
+    assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "c"]);
+  });
+}
 
 test("the compatibility client works through every node", async () => {
   const { database } = await createMigratedDatabase();

@@ -8,6 +8,7 @@ mod lifecycle;
 mod monitoring;
 mod socket;
 mod startup;
+mod transactions;
 mod websocket;
 
 use flotilla_testkit::{Client, Cluster, ClusterConfig, Response};

@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tower::ServiceExt;
 
 use super::socket::{ClientSocket, Phase};
+use crate::error::Refusal;
 use crate::limits::{CHUNK_BYTES, IDLE_TIMEOUT, SOCKET_TIMEOUT};
 use crate::routes::normalize_path;
 use crate::state::ServerState;
@@ -53,7 +54,8 @@ where
         async {
             let Ok(mut response) = router.clone().oneshot(request).await;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                let is_success = response.status().is_success();
+                let is_success = response.status().is_success()
+                    && response.extensions().get::<Refusal>().is_none();
                 *phase.lock() = if is_success { Phase::Idle } else { Phase::Refused };
                 if stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");

@@ -1,19 +1,21 @@
-//! Hrana over HTTP. The bodies are parsed on the database's owner, not here.
+//! Hrana over HTTP. The bodies are parsed on the database's owner, and here only after an error.
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use bytes::Bytes;
-use flotilla_node::{Operation, Request};
+use flotilla_engine::{Endpoint, build_aborting_response};
+use flotilla_node::{NodeError, Operation, Request};
 
 use crate::auth::get_bearer_token;
-use crate::body::read_sql_body;
-use crate::error::ApiError;
+use crate::body::SqlBody;
+use crate::error::{ApiError, Refusal};
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::selection::select_database;
@@ -36,32 +38,61 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 async fn confirm_version() {}
 
 async fn handle_pipeline(State(state): State<Arc<ServerState>>, request: HttpRequest) -> Response {
-    let start_time = Instant::now();
-    let result = execute_request(&state, Operation::Pipeline, request).await;
-    state.metrics.record_request(Interface::Pipeline, start_time.elapsed(), result.as_ref().err());
-    build_response("application/json", result)
+    handle_request(&state, Endpoint::Pipeline, request).await
 }
 
 async fn handle_cursor(State(state): State<Arc<ServerState>>, request: HttpRequest) -> Response {
+    handle_request(&state, Endpoint::Cursor, request).await
+}
+
+async fn handle_request(state: &ServerState, endpoint: Endpoint, request: HttpRequest) -> Response {
+    let (interface, operation, content_type) = match endpoint {
+        Endpoint::Pipeline => (Interface::Pipeline, Operation::Pipeline, "application/json"),
+        Endpoint::Cursor => (Interface::Cursor, Operation::Cursor, "application/x-ndjson"),
+    };
     let start_time = Instant::now();
-    let result = execute_request(&state, Operation::Cursor, request).await;
-    state.metrics.record_request(Interface::Cursor, start_time.elapsed(), result.as_ref().err());
-    build_response("application/x-ndjson", result)
+    let (parts, body) = request.into_parts();
+    let mut body = SqlBody::new(body);
+    let result = execute_request(state, operation, parts, &mut body).await;
+    state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
+    let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
+    let error = match result {
+        Ok(response) => return (headers, response).into_response(),
+        Err(error) => error,
+    };
+    // Boxed, so that the error path does not enlarge the future of every request.
+    match Box::pin(abort_transaction(state, endpoint, body, &error)).await {
+        Some(response) => (headers, Extension(Refusal), response).into_response(),
+        None => error.into_response(),
+    }
 }
 
 async fn execute_request(
     state: &ServerState,
     operation: Operation,
-    request: HttpRequest,
+    parts: Parts,
+    body: &mut SqlBody,
 ) -> Result<Bytes, ApiError> {
-    let (parts, body) = request.into_parts();
     let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
     let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
     let idempotency_key = get_idempotency_key(&parts.headers)?;
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
-    let body = read_sql_body(&state.budget, &database, body).await?;
+    let body = body.read_all(&state.budget, &database).await?;
     state.execute_sql(Request { database, credential, idempotency_key, operation, body }).await
+}
+
+/// Returns the body that reports `error` with status 200, if the request continues a transaction.
+async fn abort_transaction(
+    state: &ServerState,
+    endpoint: Endpoint,
+    body: SqlBody,
+    ApiError(error): &ApiError,
+) -> Option<Vec<u8>> {
+    let (bytes, NodeError { code, message, .. }) = (body.recover_bytes().await, error.clone());
+    let byte_count = bytes.len();
+    let build = move || build_aborting_response(endpoint, &bytes, &code, &message);
+    state.process_bytes(byte_count, build).await
 }
 
 fn get_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
@@ -74,9 +105,4 @@ fn get_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> 
             "the header Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} ASCII characters"
         ))),
     }
-}
-
-fn build_response(content_type: &'static str, result: Result<Bytes, ApiError>) -> Response {
-    let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
-    result.map(|body| (headers, body)).into_response()
 }

@@ -4,10 +4,10 @@
 //! `stream` executes its requests in order, and `outbox` writes the responses.
 
 mod cursor;
-mod frames;
-mod messages;
+pub(crate) mod frames;
+pub(crate) mod messages;
 mod outbox;
-mod pipeline;
+pub(crate) mod pipeline;
 mod session;
 mod stream;
 #[cfg(test)]
@@ -23,7 +23,6 @@ use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use flotilla_format::DatabaseName;
-use flotilla_runtime::Pool;
 use futures::StreamExt;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
@@ -32,7 +31,7 @@ use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
 
 use crate::error::ApiError;
-use crate::limits::{CHUNK_BYTES, LINGER_TIMEOUT};
+use crate::limits::LINGER_TIMEOUT;
 use crate::selection::select_database;
 use crate::state::ServerState;
 use frames::{Closure, FrameReader, write_frame};
@@ -48,20 +47,6 @@ struct SocketContext {
     /// Set when the client no longer awaits responses. Queued requests are then discarded, so that
     /// they do not run after those of its next socket.
     is_abandoned: AtomicBool,
-}
-
-impl SocketContext {
-    /// Runs `job`, which copies or parses `byte_count` bytes, on the background pool if they are many.
-    async fn process_bytes<T: Send + 'static>(
-        &self,
-        byte_count: usize,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if byte_count <= CHUNK_BYTES {
-            return job();
-        }
-        self.state.runtime.run_on(Pool::Background, async move { job() }).await
-    }
 }
 
 pub async fn upgrade_connection(

@@ -93,7 +93,7 @@ impl Session {
         let (bytes, reservation) = buffer.into_parts();
         let (byte_count, has_stored_sql) = (bytes.len(), !self.stored_sql.is_empty());
         let parse = move || (parse_message(&bytes, has_stored_sql), bytes);
-        let (content, bytes) = self.context.process_bytes(byte_count, parse).await;
+        let (content, bytes) = self.context.state.process_bytes(byte_count, parse).await;
         let content = content.map_err(|error| {
             Closure::new(CloseCode::Invalid, format!("the message is invalid: {error}"))
         })?;

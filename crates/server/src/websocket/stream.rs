@@ -144,11 +144,10 @@ impl Stream {
             let body = work.encode_pipeline(baton.as_deref(), closes_stream);
             attach_reservation(body, (work.reservation, sql_reservation))
         };
-        let body = self.context.process_bytes(byte_count, encode).await;
+        let body = state.process_bytes(byte_count, encode).await;
         let body = self.execute_pipeline(credential.clone(), body).await?;
         let byte_count = body.len();
-        let outcome =
-            self.context.process_bytes(byte_count, move || decode_pipeline(&body, result_index));
+        let outcome = state.process_bytes(byte_count, move || decode_pipeline(&body, result_index));
         let PipelineOutcome { baton, result } =
             outcome.await.ok_or_else(ApiError::from_unexpected_reply)?;
         self.baton = baton.map(|baton| (baton, credential));
@@ -168,8 +167,7 @@ impl Stream {
     async fn open_cursor(&self, batch_response: Bytes) -> Result<Cursor, ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
         let byte_count = batch_response.len();
-        let cursor =
-            self.context.process_bytes(byte_count, move || Cursor::from_batch(&batch_response));
+        let cursor = state.process_bytes(byte_count, move || Cursor::from_batch(&batch_response));
         let mut cursor = cursor.await.ok_or_else(ApiError::from_unexpected_reply)?;
         cursor.entries = state.budget.hold_response(database, cursor.entries)?;
         Ok(cursor)

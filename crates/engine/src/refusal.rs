@@ -1,0 +1,196 @@
+//! The response to a request that continues a transaction and fails outside the engine.
+//!
+//! After an HTTP error some clients drop their baton, and run the rest of the transaction in autocommit
+//! mode. So such a request gets status 200, its error as each result, and a baton that aborts the
+//! transaction. Any node can build this response, since it needs no state of the database.
+
+use std::fmt;
+
+use flotilla_hrana::{SqlSource, StreamRequest};
+use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserializer, Serialize};
+
+use crate::Endpoint;
+use crate::baton::mark_transaction_as_aborted;
+use crate::plan::decode_pipeline;
+use crate::sql::{StatementKind, split_statements};
+
+/// No further result is written past this size, since the sender may have no token.
+const MAX_RESPONSE_BYTES: usize = 64 << 10;
+/// A longer body is not examined for a COMMIT or ROLLBACK.
+const MAX_TRANSACTION_END_BYTES: usize = 4 << 10;
+
+/// Returns the response to a request that failed with `code` and `message`, or `None` if an HTTP error
+/// is safe. `body` may be truncated or invalid.
+pub fn build_aborting_response(
+    endpoint: Endpoint,
+    body: &[u8],
+    code: &str,
+    message: &str,
+) -> Option<Vec<u8>> {
+    #[derive(Serialize)]
+    struct Error<'a> {
+        message: &'a str,
+        code: &'a str,
+    }
+
+    let outline = Outline::parse(body);
+    let baton = mark_transaction_as_aborted(&outline.baton?)?;
+    if starts_with_transaction_end(endpoint, body) {
+        return None;
+    }
+    let result_count = if endpoint == Endpoint::Cursor { 1 } else { outline.request_count };
+    let mut writer = endpoint.create_writer();
+    for _ in 0..result_count {
+        writer.write_error(&Error { message, code });
+        if writer.get_size() > MAX_RESPONSE_BYTES {
+            break;
+        }
+    }
+    Some(writer.finish(Some(&baton)))
+}
+
+/// The transaction of such a request loses no statement, and has none left to autocommit. Its client
+/// must be able to leave the transaction even if every request is refused.
+fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
+    if body.len() > MAX_TRANSACTION_END_BYTES {
+        return false;
+    }
+    let Ok(pipeline) = decode_pipeline(endpoint, body) else { return false };
+    let source = match pipeline.requests.first() {
+        Some(StreamRequest::Close) => return true,
+        Some(StreamRequest::Execute(statement)) => Some(&statement.sql),
+        Some(StreamRequest::Sequence(source)) => Some(source),
+        Some(StreamRequest::Batch(steps)) => {
+            steps.first().filter(|step| step.condition.is_none()).map(|step| &step.statement.sql)
+        }
+        _ => None,
+    };
+    let Some(SqlSource::Text(text)) = source else { return false };
+    let kind = split_statements(text).next().map(StatementKind::classify);
+    matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
+}
+
+/// What a body shows before its first syntax error or its end.
+#[derive(Default)]
+struct Outline {
+    baton: Option<String>,
+    /// Includes a request that is incomplete.
+    request_count: usize,
+}
+
+impl Outline {
+    fn parse(body: &[u8]) -> Self {
+        let mut outline = Self::default();
+        drop(serde_json::Deserializer::from_slice(body).deserialize_map(&mut outline));
+        outline
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Outline {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a request body")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
+        while let Some(name) = fields.next_key::<String>()? {
+            match name.as_str() {
+                "baton" => self.baton = fields.next_value()?,
+                "requests" => fields.next_value_seed(ElementCounter(&mut self.request_count))?,
+                _ => drop(fields.next_value::<IgnoredAny>()?),
+            }
+        }
+        Ok(())
+    }
+}
+
+struct ElementCounter<'a>(&'a mut usize);
+
+impl<'de> DeserializeSeed<'de> for ElementCounter<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for ElementCounter<'_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
+        while let Some(element) = elements.next_element::<IgnoredAny>().transpose() {
+            *self.0 += 1;
+            element?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::Access;
+    use crate::baton::Baton;
+
+    fn create_baton(has_transaction: bool) -> String {
+        let baton = Baton {
+            stream_id: [1; 16],
+            nonce: [2; 8],
+            has_transaction,
+            has_temporary_objects: false,
+            session: Default::default(),
+        };
+        baton.encode(7, Access::ReadWrite)
+    }
+
+    fn build_body(baton: &str, statements: &[&str]) -> String {
+        let build_request = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+        let requests: Value = statements.iter().map(build_request).collect();
+        format!(r#"{{"baton":"{baton}","requests":{requests}}}"#)
+    }
+
+    fn count_errors(body: &str) -> Option<usize> {
+        let response = build_aborting_response(Endpoint::Pipeline, body.as_bytes(), "A", "b")?;
+        let response: Value = serde_json::from_slice(&response).unwrap();
+        assert_eq!(response["baton"], format!("!{}", create_baton(true)));
+        let results = response["results"].as_array().unwrap();
+        let expected = json!({"type": "error", "error": {"code": "A", "message": "b"}});
+        assert!(results.iter().all(|result| *result == expected));
+        Some(results.len())
+    }
+
+    #[test]
+    fn only_a_transaction_that_loses_a_statement_is_aborted() {
+        let baton = create_baton(true);
+        assert_eq!(count_errors(&build_body(&baton, &["DELETE FROM t", "COMMIT"])), Some(2));
+        assert_eq!(count_errors(&build_body(&baton, &["ROLLBACK TO a"])), Some(1));
+        assert_eq!(count_errors(&build_body(&format!("!{baton}"), &["SELECT 1"])), Some(1));
+        assert_eq!(count_errors(&build_body(&baton, &["COMMIT", "SELECT 1"])), None);
+        assert_eq!(count_errors(&build_body(&baton, &["rollback;"])), None);
+        for baton in [&create_baton(false), "", "invalid"] {
+            assert_eq!(count_errors(&build_body(baton, &["DELETE FROM t"])), None);
+        }
+    }
+
+    #[test]
+    fn truncated_or_invalid_body_gets_an_error_for_each_request_that_it_shows() {
+        let body = build_body(&create_baton(true), &["first", "second", "third"]);
+        assert_eq!(count_errors(&body[..body.find("cond").unwrap()]), Some(2));
+        assert_eq!(count_errors(&body.replace("first", r"\ud800")), Some(3));
+        assert_eq!(count_errors(&body[..20]), None);
+    }
+
+    #[test]
+    fn response_is_bounded() {
+        let error_count = count_errors(&build_body(&create_baton(true), &[""; 10_000])).unwrap();
+        assert!((100..2000).contains(&error_count), "{error_count}");
+    }
+}

@@ -1,0 +1,89 @@
+//! A request that fails outside the engine aborts its transaction, and its client keeps a baton.
+
+use flotilla_testkit::{Client, Response, build_execute_request};
+use flotilla_teststore::{Fault, FaultEffect};
+use serde_json::{Value, json};
+
+use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+async fn send_statements(client: &Client, baton: &Value, statements: &[&str]) -> Response {
+    let requests: Value = statements.iter().map(|sql| build_execute_request(sql)).collect();
+    let body = format!(r#"{{"baton":{baton},"requests":{requests}}}"#);
+    client.send_request("POST", "/db/app/v3/pipeline", &[], body).await.unwrap()
+}
+
+/// Checks the error code of each result, with `None` for a success, and returns the baton.
+#[track_caller]
+fn check_results(response: Response, expected_codes: &[Option<&str>]) -> Value {
+    let body = response.require_success().unwrap().parse_json().unwrap();
+    let results = body["results"].as_array().unwrap();
+    let codes: Vec<_> = results.iter().map(|result| result["error"]["code"].as_str()).collect();
+    assert_eq!(codes, expected_codes, "{body}");
+    assert!(body["baton"].is_string(), "{body}");
+    body["baton"].clone()
+}
+
+async fn begin_transaction(client: &Client) -> Value {
+    check_results(send_statements(client, &Value::Null, &["BEGIN", INSERT]).await, &[None; 2])
+}
+
+/// Checks that the transaction can only be rolled back, after which its stream works again.
+async fn check_transaction_is_aborted(client: &Client, baton: &Value) {
+    let statements = [INSERT, "COMMIT", "ROLLBACK", "DELETE FROM items WHERE value = 0"];
+    let expired = Some("STREAM_EXPIRED");
+    check_results(
+        send_statements(client, baton, &statements).await,
+        &[expired, expired, None, None],
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_statement_aborts_its_transaction_through_any_node() {
+    let (cluster, admin) = start_cluster(configure_cluster(2)).await;
+    let revoked_token = create_token(&admin, "app", json!({"access": "rw"})).await;
+    admin.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    let oversized_sql = format!("{INSERT} -- {}", "a".repeat(32 << 20));
+    for client in [cluster.get_client(0), cluster.get_client(1)] {
+        for (sender, sql, code) in [
+            (client.with_token(None), INSERT, "AUTH_MISSING"),
+            (client.with_token(Some(&revoked_token)), INSERT, "UNAUTHORIZED"),
+            (client.clone(), &oversized_sql, "REQUEST_TOO_LARGE"),
+        ] {
+            let first_baton = begin_transaction(&client).await;
+            let response = send_statements(&sender, &first_baton, &[INSERT, sql]).await;
+            let baton = check_results(response, &[Some(code); 2]);
+            check_transaction_is_aborted(&client, &baton).await;
+            let response = send_statements(&client, &first_baton, &["COMMIT"]).await;
+            check_results(response, &[Some("BATON_REUSED")]);
+        }
+    }
+    assert_eq!(count_items(&admin).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_commit_is_an_http_error_and_can_be_repeated() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = begin_transaction(&client).await;
+    for sql in ["COMMIT", "ROLLBACK"] {
+        let response = send_statements(&client.with_token(None), &baton, &[sql]).await;
+        check_error(&response, 401, "AUTH_MISSING");
+    }
+    check_results(send_statements(&client, &baton, &["COMMIT"]).await, &[None]);
+    assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_of_unknown_outcome_aborts_its_transaction() {
+    let config = configure_cluster(1).with_node_flag("--request-timeout", "3s");
+    let (cluster, client) = start_cluster(config).await;
+    let baton = check_results(send_statements(&client, &Value::Null, &["BEGIN"]).await, &[None]);
+    cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+    let response = send_statements(&client, &baton, &[INSERT]).await;
+    let baton = check_results(response, &[Some("OUTCOME_UNKNOWN")]);
+    cluster.get_store().clear_faults().await.unwrap();
+    cluster.get_node(0).wait_until_healthy().await.unwrap();
+    check_transaction_is_aborted(&client, &baton).await;
+    assert_eq!(count_items(&client).await, 0);
+}
