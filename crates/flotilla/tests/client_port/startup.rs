@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 
+use flotilla_format::{ClusterRecord, FORMAT_VERSION, StoredFormat};
 use flotilla_testkit::{ADMIN_TOKEN, Cluster, WAIT_TIMEOUT};
 use tokio::process::Command;
 
@@ -68,6 +69,27 @@ async fn invalid_local_settings_fail_before_any_store_request() {
     }
     let counters = cluster.get_store().get_counters().await.unwrap();
     assert_eq!(counters.sum_requests(|_| true).request_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newer_format_is_refused_and_left_unchanged() {
+    let cluster = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let mut bytes = ClusterRecord { shard_count: 4, secret: [7; 32] }.encode().to_vec();
+    bytes[8..10].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
+    let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
+    *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
+    let url = format!("{}/bucket/prefix/cluster", cluster.get_store_endpoint("").url);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client.put(&url).body(bytes.clone()).send().await.unwrap().error_for_status().unwrap();
+
+    let error = run_failing_node(&cluster, &[]).await;
+    let expected = format!(
+        "format version {}, but this release reads version {FORMAT_VERSION}: upgrade Flotilla",
+        FORMAT_VERSION + 1
+    );
+    assert!(error.contains(&expected), "{error}");
+    assert_eq!(client.get(&url).send().await.unwrap().bytes().await.unwrap(), bytes);
+    assert_eq!(cluster.get_store().list_keys("bucket", "").await.unwrap(), ["prefix/cluster"]);
 }
 
 /// Starts an S3 server that answers every request with the error `code`, and returns its URL.
