@@ -7,6 +7,7 @@ mod dump;
 mod error;
 mod header;
 mod local;
+mod quota;
 mod sandbox;
 mod service;
 

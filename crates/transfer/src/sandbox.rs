@@ -9,6 +9,7 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::TransferError;
+use crate::quota::get_vfs_name;
 
 /// Is called about every 100 µs of computation. It may suspend the job, and an error ends the job.
 pub type Supervisor = Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>;
@@ -41,8 +42,8 @@ pub(crate) fn run_supervised<T>(
     supervisor: &Supervisor,
     job: impl FnOnce(&mut Connection) -> Result<T, TransferError>,
 ) -> Result<T, TransferError> {
-    let mut connection =
-        Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let mut connection = Connection::open_with_flags_and_vfs(path, flags, get_vfs_name())?;
     // ATTACH and VACUUM INTO are the statements that name files, and both need an attached database.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;

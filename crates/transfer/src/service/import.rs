@@ -21,6 +21,7 @@ use crate::header::{
     FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
 };
 use crate::local::read_prefix;
+use crate::quota::run_with_quota;
 use crate::sandbox::check_integrity;
 use crate::{Supervisor, TransferError, restore_dump};
 
@@ -137,7 +138,10 @@ fn receive_input(
         copy_input(input, &mut file, supervisor)?;
         file.as_file().write_all_at(&ROLLBACK_JOURNAL_VERSIONS, JOURNAL_VERSIONS_OFFSET as u64)?;
     } else {
-        restore_dump(input, file.path(), supervisor)?;
+        // SQLite's sorter holds an index up to twice: as runs, and as their merge.
+        run_with_quota(max_bytes.saturating_mul(2), || {
+            restore_dump(input, file.path(), supervisor)
+        })?;
     }
     let dimensions = read_dimensions(&mut file)?;
     check_size(dimensions.get_size_bytes(), max_bytes)?;

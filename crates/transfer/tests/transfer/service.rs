@@ -206,6 +206,24 @@ fn imports_have_size_and_memory_limits() {
 }
 
 #[test]
+fn temporary_files_of_a_dump_have_a_quota() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let options = ImportOptions { max_size_bytes: Some(100 << 20), ..Default::default() };
+            let rows = format!("{ENDLESS_QUERY} SELECT zeroblob(100000) AS value FROM n");
+            let sort = "ORDER BY random();";
+            for dump in [format!("{rows} {sort}"), format!("CREATE TEMP TABLE t AS {rows};")] {
+                fixture.expect_refusal(dump, options, "the limit of 209715200 bytes").await;
+            }
+            // Each sort is above SQLite's cache size, and together they are above the quota.
+            let sorts = format!("{} {sort}", rows.replace("FROM n)", "FROM n LIMIT 900)")).repeat(3);
+            fixture.import_bytes("app", sorts + "CREATE TABLE t (a);", options).await.unwrap();
+        },
+    );
+}
+
+#[test]
 fn endless_statement_times_out() {
     run_test(
         |config| config.timeout = Duration::from_millis(300),
