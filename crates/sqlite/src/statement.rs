@@ -134,8 +134,10 @@ impl<'a> Statement<'a> {
 
     /// Ends the statement. If it writes and is unfinished, SQLite rolls back the whole transaction.
     pub fn abort(mut self) {
+        // An EXPLAIN counts as its statement's kind, and ignores an interrupt after its last row.
+        let is_write = !self.is_read_only() && !self.is_explain();
         // SAFETY: The statement is valid.
-        if !self.is_read_only() && unsafe { ffi::sqlite3_stmt_busy(self.raw.0) } != 0 {
+        if is_write && unsafe { ffi::sqlite3_stmt_busy(self.raw.0) } != 0 {
             // SAFETY: The handle is open. SQLite clears the flag when it starts the next statement.
             unsafe { ffi::sqlite3_interrupt(self.connection.get_handle()) };
             let result = self.step();

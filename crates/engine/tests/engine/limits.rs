@@ -70,6 +70,21 @@ fn oversized_result_fails_its_statement_and_undoes_its_write() {
 }
 
 #[test]
+fn response_limit_in_the_last_row_of_an_explained_write_fails_only_that_statement() {
+    let mut client = create_client(EngineConfig { max_response_bytes: 2000, ..Default::default() });
+    client.execute("BEGIN");
+    let mut failure_count = 0;
+    for padding_bytes in (1000..1600).step_by(10) {
+        let padding = format!("SELECT printf('%.*c', {padding_bytes}, 'a')");
+        let explanation = "EXPLAIN QUERY PLAN DELETE FROM items WHERE value = 1";
+        let result = &client.send_statements(&[&padding, explanation]).results[1];
+        failure_count += usize::from(result["error"]["code"] == "RESPONSE_TOO_LARGE");
+    }
+    assert!((1..60).contains(&failure_count), "{failure_count}");
+    client.execute("COMMIT");
+}
+
+#[test]
 fn statement_timeout_ends_the_request() {
     let mut client = Client::with_table();
     let response = send_until_timeout(&mut client, &[INSERT, ENDLESS_QUERY, INSERT]);
