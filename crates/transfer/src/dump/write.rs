@@ -144,10 +144,12 @@ fn find_implicit_rowid(
     connection: &Connection,
     table_name: &str,
 ) -> rusqlite::Result<Option<String>> {
+    // `index_info` has rows for a table WITHOUT ROWID. `table_list` would compile every view, which
+    // can take any amount of memory.
     let query = "
         SELECT min(column1) FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
         WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1))
-          AND NOT (SELECT wr FROM pragma_table_list(?1))
+          AND NOT EXISTS (SELECT 1 FROM pragma_index_info(?1))
           AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk)
                OR EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk'))";
     connection.query_row(query, [table_name], |row| row.get(0))

@@ -1,3 +1,8 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use flotilla_transfer::{Supervisor, TransferError, write_dump};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rusqlite::Connection;
@@ -29,6 +34,22 @@ fn dump_restores_exactly_in_every_encoding_and_line_ending() {
         assert_eq!(read_sample_content(restored.path()), expected, "variant {index}");
     }
     assert_eq!(read_sample_content(create_database(&dump).path()), expected);
+}
+
+#[test]
+fn dump_compiles_no_view() {
+    // Compiling the last view takes time and memory that double with each view before it.
+    let mut sql = "CREATE TABLE t (a); CREATE VIEW v0 AS SELECT 1;".to_owned();
+    for (index, previous) in (1..=14).zip(0..) {
+        sql += &format!("CREATE VIEW v{index} AS SELECT 1 FROM v{previous} a, v{previous} b;");
+    }
+    let database = create_database(&sql);
+    let call_count = Arc::new(AtomicU32::new(0));
+    let supervisor: Supervisor = Arc::new(move || match call_count.fetch_add(1, Relaxed) {
+        ..10 => Ok(()),
+        _ => Err(TransferError::Cancelled),
+    });
+    write_dump(database.path(), &mut std::io::sink(), &supervisor).unwrap();
 }
 
 #[test]

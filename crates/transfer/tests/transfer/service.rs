@@ -217,7 +217,8 @@ fn temporary_files_of_a_dump_have_a_quota() {
                 fixture.expect_refusal(dump, options, "the limit of 209715200 bytes").await;
             }
             // Each sort is above SQLite's cache size, and together they are above the quota.
-            let sorts = format!("{} {sort}", rows.replace("FROM n)", "FROM n LIMIT 900)")).repeat(3);
+            let sorts =
+                format!("{} {sort}", rows.replace("FROM n)", "FROM n LIMIT 900)")).repeat(3);
             fixture.import_bytes("app", sorts + "CREATE TABLE t (a);", options).await.unwrap();
         },
     );
