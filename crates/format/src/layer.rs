@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::envelope::{FormatError, report_corruption};
+use crate::validation::decode_layer_length;
 use crate::{Epoch, StoredFormat, hash_page};
 
 /// Names a pack: an object that holds layers of any databases of one shard, one after another.
@@ -25,6 +26,7 @@ pub struct LayerRef {
     pub region: u32,
     pub pack: PackId,
     pub offset: u32,
+    #[serde(deserialize_with = "decode_layer_length")]
     pub length: u32,
     pub index_length: u32,
     /// Identifies the index, which has the hash of each page. A checksum alone would accept the

@@ -9,6 +9,7 @@ mod log;
 mod metadata;
 mod record;
 mod segment;
+mod validation;
 
 pub use diff::{PageDiff, hash_page};
 pub use envelope::{FORMAT_VERSION, FormatError, StoredFormat};
@@ -18,6 +19,7 @@ pub use log::{BlobPart, BlobRef, LogEntry, Payload, SlotContent};
 pub use metadata::*;
 pub use record::{Change, Receipt, ReceiptKey, Record};
 pub use segment::{Section, SectionRef, SegmentIndex, SegmentRef, encode_segments};
+pub use validation::is_valid_page_size;
 
 /// A database file is stored, imported and exported in regions of this size.
 pub const REGION_BYTES: u32 = 8 << 20;

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     DatabaseId, DatabaseName, Epoch, IncarnationId, LayerRef, Lsn, PackId, Receipt, SectionRef,
     SegmentRef, Sequence, Slot, StoredFormat,
@@ -13,6 +14,7 @@ use crate::{
 /// The `cluster` object, which is written once.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
+    #[serde(deserialize_with = "decode_shard_count")]
     pub shard_count: u32,
     /// The keys for peer connections and for tokens are derived from this value.
     pub secret: [u8; 32],
@@ -83,6 +85,7 @@ pub struct DatabaseEntry {
     pub name: DatabaseName,
     pub metadata: DatabaseMetadata,
     pub transaction_id: u64,
+    #[serde(deserialize_with = "decode_page_size")]
     pub page_size: u32,
     pub page_count: u32,
     /// Sorted by region, and newest first within a region.

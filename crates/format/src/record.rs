@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::{FormatError, report_corruption, serialize_after};
+use crate::validation::decode_page_size;
 use crate::{DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff};
 
 /// LZ4 cannot expand its input by more than this factor.
@@ -23,6 +24,7 @@ pub enum Change {
     /// An import has `layers`; a new database has no pages.
     Create {
         settings: DatabaseSettings,
+        #[serde(deserialize_with = "decode_page_size")]
         page_size: u32,
         page_count: u32,
         layers: Vec<LayerRef>,

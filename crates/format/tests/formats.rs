@@ -201,6 +201,21 @@ fn newer_version_and_wrong_kind_are_named() {
     assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(2)));
 }
 
+#[test]
+fn invalid_sizes_behind_a_valid_checksum_are_refused() {
+    let cluster = ClusterRecord { shard_count: 0, secret: [7; 32] };
+    assert!(matches!(ClusterRecord::decode(&cluster.encode()), Err(FormatError::Corrupt(_))));
+    for (page_size, layer_length) in [(0, 100), (1000, 100), (1 << 17, 100), (4096, u32::MAX)] {
+        let (mut manifest, mut record) = (create_manifest(), create_records().remove(0));
+        let database = &mut manifest.databases[0];
+        (database.page_size, database.layers[0].length) = (page_size, layer_length);
+        let layers = database.layers.clone();
+        record.change = Change::Create { settings: SETTINGS, page_size, page_count: 7, layers };
+        assert!(matches!(Manifest::decode(&manifest.encode()), Err(FormatError::Corrupt(_))));
+        assert!(matches!(Record::decode(&record.encode()), Err(FormatError::Corrupt(_))));
+    }
+}
+
 fn check_damage<T: StoredFormat + PartialEq + Debug>(value: T, position: usize, mask: u8) {
     let mut bytes = value.encode().to_vec();
     let position = position % bytes.len();

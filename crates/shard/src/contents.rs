@@ -129,7 +129,7 @@ impl ShardContents {
             (Change::Delete, Some(_)) => drop(self.databases.remove(&name)),
             (Change::Commit { transaction_id, page_count, diffs }, Some(database)) => {
                 let version = database.get_version_for_replay();
-                if transaction_id != version.transaction_id + 1 {
+                if transaction_id.checked_sub(1) != Some(version.transaction_id) {
                     return Err(report("the previous transaction is missing"));
                 }
                 let previous_bytes = version.get_changed_bytes();

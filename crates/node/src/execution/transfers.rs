@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES};
+use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
 use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
 use flotilla_shard::{NewDatabase, ShardError};
@@ -86,7 +86,7 @@ impl Execution {
     }
 
     pub(super) async fn begin_import(&self, page_size: u32) -> Result<Reply, Failure> {
-        if !page_size.is_power_of_two() || !(512..=65_536).contains(&page_size) {
+        if !is_valid_page_size(page_size) {
             return Err(report_bad_request(format!("page size {page_size} is invalid")).into());
         }
         let vacancy = match self.shard.find_database(&self.request.database) {
