@@ -119,16 +119,15 @@ impl Takeover {
             let victim_count = 1 + usize::from(self.second_kill_after.is_some());
             let victims: Vec<_> =
                 nodes.iter().cycle().skip(index).take(victim_count).cloned().collect();
-            result = async {
-                measurements
-                    .push(self.measure_takeover(run, cluster, &store, fault, &victims).await?);
-                // Rebalancing needs snapshots, which the throttle would delay indefinitely.
-                for id in throttles {
-                    store.remove_fault(id).await?;
-                }
-                environment.wait_until_restored(cluster).await
+            let measurement = self.measure_takeover(run, cluster, &store, fault, &victims).await;
+            // Rebalancing needs snapshots, which the throttle would delay indefinitely.
+            for id in throttles {
+                store.remove_fault(id).await?;
             }
-            .await;
+            result = measurement.map(|measurement| measurements.push(measurement));
+            if result.is_ok() {
+                result = environment.wait_until_restored(cluster).await;
+            }
             if result.is_err() {
                 break;
             }
