@@ -17,6 +17,8 @@ use crate::{Shard, ShardContext};
 
 const TICK: Duration = Duration::from_millis(25);
 const MAX_CONCURRENT_SNAPSHOTS: usize = 24;
+/// On a congested link, more uploads would only make all of them time out.
+const MAX_CONGESTED_SNAPSHOTS: usize = 3;
 /// A shard with more than one part in this many of the backlog limit does not wait for its turn.
 const LARGE_SHARD_FACTOR: u64 = 16;
 
@@ -76,7 +78,7 @@ impl OwnedShards {
                 let free_bytes =
                     compute_free_bytes(config.max_backlog_bytes, remaining_bytes, inherited_bytes);
                 let is_due = due_count >= 1.0 || free_bytes < config.max_backlog_bytes / 2;
-                if !is_due || running.len() >= MAX_CONCURRENT_SNAPSHOTS {
+                if !is_due || running.len() >= self.get_concurrency_limit() {
                     break;
                 }
                 drop(running);
@@ -101,7 +103,7 @@ impl OwnedShards {
             }
             let is_large = state.contents.backlog_bytes > large_shard_bytes;
             drop(state);
-            if is_large {
+            if is_large && self.running.lock().len() <= self.get_concurrency_limit() {
                 self.start_maintenance(shard.clone());
             }
         }
@@ -111,6 +113,13 @@ impl OwnedShards {
         metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
         metrics::gauge!("flotilla_owned_shards").set(shards.len() as f64);
         shards.len()
+    }
+
+    fn get_concurrency_limit(&self) -> usize {
+        match self.context.low_priority_store.has_overdue_operation() {
+            true => MAX_CONGESTED_SNAPSHOTS,
+            false => MAX_CONCURRENT_SNAPSHOTS,
+        }
     }
 
     fn find_next_shard(&self, cursor: ShardId) -> Option<Arc<Shard>> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
@@ -17,6 +18,8 @@ use crate::Shard;
 const SPARSE_PACK_FACTOR: u32 = 2;
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
+/// A release is abandoned if the snapshot before it, which is of similar size, takes longer.
+const MAX_RELEASE_PAUSE: Duration = Duration::from_millis(500);
 
 /// What the owner knows of the manifest that it loaded or last wrote.
 ///
@@ -90,17 +93,24 @@ impl Shard {
     }
 
     /// Stops the shard once `warm_next_owner` and `wait_until_idle` have completed, and stores all of it
-    /// in a manifest without an owner. After an error it still serves, unless `is_serving` says otherwise. Call it on
+    /// in a manifest without an owner. Returns false, and still serves, if uploads are too slow for that.
+    ///
+    /// After an error it still serves, unless `is_serving` says otherwise. Call it on
     /// `Pool::Background`, and do not cancel it.
     pub async fn release(
         &self,
         warm_next_owner: impl Future<Output = ()>,
         wait_until_idle: impl Future<Output = ()>,
-    ) -> Result<(), PageError> {
+    ) -> Result<bool, PageError> {
         let mut stored = self.stored.lock().await;
         self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
         warm_next_owner.await;
+        let start_time = self.context.runtime.get_monotonic_time();
         self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
+        let max_time = MAX_RELEASE_PAUSE + 4 * self.context.store.get_typical_latency();
+        if self.context.runtime.get_elapsed_time(start_time) > max_time {
+            return Ok(false);
+        }
         wait_until_idle.await;
         {
             let mut state = self.state.lock();
@@ -108,7 +118,7 @@ impl Shard {
             state.contents.databases.values_mut().for_each(|d| self.drop_unlogged_commits(d));
         }
         // The shard never resumes in this epoch, so a write with an unknown outcome is harmless.
-        self.write_snapshot(&mut stored, Purpose::Release).await
+        self.write_snapshot(&mut stored, Purpose::Release).await.map(|()| true)
     }
 
     async fn remove_expired_receipts(&self) {

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use crate::{
 const MAX_CONCURRENT_OPERATIONS: usize = 384;
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
 /// Larger transfers say little about the store's latency.
 const MAX_SAMPLED_BYTES: u64 = 64 << 10;
 /// A transfer is expected to take at most this long for each byte (50 MB/s).
@@ -45,6 +47,23 @@ pub struct Store {
     latency: Arc<Mutex<LatencyTracker>>,
     permits: Arc<Semaphore>,
     min_hedge_delay: Duration,
+    overdue_count: Arc<AtomicUsize>,
+}
+
+/// Counts an operation as overdue until it ends or is cancelled.
+struct OverdueMarker<'a>(&'a AtomicUsize);
+
+impl<'a> OverdueMarker<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for OverdueMarker<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 impl Store {
@@ -61,6 +80,7 @@ impl Store {
             latency: Arc::default(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             min_hedge_delay: Duration::from_millis(5),
+            overdue_count: Arc::default(),
         }
     }
 
@@ -69,6 +89,7 @@ impl Store {
         Self {
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             min_hedge_delay: Duration::from_secs(2),
+            overdue_count: Arc::default(),
             ..self.clone()
         }
     }
@@ -90,6 +111,11 @@ impl Store {
     /// Returns a time that 90% of small requests stay within.
     pub fn get_typical_latency(&self) -> Duration {
         self.latency.lock().get_percentile()
+    }
+
+    /// Returns whether an operation in progress has needed a hedge.
+    pub fn has_overdue_operation(&self) -> bool {
+        self.overdue_count.load(Ordering::Relaxed) > 0
     }
 
     pub fn record_latency(&self, latency: Duration) {
@@ -161,7 +187,8 @@ impl Store {
         let transfer_time = Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE);
         let latency = self.get_typical_latency();
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
-        let mut attempt_count = 0u32;
+        let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
+        let mut overdue_marker = None;
         loop {
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                 // The oldest attempt stays, because a slow store may be about to complete it.
@@ -170,7 +197,12 @@ impl Store {
             let attempt = create_attempt(self.backend.clone(), key.to_owned());
             attempts.push_back(self.run_attempt(operation, size, attempt).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-            let hedge_delay = backoff.max(self.min_hedge_delay) + transfer_time;
+            let mut hedge_delay = backoff.max(self.min_hedge_delay) + transfer_time;
+            // If a large upload is slow for lack of bandwidth, each hedge makes it slower still.
+            if operation == "put" && size > MAX_SAMPLED_BYTES {
+                let extended_delay = hedge_delay * (1 << hedge_count.min(8));
+                hedge_delay = hedge_delay.max(extended_delay.min(MAX_UPLOAD_HEDGE_DELAY));
+            }
             attempt_count += 1;
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
@@ -188,7 +220,11 @@ impl Store {
                     self.runtime.sleep_with_jitter(backoff.max(Duration::from_millis(5))).await;
                 }
                 Some(Err(_)) => {}
-                None => metrics::counter!("flotilla_store_hedges_total").increment(1),
+                None => {
+                    hedge_count += 1;
+                    overdue_marker.get_or_insert_with(|| OverdueMarker::new(&self.overdue_count));
+                    metrics::counter!("flotilla_store_hedges_total").increment(1);
+                }
             }
         }
     }

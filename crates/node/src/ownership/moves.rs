@@ -77,7 +77,10 @@ impl Node {
         if shard.is_serving() {
             let warming = self.warm_target(&shard, target.as_deref());
             match shard.release(warming, self.wait_for_transactions(&shard)).await {
-                Ok(()) => self.hand_over(&shard, target).await,
+                Ok(true) => self.hand_over(&shard, target).await,
+                Ok(false) => {
+                    tracing::warn!(shard = %shard.id, "uploads are too slow to move a shard")
+                }
                 Err(error) => {
                     tracing::error!(shard = %shard.id, %error, "cannot release a shard");
                     if !shard.is_serving() {
