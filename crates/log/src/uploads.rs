@@ -22,25 +22,18 @@ struct Upload {
     slot: Slot,
     lsns: Vec<Lsn>,
     bytes: Bytes,
-    is_stored: std::sync::atomic::AtomicBool,
     /// Taken before the first attempt. Only reads that began earlier are confirmed by a success.
     ticket: ConfirmationTicket,
 }
 
 impl Log {
     pub(crate) async fn upload_batches(self: Arc<Self>) {
-        // Experiment: `in-order` repeats an entry only after a second, and `hedge` also sends a second
-        // PUT of an overdue slot. Use both with `--eager-repeat-count 0`.
-        let policy = std::env::var("EXPERIMENT_LOG_POLICY").unwrap_or_default();
         let mut last_upload = None;
         let mut retry_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
             let overdue_delay = self.get_overdue_delay();
-            let step = self.state.lock().batcher.take_step(
-                now,
-                if policy.is_empty() { overdue_delay } else { Duration::from_secs(1) },
-            );
+            let step = self.state.lock().batcher.take_step(now, overdue_delay);
             let wake_time = match step {
                 Step::WaitForEntry => {
                     self.upload_signal.notified().await;
@@ -53,19 +46,6 @@ impl Log {
                         last_upload = Some(Arc::new(self.prepare_upload(batch)));
                     }
                     let upload = last_upload.clone().expect("a closed window has a last slot");
-                    if policy == "hedge" {
-                        let (log, upload) = (self.clone(), upload.clone());
-                        self.runtime.spawn(Pool::Log, async move {
-                            for _ in 0..3 {
-                                log.runtime.sleep_precisely(overdue_delay).await;
-                                if upload.is_stored.load(Ordering::Relaxed) {
-                                    break;
-                                }
-                                log.runtime
-                                    .spawn(Pool::Log, log.clone().upload_slot(upload.clone()));
-                            }
-                        });
-                    }
                     self.runtime.spawn(Pool::Log, self.clone().upload_slot(upload));
                     retry_time = now + WINDOW_RETRY_DELAY.max(overdue_delay);
                     continue;
@@ -81,13 +61,7 @@ impl Log {
         let bytes = SlotContent::Batch(entries).encode();
         metrics::counter!("flotilla_log_batches_total").increment(1);
         metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
-        Upload {
-            slot,
-            lsns,
-            bytes,
-            is_stored: false.into(),
-            ticket: self.confirmations.take_request_ticket(),
-        }
+        Upload { slot, lsns, bytes, ticket: self.confirmations.take_request_ticket() }
     }
 
     /// Makes one attempt. After a failure, the batcher repeats the entries in a later slot.
@@ -103,7 +77,6 @@ impl Log {
                 return tracing::debug!(key, %error, "a log upload failed");
             }
         }
-        upload.is_stored.store(true, Ordering::Relaxed);
         self.record_upload(&upload);
         let latency = self.runtime.get_elapsed_time(start_time);
         metrics::histogram!("flotilla_log_upload_seconds").record(latency);

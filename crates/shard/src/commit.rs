@@ -114,11 +114,6 @@ impl Shard {
             if (index + 1).is_multiple_of(PAGES_PER_YIELD) {
                 self.context.runtime.yield_blocking();
             }
-            static LOGS_IMAGES: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var_os("EXPERIMENT_PAGE_IMAGES").is_some());
-            if *LOGS_IMAGES {
-                return PageDiff::compute(page_number, None, page);
-            }
             let base_page = self.context.page_store.read_cached_page(base, page_number);
             PageDiff::compute(page_number, base_page.as_deref(), page)
         });
