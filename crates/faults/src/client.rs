@@ -3,12 +3,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use flotilla_checker::{Action, Request, Response};
-use flotilla_testkit::{Client, Node, is_connect_error};
+use flotilla_testkit::{Client, Node, Response as HttpResponse, is_connect_error};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-/// Keeps requests to a paused node from using up the whole load's concurrency.
+/// Further requests go to another node if possible, so that a paused node does not use up the load's
+/// concurrency. None waits here, because it could be the one that releases a write lock.
 const MAX_REQUESTS_PER_NODE: usize = 96;
 
 #[derive(Clone)]
@@ -17,7 +18,8 @@ struct Target {
     permits: Arc<Semaphore>,
 }
 
-/// Sends the workload's requests over HTTP to a changeable set of nodes, without retries.
+/// Sends the workload's requests over HTTP to a changeable set of nodes. Like a load balancer, it
+/// tries the next node if one refuses the connection, and never repeats a request that was sent.
 pub struct ClusterClient {
     targets: Mutex<Vec<Target>>,
     timeout: Duration,
@@ -54,38 +56,45 @@ impl ClusterClient {
         *self.targets.lock() = targets;
     }
 
-    fn select_target(&self, node_selector: usize) -> Target {
-        let targets = self.targets.lock();
-        let (earlier, later) = targets.split_at(node_selector % targets.len());
-        let available = later.iter().chain(earlier).find(|t| t.permits.available_permits() > 0);
-        available.unwrap_or(&later[0]).clone()
+    /// Returns the nodes in the order in which a request tries them.
+    fn order_targets(&self, node_selector: usize) -> Vec<Target> {
+        let mut targets = self.targets.lock().clone();
+        let first_index = node_selector % targets.len();
+        targets.rotate_left(first_index);
+        targets.sort_by_cached_key(|target| target.permits.available_permits() == 0);
+        targets
+    }
+}
+
+async fn send_over_http(client: &Client, request: &Request) -> anyhow::Result<HttpResponse> {
+    let admin_path = format!("/v1/namespaces/{}", request.database);
+    match &request.action {
+        Action::Create => {
+            client.post_json(&format!("{admin_path}/create"), &serde_json::json!({})).await
+        }
+        Action::Delete => client.send_request("DELETE", &admin_path, &[], "").await,
+        Action::Pipeline { body, idempotency_key } => {
+            let path = format!("/db/{}/v3/pipeline", request.database);
+            let header = idempotency_key.as_deref().map(|key| ("idempotency-key", key));
+            client.send_request("POST", &path, header.as_slice(), body.clone()).await
+        }
     }
 }
 
 #[async_trait]
 impl flotilla_checker::Client for ClusterClient {
     async fn send_request(&self, request: Request) -> Response {
-        let Target { client, permits } = self.select_target(request.node_selector);
-        let _permit = permits.acquire().await;
-        let admin_path = format!("/v1/namespaces/{}", request.database);
-        let result = match request.action {
-            Action::Create => {
-                client.post_json(&format!("{admin_path}/create"), &serde_json::json!({})).await
+        for Target { client, permits } in self.order_targets(request.node_selector) {
+            let _permit = permits.try_acquire();
+            match send_over_http(&client, &request).await {
+                Ok(response) => return Response::from_http(response.status, response.body),
+                Err(error) if is_connect_error(&error) => {}
+                Err(error) => {
+                    return Response::Unknown { message: format!("NO_RESPONSE: {error:#}") };
+                }
             }
-            Action::Delete => client.send_request("DELETE", &admin_path, &[], "").await,
-            Action::Pipeline { body, idempotency_key } => {
-                let path = format!("/db/{}/v3/pipeline", request.database);
-                let header = idempotency_key.as_deref().map(|key| ("idempotency-key", key));
-                client.send_request("POST", &path, header.as_slice(), body).await
-            }
-        };
-        match result {
-            Ok(response) => Response::from_http(response.status, response.body),
-            Err(error) if is_connect_error(&error) => {
-                Response::from_connect_error(&format!("{error:#}"))
-            }
-            Err(error) => Response::Unknown { message: format!("NO_RESPONSE: {error:#}") },
         }
+        Response::from_connect_error("no node accepts connections")
     }
 
     async fn sleep(&self, duration: Duration) {
