@@ -19,6 +19,11 @@ class Outcome(enum.StrEnum):
     UNKNOWN = "unknown"
 
 
+def classify_error(code: str) -> Outcome:
+    is_unknown = code in ("OUTCOME_UNKNOWN", "CONNECTION_BROKEN", "CLIENT_TIMEOUT")
+    return Outcome.UNKNOWN if is_unknown else Outcome.FAILED
+
+
 @dataclass(frozen=True)
 class Response:
     """A status of 0 means that no complete response arrived."""
@@ -31,11 +36,7 @@ class Response:
         return json.loads(self.body)
 
     def get_outcome(self) -> Outcome:
-        if self.status == 200:
-            return Outcome.SUCCEEDED
-        if self.code in ("OUTCOME_UNKNOWN", "CONNECTION_BROKEN", "CLIENT_TIMEOUT"):
-            return Outcome.UNKNOWN
-        return Outcome.FAILED
+        return Outcome.SUCCEEDED if self.status == 200 else classify_error(self.code)
 
 
 @dataclass(frozen=True)
@@ -124,7 +125,8 @@ class Client:
             elif entry["type"] == "row":
                 results[-1].append(decode_row(entry["row"]))
             elif entry["type"] in ("step_error", "error"):
-                return SqlResponse(Outcome.FAILED, 200, entry["error"]["code"], [])
+                code = entry["error"]["code"]
+                return SqlResponse(classify_error(code), 200, code, [])
         return SqlResponse(Outcome.SUCCEEDED, 200, "", results)
 
 
@@ -141,7 +143,7 @@ def parse_pipeline(response: Response, statement_count: int) -> SqlResponse:
     for result in results:
         if result["type"] == "error":
             code = result["error"]["code"]
-            return SqlResponse(Outcome.FAILED, 200, code, [], document["baton"])
+            return SqlResponse(classify_error(code), 200, code, [], document["baton"])
     rows = [list(map(decode_row, result["response"]["result"]["rows"])) for result in results]
     return SqlResponse(Outcome.SUCCEEDED, 200, "", rows, document["baton"])
 

@@ -7,7 +7,7 @@ import os
 import socket
 from typing import Any
 
-from client import Client, Outcome, Response, SqlResponse, decode_row
+from client import Client, Outcome, SqlResponse, classify_error, decode_row
 
 TEXT_FRAME = 0x81
 
@@ -64,6 +64,6 @@ class WebSocketStream:
         message = self.send_request({"type": "execute", "stmt": {"sql": sql}})
         if message["type"] == "response_error":
             code = message["error"]["code"]
-            return SqlResponse(Response(0, code).get_outcome(), 0, code, [])
+            return SqlResponse(classify_error(code), 0, code, [])
         rows = list(map(decode_row, message["response"]["result"]["rows"]))
         return SqlResponse(Outcome.SUCCEEDED, 200, "", [rows])
