@@ -31,7 +31,7 @@ third result; the first was run only with the cut.
 
 ## Results
 
-Thirteen complete runs of 65 s and one of 300 s (59,055 successful operations), on four builds and at load
+Eleven complete default runs and one of 300 s (59,055 successful operations), on four builds and at load
 averages of 70 to 110, violated none of P1 to P5. One, pinned to two cores with a debug build, took 98 s.
 
 | Finding | Consequence |
