@@ -11,7 +11,7 @@ code in a quarter of an hour on 12 cores, so under 100 ms of CPU each, with exac
 | Option | Verdict |
 |---|---|
 | Tokio with paused time, as the starting design suggested | Not built. It has one clock for all nodes, a FIFO order that no seed changes, and no way to pause one node's tasks |
-| An executor of our own behind `Platform` | Chosen. About 650 lines: a random ready task per step, a clock per process, pause after N steps, and kill |
+| An executor of our own behind `Platform` | Chosen. About 730 lines: a random ready task per step, a clock per process, pause after N steps, and kill |
 
 Product code uses only `tokio::sync` and `futures`, which need no Tokio runtime.
 
