@@ -34,7 +34,6 @@ const FORBIDDEN_PRAGMAS: &[&str] = &[
     "hard_heap_limit",
     "schema_version",
     "soft_heap_limit",
-    "temp_store_directory",
     "writable_schema",
 ];
 
@@ -81,6 +80,9 @@ impl Authorizer {
             ffi::SQLITE_PRAGMA if self.mode != Mode::Privileged => {
                 self.has_private_state |= is_temporary_schema() && get_argument(1).is_some();
                 let name = String::from_utf8_lossy(get_argument(0).unwrap_or_default());
+                if name.eq_ignore_ascii_case("temp_store_directory") {
+                    return Decision::Deny(format!("PRAGMA {name} names a directory of the node"));
+                }
                 if get_argument(1).is_some() {
                     return self.authorize_assignment(&name.to_ascii_lowercase());
                 }

@@ -16,6 +16,7 @@ fn sql_cannot_reach_the_file_system() {
         format!("VACUUM INTO 'file:{path}?vfs=unix'"),
         format!("SELECT load_extension('{path}')"),
         format!("PRAGMA temp_store_directory = '{}'", directory.path().display()),
+        "PRAGMA temp_store_directory".to_owned(),
     ] {
         assert!(client.execute_error(&sql).contains("not authorized"), "{sql}");
     }
