@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 
 use crate::meter::Meter;
-use crate::scope;
+use crate::{Error, scope};
 
 /// One opcode can spend milliseconds on a block of this size, without a call of the progress handler.
 const LARGE_BLOCK_BYTES: usize = 256 * 1024;
@@ -56,6 +56,14 @@ fn get_layout(size_bytes: usize) -> Layout {
 
 /// Returns whether `meter` accepts `increase_bytes` more.
 fn charge_meter(meter: Option<&Meter>, increase_bytes: usize) -> bool {
+    // Each level of a recursion allocates, and SQLite unwinds from a failed allocation.
+    if scope::is_stack_exhausted() {
+        let limit = scope::MAX_STACK_BYTES;
+        let message =
+            format!("the statement is nested too deeply: it needs over {limit} bytes of stack");
+        scope::with_context(|context| context.set_cause(Error::new(ffi::SQLITE_NOMEM, message)));
+        return false;
+    }
     if increase_bytes >= LARGE_BLOCK_BYTES
         && scope::with_context(|context| context.check_progress()) == Some(false)
     {

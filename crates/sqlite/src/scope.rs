@@ -12,9 +12,15 @@ use crate::{MemoryBudget, MemoryLimits};
 struct Scope {
     context: *const Context,
     meter: *const Arc<Meter>,
+    /// The stack's position when the scope began, or 0. The stack grows downward.
+    stack_address: usize,
 }
 
-const EMPTY_SCOPE: Scope = Scope { context: ptr::null(), meter: ptr::null() };
+const EMPTY_SCOPE: Scope = Scope { context: ptr::null(), meter: ptr::null(), stack_address: 0 };
+
+/// Half of a SQL thread's stack. SQLite limits the nesting within a statement, but not that of virtual
+/// tables, each of which can compile or run a statement on the next.
+pub(crate) const MAX_STACK_BYTES: usize = 8 << 20;
 
 thread_local! {
     static CURRENT_SCOPE: Cell<Scope> = const { Cell::new(EMPTY_SCOPE) };
@@ -35,7 +41,10 @@ fn run_in_scope<T>(scope: Scope, function: impl FnOnce() -> T) -> T {
 
 /// Runs `function`, which calls SQLite on the connection of `context`.
 pub(crate) fn enter<T>(context: &Context, function: impl FnOnce() -> T) -> T {
-    run_in_scope(Scope { context, meter: &context.meter }, function)
+    run_in_scope(
+        Scope { context, meter: &context.meter, stack_address: get_stack_address() },
+        function,
+    )
 }
 
 /// Runs `function`, which may block. The simulator then runs other jobs on this thread.
@@ -53,6 +62,15 @@ pub(crate) fn get_meter() -> Option<Arc<Meter>> {
     unsafe { CURRENT_SCOPE.get().meter.as_ref() }.cloned()
 }
 
+pub(crate) fn is_stack_exhausted() -> bool {
+    CURRENT_SCOPE.get().stack_address > get_stack_address() + MAX_STACK_BYTES
+}
+
+fn get_stack_address() -> usize {
+    let local = 0_u8;
+    (&raw const local).addr()
+}
+
 /// Runs `function`, in which plain `rusqlite` connections get `SQLITE_NOMEM` once SQLite has allocated
 /// `limit_bytes` on this thread.
 pub fn run_with_memory_limit<T>(limit_bytes: usize, function: impl FnOnce() -> T) -> T {
@@ -63,5 +81,6 @@ pub fn run_with_memory_limit<T>(limit_bytes: usize, function: impl FnOnce() -> T
         burst_pool_bytes: 0,
     });
     let meter = Meter::new(&budget.create_account());
-    run_in_scope(Scope { context: ptr::null(), meter: &meter }, function)
+    let stack_address = get_stack_address();
+    run_in_scope(Scope { context: ptr::null(), meter: &meter, stack_address }, function)
 }
