@@ -45,6 +45,8 @@ pub struct Node {
     pub(crate) next_retry_time: Mutex<Duration>,
     pub(crate) duplicates: Duplicates,
     pub(crate) transfers: Transfers,
+    /// The monotonic time before which no unreadable page is logged.
+    pub(crate) next_storage_log_time: Mutex<Duration>,
     this: Weak<Self>,
 }
 
@@ -94,6 +96,7 @@ impl Node {
             next_retry_time: Mutex::default(),
             duplicates: Duplicates::default(),
             transfers: Transfers::default(),
+            next_storage_log_time: Mutex::default(),
             this: this.clone(),
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());

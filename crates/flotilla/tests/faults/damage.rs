@@ -66,7 +66,7 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let message = message.unwrap_or_else(|| panic!("the database was served after {context}"));
     let log = node.read_log();
     let object_text = format!("object {directory}/");
-    assert!(message.contains(&object_text) || log.contains(&object_text), "{context}: {message}");
+    assert!(log.contains(&object_text), "{context}: {message}");
     node.check_process()
 }
 

@@ -8,6 +8,7 @@ mod transfers;
 mod volume;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_format::{DatabaseMetadata, IncarnationId, Receipt};
 use flotilla_log::ConfirmationTicket;
@@ -23,6 +24,9 @@ pub(crate) use volume::create_volume_id;
 use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
 use crate::protocol::Attempt;
 use crate::{Credential, Node, NodeError, Operation, Reply, Request, TokenScope};
+
+/// Every request to a damaged database fails, and one log line for each would flood the log.
+const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sender of a request that may be repeated.
 #[derive(Clone, Copy)]
@@ -153,7 +157,17 @@ impl Execution {
     /// so the failure is reported only after a new confirmation.
     async fn report_page_failure(&mut self, cause: String) -> Failure {
         self.ticket = self.node.context.log.begin_read();
-        self.confirm_ownership().await.err().unwrap_or(report_storage_failure(cause).into())
+        if let Err(failure) = self.confirm_ownership().await {
+            return failure;
+        }
+        let now = self.node.runtime.get_monotonic_time();
+        let mut next_log_time = self.node.next_storage_log_time.lock();
+        if now >= *next_log_time {
+            *next_log_time = now + STORAGE_LOG_INTERVAL;
+            drop(next_log_time);
+            tracing::error!(database = %self.request.database, cause, "cannot read a page");
+        }
+        report_storage_failure(cause).into()
     }
 }
 
