@@ -56,7 +56,7 @@ impl PageStore {
                     disk_block.read(&mut bytes[within_bytes], within_block.start).is_ok();
             } else {
                 bytes[within_bytes]
-                    .copy_from_slice(&self.get_recent_block(position)?[within_block]);
+                    .copy_from_slice(self.get_recent_block(position)?.get(within_block)?);
             }
         }
         let value = is_readable.then(|| decode(&bytes).ok()).flatten();
@@ -85,7 +85,16 @@ impl PageStore {
         let blocks = || split_range(range.start, range.len(), BLOCK_BYTES);
         let pieces = blocks().map(|(block, within_block, _)| {
             let fetch = self.fetch_block(layer, block, DiskWrite::Deferred);
-            async { fetch.await.map(|bytes| bytes.slice(within_block)) }
+            // A corrupt manifest can give two layers one offset, and so a shorter cached block.
+            async {
+                let bytes = fetch.await?;
+                let is_complete = within_block.end <= bytes.len();
+                Ok::<_, PageError>(if is_complete {
+                    bytes.slice(within_block)
+                } else {
+                    Bytes::new()
+                })
+            }
         });
         decode(&try_join_all(pieces).await?.concat()).map_err(|error| {
             // The bytes may have been damaged in transit, so the next read fetches them again.

@@ -73,7 +73,8 @@ impl DiskBlock {
     /// Fills `buffer` with the bytes at `offset` in the block.
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
         for (index, within_slot, within_buffer) in split_range(offset, buffer.len(), SLOT_BYTES) {
-            let position = get_slot_offset(self.slots[index]) + within_slot.start as u64;
+            let slot = self.slots.get(index).ok_or(io::ErrorKind::UnexpectedEof)?;
+            let position = get_slot_offset(*slot) + within_slot.start as u64;
             self.disk.device.read_at(&mut buffer[within_buffer], position)?;
         }
         Ok(())
