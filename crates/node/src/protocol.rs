@@ -21,8 +21,8 @@ pub(crate) enum PeerRequest {
     ClaimShard(ShardId),
     /// The reply's body is a `Listing`.
     ListDatabases,
-    /// The sender no longer waits for the forwarded request with this id.
-    Abandon(u64),
+    /// The sender no longer waits for the forwarded request with this id, and will not repeat it.
+    Abandon(ShardId, u64),
     /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
     WarmCache(ShardId),
 }
@@ -86,8 +86,8 @@ async fn dispatch_request(
             }
             reply => encode_reply(&reply, Bytes::new()),
         },
-        PeerRequest::Abandon(request_id) => {
-            node.abandon_forwarded_request(sender, request_id);
+        PeerRequest::Abandon(shard, request_id) => {
+            node.abandon_forwarded_request(shard, sender, request_id);
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::WarmCache(shard) => {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use flotilla_cluster::{CallError, Member, Route};
 use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::Pool;
+use flotilla_shard::MAX_KEPT_RESPONSE_BYTES;
 use parking_lot::Mutex;
 
 use crate::errors::{Failure, report_unavailability, report_unknown_outcome};
@@ -52,18 +53,21 @@ impl Drop for OpenRequest<'_> {
     }
 }
 
-/// Tells the owner if the client disconnects or the request times out during a call.
+/// Tells the owner if the client disconnects or the request times out during a call, and when a large
+/// response has arrived.
 struct PendingCall<'a> {
     node: &'a Arc<Node>,
-    /// `None` once the call has ended.
+    /// `None` if the owner need not be told.
     member: Option<&'a Arc<Member>>,
+    shard: ShardId,
     request_id: u64,
 }
 
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         let Some(member) = self.member.cloned() else { return };
-        let (node, request) = (self.node.clone(), PeerRequest::Abandon(self.request_id));
+        let (node, request) =
+            (self.node.clone(), PeerRequest::Abandon(self.shard, self.request_id));
         self.node.runtime.spawn(Pool::Foreground, async move {
             let call = node.cluster.call::<()>(&member, &request, Bytes::new());
             node.runtime.run_with_timeout(ABANDON_TIMEOUT, call).await;
@@ -215,9 +219,12 @@ impl Node {
         metrics::counter!("flotilla_forwarded_requests_total").increment(1);
         delivery.unknown_count += 1;
         let mut pending =
-            PendingCall { node: self, member: Some(member), request_id: attempt.request_id };
+            PendingCall { node: self, member: Some(member), shard, request_id: attempt.request_id };
         let result = self.cluster.call(member, &PeerRequest::Forward(forwarded), body).await;
-        pending.member = None;
+        if !matches!(&result, Ok((ForwardReply::Body, body)) if body.len() > MAX_KEPT_RESPONSE_BYTES)
+        {
+            pending.member = None;
+        }
         if !matches!(result, Err(CallError::Unknown)) {
             delivery.unknown_count -= 1;
         }

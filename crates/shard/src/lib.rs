@@ -19,6 +19,6 @@ pub use collection::collect_sealed_log;
 pub use commit::{Commit, CommitTicket};
 pub use context::{ShardConfig, ShardContext};
 pub use database::DatabaseView;
-pub use receipts::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES};
+pub use receipts::{CLIENT_RECEIPT_RETENTION, MAX_CLIENT_RECEIPT_BYTES, MAX_KEPT_RESPONSE_BYTES};
 pub use scheduler::OwnedShards;
 pub use shard::{NewDatabase, Shard, ShardError};

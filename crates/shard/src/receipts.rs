@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{DatabaseId, IncarnationId, NodeRecord, NodeStatus, Receipt, ReceiptKey};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -16,6 +17,9 @@ use crate::ShardContext;
 pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
 /// The limit on one database's receipts for `Idempotency-Key`.
 pub const MAX_CLIENT_RECEIPT_BYTES: u64 = 8 << 20;
+/// A forwarded request's receipt stays until all earlier requests of its sender have finished, which
+/// one slow query can delay by seconds. A larger response is discarded when its own request finishes.
+pub const MAX_KEPT_RESPONSE_BYTES: usize = 4 << 10;
 /// The age at which a forwarded request's receipt suggests that its sender is gone.
 const STALE_RECEIPT_AGE: Duration = Duration::from_secs(10);
 
@@ -111,6 +115,13 @@ impl Receipts {
     pub fn insert(&mut self, receipt: Receipt) {
         count_client_bytes(&mut self.client_bytes, &receipt);
         self.receipts.insert(receipt.key.clone(), HeldReceipt { receipt, first_check_time: None });
+    }
+
+    /// The receipt itself stays, so that a delayed attempt still does not run.
+    pub fn take_large_response(&mut self, key: &ReceiptKey) -> Option<Bytes> {
+        let response = &mut self.receipts.get_mut(key)?.receipt.response;
+        let is_forwarded = matches!(key, ReceiptKey::Forwarded { .. });
+        (is_forwarded && response.len() > MAX_KEPT_RESPONSE_BYTES).then(|| std::mem::take(response))
     }
 
     pub fn remove_completed(&mut self, sender: IncarnationId, first_open_id: u64) {

@@ -184,6 +184,12 @@ impl Shard {
         !contents.receipts.find_databases_with_key(key).all(exists)
     }
 
+    /// Call it once the sender of a forwarded request no longer waits for its response.
+    pub fn discard_large_response(&self, key: &ReceiptKey) {
+        let response = self.state.lock().contents.receipts.take_large_response(key);
+        drop(response);
+    }
+
     pub fn get_client_receipt_bytes(&self, id: DatabaseId) -> u64 {
         self.state.lock().contents.receipts.get_client_bytes(id)
     }

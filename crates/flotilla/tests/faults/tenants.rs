@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use flotilla_checker::get_database_name;
-use flotilla_testkit::build_execute_request;
+use flotilla_testkit::{Cluster, build_execute_request, wait_until};
+use flotilla_teststore::KeyClass;
+use futures::FutureExt;
 use futures::future::select_all;
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::fixture::{Fixture, configure_cluster, configure_workload};
 use crate::sql::create_items;
+
+const ENDLESS_QUERY: &str = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n FROM series) SELECT count(*) FROM series";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_databases_commit_during_endless_queries_and_an_abandoned_transaction() -> Result<()>
@@ -22,8 +27,7 @@ async fn other_databases_commit_during_endless_queries_and_an_abandoned_transact
         client.send_pipeline("busy", &json!({"requests": requests})).await?.parse_json()?;
     ensure!(response["baton"].is_string(), "the transaction is not open: {response}");
 
-    let sql = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n FROM series) SELECT count(*) FROM series";
-    let endless_queries = (0..4).map(|_| Box::pin(client.query_integer("busy", sql)));
+    let endless_queries = (0..4).map(|_| Box::pin(client.query_integer("busy", ENDLESS_QUERY)));
     let run_other_databases = async {
         fixture.run_load_for(Duration::from_secs(1)).await?;
         fixture.commit_to_all_databases(&fixture.cluster.get_nodes()).await
@@ -36,6 +40,67 @@ async fn other_databases_commit_during_endless_queries_and_an_abandoned_transact
     fixture.verify().await?;
     ensure!(client.query_integer("busy", "SELECT count(*) FROM items").await? == 10);
     Ok(())
+}
+
+/// Connecting each virtual table compiles a view, which connects the next table.
+#[tokio::test(flavor = "multi_thread")]
+async fn nested_virtual_tables_do_not_overflow_the_stack() -> Result<()> {
+    const TABLE_COUNT: usize = 250;
+    const SUBQUERY_DEPTH: usize = 400;
+    let cluster = Cluster::start(configure_cluster(1)).await?;
+    let client = cluster.get_client(0);
+    client.create_database("app").await?;
+    let (prefix, suffix) = ("SELECT a FROM (".repeat(SUBQUERY_DEPTH), ")".repeat(SUBQUERY_DEPTH));
+    let mut script = "CREATE TABLE t0 (a);".to_owned();
+    for (index, previous) in (1..=TABLE_COUNT).zip(0..) {
+        script += &format!(
+            "CREATE TABLE v{index} (a); CREATE VIRTUAL TABLE t{index} USING fts4(content=v{index});
+             DROP TABLE v{index}; CREATE VIEW v{index} AS {prefix}SELECT a FROM t{previous}{suffix};"
+        );
+    }
+    let request = json!({"requests": [{"type": "sequence", "sql": script}, {"type": "close"}]});
+    let response = client.send_pipeline("app", &request).await?.parse_json()?;
+    ensure!(response["results"][0]["type"] == "ok", "{response}");
+
+    let result = client.execute_sql("app", &[&format!("SELECT * FROM t{TABLE_COUNT}")]).await;
+    let message = format!("{:#}", result.expect_err("the statement is past the limit"));
+    ensure!(message.contains("nested too deeply"), "{message}");
+    ensure!(client.query_integer("app", "SELECT count(*) FROM t0").await? == 0);
+    Ok(())
+}
+
+/// An open request keeps the receipts of its node's later requests, in memory and in manifests.
+#[tokio::test(flavor = "multi_thread")]
+async fn receipts_behind_a_slow_request_keep_no_large_response() -> Result<()> {
+    let config = configure_cluster(2).with_node_flag("--snapshot-period", "200ms");
+    let cluster = Cluster::start(config).await?;
+    cluster.wait_until_balanced().await?;
+    create_items(&cluster.get_client(0), "app", 1).await?;
+    let owner = cluster.find_owner("app", 0).await?;
+    let client = cluster.get_client(1 - owner.index);
+    let write_and_measure = async {
+        for _ in 0..8 {
+            client.execute_sql("app", &["PRAGMA user_version = 1", "SELECT zeroblob(1e6)"]).await?;
+        }
+        for _ in 0..2 {
+            client.execute_sql("app", &["PRAGMA user_version = 2"]).await?;
+            sleep(Duration::from_millis(500)).await;
+        }
+        let check_manifests = || async {
+            let counters = cluster.get_store().get_counters().await?;
+            let size_bytes = counters.stored[&KeyClass::Shards].stored_bytes;
+            ensure!(size_bytes < 1_000_000, "the manifests have {size_bytes} bytes");
+            Ok(())
+        };
+        wait_until("the responses are discarded", check_manifests).await
+    };
+    let slow_requests =
+        async { while client.query_integer("app", ENDLESS_QUERY).await.is_err() {} };
+    let delayed_writes = sleep(Duration::from_millis(200)).then(|()| write_and_measure);
+    tokio::select! {
+        () = slow_requests => bail!("the endless query succeeded"),
+        result = delayed_writes => result,
+    }
 }
 
 /// Otherwise each abandoned BEGIN would get the write lock in turn, and hold it until its timeout.
@@ -57,7 +122,7 @@ async fn queued_writes_never_run_after_their_client_or_forwarder_has_left() -> R
         clients[1].execute_sql(database, &insert),
         others[1].client.execute_sql(database, &insert),
         async {
-            tokio::time::sleep(delay).await;
+            sleep(delay).await;
             others[1].kill();
         }
     );

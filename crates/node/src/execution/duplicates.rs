@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey};
+use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey, ShardId};
 use flotilla_shard::{CLIENT_RECEIPT_RETENTION, DatabaseView, MAX_CLIENT_RECEIPT_BYTES};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -63,10 +63,18 @@ impl Node {
         }
     }
 
-    pub(crate) fn abandon_forwarded_request(&self, sender: IncarnationId, request_id: u64) {
+    pub(crate) fn abandon_forwarded_request(
+        &self,
+        shard: ShardId,
+        sender: IncarnationId,
+        request_id: u64,
+    ) {
         let key = ReceiptKey::Forwarded { sender, request_id };
         let abandonment = self.duplicates.running.lock().get(&key).cloned();
         abandonment.inspect(CancellationToken::cancel);
+        if let Some(shard) = self.shards.get(shard) {
+            shard.discard_large_response(&key);
+        }
     }
 
     pub(crate) fn abandon_requests_of_sealed_senders(&self) {
@@ -186,6 +194,10 @@ impl Execution {
         metrics::counter!("flotilla_repeated_requests_total").increment(1);
         self.wait_until_shard_is_durable().await?;
         match self.request.operation {
+            Operation::Pipeline | Operation::Cursor if receipt.response.is_empty() => {
+                Err(report_unknown_outcome("the response of an earlier attempt is discarded")
+                    .into())
+            }
             Operation::Pipeline | Operation::Cursor => Ok(Reply::Body(receipt.response)),
             Operation::Delete => Ok(Reply::Done),
             _ => self.describe_after_change().await,

@@ -50,6 +50,7 @@ impl Execution {
         let load = node.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
         let volume = ShardVolume::new(node, self.shard.clone(), name, database);
+        let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
         let result = node.engine.execute(Arc::new(volume), request, committer).await;
@@ -63,6 +64,9 @@ impl Execution {
             // The commit's own record confirms the ownership.
             Ok(ticket) => {
                 self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
+                if let Some(key) = receipt_key.filter(|_| self.abandonment.is_cancelled()) {
+                    self.shard.discard_large_response(&key);
+                }
                 self.shard.free_old_versions(&self.request.database, database_id);
                 metrics::histogram!("flotilla_commit_execution_seconds")
                     .record(end_time.saturating_sub(start_time));
