@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::commands::api::{ApiClient, ApiError};
+use crate::commands::exit::Failure;
 
 #[derive(Deserialize)]
 struct PipelineResponse {
@@ -88,6 +89,9 @@ impl Session {
             self.baton.is_some() && is_autocommit.map_or(self.is_in_transaction, |value| !value);
         let was_open = std::mem::replace(&mut self.is_in_transaction, is_open);
         match execution.error {
+            Some(error) if error.code == "OUTCOME_UNKNOWN" => {
+                Err(error).context(Failure::OutcomeUnknown)
+            }
             Some(error) if was_open && !is_open => {
                 Err(error).context("the transaction was rolled back")
             }
