@@ -9,6 +9,8 @@ mod budget;
 mod connection;
 mod error;
 mod exporter;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod limits;
 mod routes;
 mod selection;

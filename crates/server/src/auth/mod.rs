@@ -1,6 +1,6 @@
 //! Decides what a bearer token may do.
 
-mod claims;
+pub(crate) mod claims;
 mod keys;
 #[cfg(test)]
 mod tests;
