@@ -27,7 +27,7 @@ pub struct Cluster {
     nodes: Mutex<Vec<Arc<Node>>>,
     network: Option<PeerNetwork>,
     store: Option<ControlClient>,
-    store_process: Option<ChildProcess>,
+    _store_process: Option<ChildProcess>,
     directory: PathBuf,
     // Declared last, so that both outlive the processes.
     subnet: Subnet,
@@ -66,14 +66,14 @@ impl Cluster {
             config,
             nodes: Mutex::default(),
             store: None,
-            store_process: None,
+            _store_process: None,
             directory,
             subnet: Subnet::reserve()?,
             _temporary_directory: temporary_directory,
         };
         if cluster.config.external_store.is_none() {
             let process = cluster.spawn_test_store().await.inspect_err(|_| cluster.print_logs())?;
-            cluster.store_process = Some(process);
+            cluster._store_process = Some(process);
             cluster.store = Some(ControlClient::new(&cluster.get_store_endpoint("").url));
         }
         Ok(cluster)
@@ -136,10 +136,6 @@ impl Cluster {
 
     pub fn has_test_store(&self) -> bool {
         self.store.is_some()
-    }
-
-    pub fn get_store_pid(&self) -> Option<u32> {
-        self.store_process.as_ref().map(ChildProcess::get_pid)
     }
 
     pub fn get_network(&self) -> &PeerNetwork {
