@@ -39,7 +39,7 @@ impl Default for EngineConfig {
             max_requests_per_database: 16_384,
             max_streams_per_database: 256,
             max_readers_per_database: 4,
-            connection_pool_bytes: 384 << 20,
+            connection_pool_bytes: 256 << 20,
         }
     }
 }

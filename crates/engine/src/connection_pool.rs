@@ -25,6 +25,8 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     sequences_by_key: BTreeSet<(PoolKey, u64)>,
     next_sequence: u64,
+    /// The entries below this sequence have released their page caches.
+    first_cached_sequence: u64,
     size_bytes: usize,
 }
 
@@ -87,6 +89,25 @@ impl ConnectionPool {
     /// Removes the connections that were inserted before `time`.
     pub fn take_idle(&self, time: Duration) -> Vec<Connection> {
         self.state.lock().remove_oldest_while(|_, entry| entry.insertion_time < time)
+    }
+
+    /// Frees the page caches of the connections that were inserted before `time`.
+    pub fn release_page_caches(&self, time: Duration) {
+        loop {
+            // Requests can take the lock between two connections.
+            let state = &mut *self.state.lock();
+            let next_entry = state.entries.range_mut(state.first_cached_sequence..).next();
+            let Some((sequence, entry)) =
+                next_entry.filter(|(_, entry)| entry.insertion_time < time)
+            else {
+                return;
+            };
+            entry.connection.release_page_cache();
+            let size_bytes = entry.connection.get_memory_bytes();
+            state.size_bytes = state.size_bytes - entry.size_bytes + size_bytes;
+            entry.size_bytes = size_bytes;
+            state.first_cached_sequence = sequence + 1;
+        }
     }
 
     pub fn get_connection_count(&self) -> usize {

@@ -22,16 +22,18 @@ use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, V
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
 const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
+/// An idle connection's page cache is half of its memory, and the node's cache has the same pages.
+const PAGE_CACHE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A database is throttled for one to two of these periods after it exceeds a limit.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
 
 /// The connections, streams and write locks of all databases of one node incarnation.
 pub struct Engine {
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     pub(crate) config: EngineConfig,
     pub(crate) pool: ConnectionPool,
     budget: Arc<MemoryBudget>,
-    databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
+    pub(crate) databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
     next_pool_key: AtomicU64,
     pub(crate) monitor: NodeMonitor,
 }
@@ -87,17 +89,15 @@ impl Engine {
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
         let engine = self.clone();
-        let dispatch_time = self.runtime.get_monotonic_time();
+        // The request is runnable until its job starts, and again until this task resumes.
+        let runnable_guard = self.monitor.runnable_count.increment();
         let run_job = move || {
-            let start_time = engine.runtime.get_monotonic_time();
+            drop(runnable_guard);
             let result = execution::run(&engine, &database, &job, stream, committer);
             drop((admission, reservation, job));
-            (result, engine.runtime.get_elapsed_time(start_time))
+            (result, engine.monitor.runnable_count.increment())
         };
-        let (result, execution_time) = self.runtime.run_blocking(run_job).await;
-        let now = self.runtime.get_monotonic_time();
-        self.monitor.record_delay(now.saturating_sub(dispatch_time + execution_time), now);
-        result
+        self.runtime.run_blocking(run_job).await.0
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.
@@ -169,6 +169,7 @@ impl Engine {
 
     /// Enforces the time limits between requests, and frees the state of idle databases.
     fn expire(&self, now: Duration, ends_throttling_period: bool) {
+        self.pool.release_page_caches(now.saturating_sub(PAGE_CACHE_TIMEOUT));
         let connections = self.pool.take_idle(now.saturating_sub(self.config.idle_timeout));
         let mut garbage = Garbage { connections, streams: Vec::new() };
         let databases: Vec<_> =

@@ -2,7 +2,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
 use flotilla_format::InvalidNameError;
 use flotilla_node::NodeError;
-use serde_json::json;
+use serde::Serialize;
 
 /// An invalid setting, found at start.
 #[derive(Debug, thiserror::Error)]
@@ -43,13 +43,20 @@ impl From<InvalidNameError> for ApiError {
     }
 }
 
+#[derive(Serialize)]
+struct ErrorBody<'a> {
+    error: &'a str,
+    message: &'a str,
+    code: &'a str,
+}
+
 impl IntoResponse for ApiError {
     /// Hrana clients read `message` and `code`, and only if the content type has no charset. Tools
     /// written for sqld's admin API read `error`.
     fn into_response(self) -> Response {
         let NodeError { status, code, message } = self.0;
         let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let body = Json(json!({ "error": message, "message": message, "code": code }));
+        let body = Json(ErrorBody { error: &message, message: &message, code: &code });
         let mut response = (status, body).into_response();
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Bearer");

@@ -15,6 +15,8 @@ const MIN_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(80);
 /// Further writes are refused. They would time out, and a takeover would have to run them all first.
 const MAX_THROTTLED_WRITE_COUNT: usize = 1024;
+/// While over half as many wait, each is refused after this time, before its client would time out.
+const FULL_THROTTLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
@@ -71,20 +73,32 @@ impl ShardContext {
         self.poll_until(|| self.has_write_capacity(0)).await;
     }
 
-    /// Waits until `has_capacity`. Returns false at once if too many writes are waiting already.
+    /// Waits until `has_capacity`. Returns false if too many writes are waiting.
     pub(crate) async fn throttle_write(&self, has_capacity: impl Fn() -> bool) -> bool {
         if has_capacity() {
             return true;
         }
         metrics::counter!("flotilla_write_throttles_total").increment(1);
         let Ok(_permit) = self.throttled_write_permits.try_acquire() else { return false };
-        self.poll_until(has_capacity).await;
-        true
+        let start_time = self.runtime.get_monotonic_time();
+        let is_overdue = || {
+            self.throttled_write_permits.available_permits() < MAX_THROTTLED_WRITE_COUNT / 2
+                && self.runtime.get_elapsed_time(start_time) > FULL_THROTTLE_TIMEOUT
+        };
+        let mut is_refused = false;
+        self.poll_until(|| {
+            has_capacity() || {
+                is_refused = is_overdue();
+                is_refused
+            }
+        })
+        .await;
+        !is_refused
     }
 
-    async fn poll_until(&self, has_capacity: impl Fn() -> bool) {
+    async fn poll_until(&self, mut is_done: impl FnMut() -> bool) {
         let mut interval = MIN_CAPACITY_POLL_INTERVAL;
-        while !has_capacity() {
+        while !is_done() {
             self.runtime.sleep(interval).await;
             interval = MAX_CAPACITY_POLL_INTERVAL.min(2 * interval);
         }

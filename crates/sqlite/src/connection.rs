@@ -82,10 +82,14 @@ impl Connection {
         // SQLite validates its page cache by the change counter that it last read. An empty file has
         // none, so its zeroed first page would pass as valid in the state that was seen before.
         if self.get_snapshot().is_some_and(|previous| previous.get_page_count() == 0) {
-            scope::enter(&self.context, || drop(self.handle.release_memory()));
+            self.release_page_cache();
         }
         self.context.file.borrow_mut().set_snapshot(snapshot);
         self.is_schema_verified.set(self.is_pinned());
+    }
+
+    pub fn release_page_cache(&self) {
+        scope::enter(&self.context, || drop(self.handle.release_memory()));
     }
 
     /// Allows or refuses new write transactions. The caller must hold the database's write lock, and

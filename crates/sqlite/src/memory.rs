@@ -25,7 +25,7 @@ impl Default for MemoryLimits {
             max_bytes_per_database: 256 * MIB,
             base_bytes_per_database: 2 * MIB,
             base_pool_bytes: 768 * MIB,
-            burst_pool_bytes: 512 * MIB,
+            burst_pool_bytes: 384 * MIB,
         }
     }
 }

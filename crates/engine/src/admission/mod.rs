@@ -8,21 +8,37 @@ use std::time::Duration;
 use flotilla_sqlite::Reservation;
 use tokio::sync::OwnedSemaphorePermit;
 
-use self::node_monitor::NodeLoad;
 pub(crate) use self::node_monitor::NodeMonitor;
 pub(crate) use self::queue::Queue;
-use crate::database::{CounterGuard, Database};
+use crate::database::{Counter, CounterGuard, Database};
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Engine, SqlError};
+use crate::{Access, Engine, SqlError, VolumeId};
+
+/// The largest body that `Engine::check_overload` searches for a baton.
+const MAX_SEARCHED_BODY_BYTES: usize = 32 * 1024;
 
 /// What a request holds from its admission to its end.
 pub(crate) struct Admission {
-    _request_guard: Option<CounterGuard>,
+    _request_guards: Option<[CounterGuard; 2]>,
     _thread_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Engine {
+    /// Returns whether the node refuses its excess requests at present.
+    pub fn is_overloaded(&self) -> bool {
+        self.monitor.is_shedding(self.runtime.get_monotonic_time())
+    }
+
+    /// Refuses an excess request before anything is spent on decoding it. Call it if `is_overloaded`.
+    /// A request with a baton passes, because it may belong to an open transaction.
+    pub fn check_overload(&self, id: VolumeId, body: &[u8]) -> Result<(), SqlError> {
+        let is_refused = self.monitor.get_load_multiple(self.get_request_count(id)) >= 1
+            && body.len() <= MAX_SEARCHED_BODY_BYTES
+            && !contains_baton(body);
+        if is_refused { Err(report_overload()) } else { Ok(()) }
+    }
+
     /// Waits until `job` may run. An open transaction is not refused for load: it frees resources by ending,
     /// and the limit on streams bounds its requests.
     pub(crate) async fn admit(
@@ -39,11 +55,13 @@ impl Engine {
             let message = "the token is read-only, and the request contains a write";
             return Err(SqlError::refuse(403, "FORBIDDEN", message));
         }
-        let mut request_guard = None;
+        let mut request_guards = None;
         if is_new_work {
             self.check_load(database, arrival_time)?;
             reservation.resize(job.plan.size_bytes)?;
-            request_guard = Some(database.request_count.increment());
+            request_guards = Some(
+                [&database.request_count, &self.monitor.request_count].map(Counter::increment),
+            );
             if !is_write && job.plan.has_statement {
                 job.volume.prepare_read();
             }
@@ -72,10 +90,9 @@ impl Engine {
                 false => acquire(&database.transaction_permits).await?,
             });
         }
-        Ok(Admission { _request_guard: request_guard, _thread_permit: thread_permit })
+        Ok(Admission { _request_guards: request_guards, _thread_permit: thread_permit })
     }
 
-    /// An overloaded node runs one request per database, so the busiest databases lose the excess.
     fn check_load(&self, database: &Database, now: Duration) -> Result<(), SqlError> {
         let request_count = database.request_count.get_value();
         let max_count = self.config.max_requests_per_database;
@@ -83,10 +100,50 @@ impl Engine {
             let message = format!("the database already has {max_count} requests in progress");
             return Err(SqlError::refuse(429, "TOO_MANY_REQUESTS", message));
         }
-        let load = self.monitor.get_load(now);
-        if load == NodeLoad::Severe || (load == NodeLoad::Overloaded && request_count > 0) {
-            return Err(SqlError::refuse(429, "OVERLOADED", "the node is overloaded; retry later"));
+        if self.monitor.record_arrival(now) {
+            metrics::counter!("flotilla_overloads_total").increment(1);
+            self.refuse_long_queues();
+        }
+        // The higher limit is for the requests that `check_overload` has not examined.
+        if self.monitor.is_shedding(now) && self.monitor.get_load_multiple(request_count) >= 2 {
+            return Err(report_overload());
         }
         Ok(())
+    }
+
+    /// A database advances by one write per turn, so its backlog would outlast the overload.
+    fn refuse_long_queues(&self) {
+        for database in self.databases.read().values() {
+            database.writer_queue.refuse_backlog();
+            database.reader_queue.refuse_backlog();
+        }
+    }
+}
+
+fn report_overload() -> SqlError {
+    SqlError::refuse(429, "OVERLOADED", "the node is overloaded; retry later")
+}
+
+/// Returns whether the JSON text has a key `baton` with a string value, at any depth.
+fn contains_baton(body: &[u8]) -> bool {
+    const KEY: &[u8] = br#""baton""#;
+    memchr::memmem::find_iter(body, KEY).any(|index| {
+        let remainder = body[index + KEY.len()..].trim_ascii_start();
+        remainder
+            .strip_prefix(b":")
+            .is_some_and(|value| value.trim_ascii_start().starts_with(b"\""))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_string_value_is_a_baton() {
+        assert!(contains_baton(br#"{"baton":"a","requests":[]}"#));
+        assert!(contains_baton(b"{\"requests\":[\"baton\"],\"baton\" :\n \"a\"}"));
+        assert!(!contains_baton(br#"{"baton":null,"requests":["\"baton\":\"a\""]}"#));
+        assert!(!contains_baton(br#"{"baton""#));
     }
 }

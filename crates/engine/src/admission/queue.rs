@@ -22,6 +22,8 @@ const GROWTH_INTERVAL_COUNT: u32 = 3;
 /// Shedding ends this long after the last refusal.
 const SHEDDING_PERIOD: Duration = Duration::from_secs(2);
 const MIN_SHEDDING_LENGTH: usize = 2;
+/// A longer queue is refused when the node becomes overloaded.
+const MAX_OVERLOAD_LENGTH: usize = 16;
 
 /// A period in which every departing request had waited longer than `TARGET_DELAY`.
 struct Interval {
@@ -95,6 +97,12 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
+    pub(super) fn refuse_backlog(&self) {
+        if self.length.get_value() > MAX_OVERLOAD_LENGTH {
+            self.shedding_start.notify_waiters();
+        }
+    }
+
     /// Returns the output of `acquisition`, unless the queue is overloaded.
     pub(super) async fn wait<T>(
         &self,

@@ -47,7 +47,7 @@ impl Execution<'_> {
         }
         let result = result.map_err(|failure| self.explain_timeout(failure));
         self.update_transaction(kind, result.as_ref().err());
-        result
+        result.map_err(|failure| explain_vacuum_failure(kind, failure))
     }
 
     pub(super) fn describe(&mut self, sql: &str) -> Result<(), Failure> {
@@ -117,6 +117,21 @@ impl Execution<'_> {
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => step_statement(connection, output, kind.rewrite(sql), kind, request),
         })
+    }
+}
+
+fn explain_vacuum_failure(kind: StatementKind, failure: Failure) -> Failure {
+    match failure {
+        Failure::Sqlite(error)
+            if kind == StatementKind::Vacuum && error.get_code_name() == "SQLITE_NOMEM" =>
+        {
+            let message = format!(
+                "{error}. VACUUM needs about three times the database's size; to compact a larger \
+                 database, export it as SQL and import the dump"
+            );
+            Error::new("SQLITE_NOMEM", message).into()
+        }
+        failure => failure,
     }
 }
 

@@ -21,6 +21,7 @@ pub(crate) enum StatementKind {
     JournalMode,
     /// `PRAGMA integrity_check` or `PRAGMA quick_check`.
     IntegrityCheck,
+    Vacuum,
     /// A schema change, a maintenance statement, or a pragma that writes.
     OtherWrite,
     /// `EXPLAIN`, any other pragma, or a syntax error.
@@ -47,7 +48,9 @@ impl StatementKind {
             classify_pragma(lexer)
         } else if first.is("ALTER") && ColumnAlteration::parse(statement).is_some() {
             Self::AlterColumn
-        } else if first.is_any(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX", "VACUUM"]) {
+        } else if first.is("VACUUM") {
+            Self::Vacuum
+        } else if first.is_any(&["CREATE", "DROP", "ALTER", "ANALYZE", "REINDEX"]) {
             Self::OtherWrite
         } else {
             Self::Other
@@ -56,7 +59,10 @@ impl StatementKind {
 
     pub fn is_write(self) -> bool {
         self.changes_rows()
-            || matches!(self, Self::BeginWrite | Self::AlterColumn | Self::OtherWrite)
+            || matches!(
+                self,
+                Self::BeginWrite | Self::AlterColumn | Self::Vacuum | Self::OtherWrite
+            )
     }
 
     pub fn changes_rows(self) -> bool {

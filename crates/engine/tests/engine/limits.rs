@@ -224,6 +224,17 @@ fn statement_that_runs_out_of_memory_has_no_effect() {
 }
 
 #[test]
+fn vacuum_of_a_large_database_explains_its_limit() {
+    let mut client = create_client_with_little_memory();
+    for _ in 0..10 {
+        client.execute("INSERT INTO items VALUES (zeroblob(1000000))");
+    }
+    let error = client.execute_error("VACUUM");
+    assert!(error.starts_with("SQLITE_NOMEM") && error.contains("VACUUM needs"), "{error}");
+    assert_eq!(client.execute(COUNT), "10");
+}
+
+#[test]
 fn databases_that_exceed_limits_leave_memory_to_others() {
     let mut client = create_client_with_little_memory();
     let endless_insert =

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flotilla_engine::EngineConfig;
+use flotilla_engine::{EngineConfig, Volume};
 
 use crate::support::*;
 
@@ -61,20 +61,35 @@ fn overloaded_node_refuses_the_busiest_database_first() {
     let client = Client::with_table();
     let mut busy_client = client.open_database(2);
     busy_client.volume.has_write_capacity.send_replace(false);
-    let _waiting_writer = busy_client.start(build_requests(&["CREATE TABLE items(value)"]));
-    // Each round is one window of the monitor, in which every request waits 300 ms for its thread.
-    let run_round = |delay| {
-        let blocked_jobs = client.platform.job_lock.write();
-        let readers: Vec<_> = (3..30)
-            .map(|id| client.open_database(id).start(build_requests(&["SELECT 1"])))
-            .collect();
-        client.platform.advance_clock(delay);
-        drop(blocked_jobs);
-        wait_for(futures::future::try_join_all(readers)).unwrap();
+    let start_writers = |count| -> Vec<_> {
+        (0..count).map(|_| busy_client.start(build_requests(&["CREATE TABLE a(b)"]))).collect()
     };
-    (0..15).for_each(|_| run_round(Duration::from_millis(300)));
+    let backlog = start_writers(20);
+    // In each window of the monitor, 600 more requests wait for a thread.
+    let blocked_jobs = client.platform.job_lock.write();
+    let mut readers = Vec::new();
+    while !client.engine.is_overloaded() {
+        assert!(readers.len() <= 3000, "the overload was not detected");
+        let ids = (3 + readers.len()..).take(600);
+        readers.extend(
+            ids.map(|id| client.open_database(id as _).start(build_requests(&["SELECT 1"]))),
+        );
+        client.platform.advance_clock(Duration::from_millis(200));
+    }
+    drop(blocked_jobs);
+    wait_for(futures::future::join_all(readers));
+    for writer in backlog {
+        assert_eq!(get_refusal(wait_for(writer)), (429, "OVERLOADED"));
+    }
+
+    let _waiting_writers = start_writers(32);
+    let is_admitted = |client: &Client, body: &str| {
+        client.engine.check_overload(client.volume.get_id(), body.as_bytes()).is_ok()
+    };
+    assert!(!is_admitted(&busy_client, "{}"));
+    assert!(is_admitted(&busy_client, r#"{"baton":"a"}"#) && is_admitted(&client, "{}"));
     let result = busy_client.try_send(build_requests(&["SELECT 1"]));
     assert_eq!(get_refusal(result), (429, "OVERLOADED"));
-    client.platform.advance_clock(Duration::from_millis(500));
+    client.platform.advance_clock(Duration::from_millis(600));
     assert_eq!(busy_client.execute("SELECT 1"), "1");
 }

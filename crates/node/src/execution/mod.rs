@@ -56,6 +56,10 @@ impl Node {
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
         shard.count_request();
+        // A repetition may have had an effect, which its receipt must report.
+        if origin.is_none_or(|origin| origin.attempt.unknown_count == 0) {
+            self.check_overload(&shard, &request)?;
+        }
         let ticket = self.context.log.begin_read();
         let abandonment = CancellationToken::new();
         let guard = abandonment.clone().drop_guard();

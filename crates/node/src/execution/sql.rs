@@ -5,15 +5,31 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
 };
 use flotilla_format::{DatabaseId, Receipt};
-use flotilla_shard::{Commit, CommitTicket};
+use flotilla_shard::{Commit, CommitTicket, Shard};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
 use super::Execution;
 use super::duplicates::Check;
-use super::volume::ShardVolume;
+use super::volume::{ShardVolume, create_volume_id};
 use crate::errors::Failure;
-use crate::{Credential, Node, NodeError, Operation, Reply};
+use crate::{Credential, Node, NodeError, Operation, Reply, Request};
+
+impl Node {
+    /// Refuses an overloaded node's excess SQL requests before they cost a task.
+    pub(super) fn check_overload(&self, shard: &Shard, request: &Request) -> Result<(), NodeError> {
+        if self.engine.is_overloaded()
+            && matches!(request.operation, Operation::Pipeline | Operation::Cursor)
+            && let Ok((database, _)) = shard.find_database(&request.database)
+            && let Err(SqlError::Refused { status, code, message }) = self
+                .engine
+                .check_overload(create_volume_id(shard, database.metadata.id), &request.body)
+        {
+            return Err(NodeError::new(status, code, message));
+        }
+        Ok(())
+    }
+}
 
 impl Execution {
     pub(super) async fn execute_sql(
