@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::admission::Queue;
 use crate::connection_pool::PoolKey;
+use crate::dispatch::WaitingWriters;
 use crate::stream_table::StreamTable;
 use crate::{EngineConfig, SqlError, Volume, VolumeError};
 
@@ -53,6 +54,8 @@ pub(crate) struct Database {
     pub request_count: Counter,
     pub transaction_count: Counter,
     pub waiting_writer_count: Counter,
+    pub waiting_upgrade_count: Counter,
+    pub waiting_writers: Mutex<WaitingWriters>,
     pub writer_queue: Queue,
     pub reader_queue: Queue,
     // Tokio's semaphores are first in, first out.
@@ -80,6 +83,8 @@ impl Database {
             request_count: Counter::default(),
             transaction_count: Counter::default(),
             waiting_writer_count: Counter::default(),
+            waiting_upgrade_count: Counter::default(),
+            waiting_writers: Mutex::default(),
             writer_queue: Queue::default(),
             reader_queue: Queue::default(),
             write_lock: create_semaphore(1),
@@ -90,15 +95,19 @@ impl Database {
         }
     }
 
-    pub async fn acquire_write_lock(
+    pub async fn wait_for_write_capacity(
         &self,
         volume: &dyn Volume,
         deadline: Duration,
-    ) -> Result<WriteLock, SqlError> {
+    ) -> Result<(), SqlError> {
         if !self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await? {
             let message = "checkpoints are behind, and too many writes are waiting; retry later";
             return Err(SqlError::refuse(429, "OVERLOADED", message));
         }
+        Ok(())
+    }
+
+    pub async fn acquire_write_lock(&self, deadline: Duration) -> Result<WriteLock, SqlError> {
         let _waiting_writer = self.waiting_writer_count.increment();
         let permit = self.acquire_permit(&self.write_lock, deadline, "the write lock").await?;
         Ok(WriteLock { _permit: permit, acquisition_time: self.runtime.get_monotonic_time() })

@@ -8,11 +8,11 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
 
-use crate::admission::NodeMonitor;
+use crate::admission::{NodeMonitor, wait_unless_abandoned};
 use crate::baton::{ABORT_PREFIX, Baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
-use crate::execution;
+use crate::dispatch::AdmittedRequest;
 use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
@@ -79,25 +79,14 @@ impl Engine {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),
         };
-        let admission = self.admit(&database, &job, &mut stream, &mut reservation, arrival_time);
-        // A transaction that began for a caller that has left would block writers until its timeout.
-        let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
-            Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
-        });
-        let admission = match admission {
+        let deadline = arrival_time + self.config.queue_timeout;
+        let admission = self.admit(&database, &job, &mut stream, &mut reservation, deadline);
+        let admission = match wait_unless_abandoned(&abandonment, admission).await {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
-        let engine = self.clone();
-        // The request is runnable until its job starts, and again until this task resumes.
-        let runnable_guard = self.monitor.runnable_count.increment();
-        let run_job = move || {
-            drop(runnable_guard);
-            let result = execution::run(&engine, &database, &job, stream, committer);
-            drop((admission, reservation, job));
-            (result, engine.monitor.runnable_count.increment())
-        };
-        self.runtime.run_blocking(run_job).await.0
+        let request = AdmittedRequest { job, stream, committer, admission, reservation };
+        self.run_request(database, request, &abandonment, deadline).await
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.

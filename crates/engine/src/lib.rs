@@ -8,6 +8,7 @@ mod baton;
 mod config;
 mod connection_pool;
 mod database;
+mod dispatch;
 mod engine;
 mod execution;
 mod job;

@@ -11,6 +11,7 @@ use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
 use crate::Endpoint;
+use crate::admission::contains_baton;
 use crate::baton::mark_transaction_as_aborted;
 use crate::plan::decode_pipeline;
 use crate::sql::{StatementKind, split_statements};
@@ -34,6 +35,10 @@ pub fn build_aborting_response(
         code: &'a str,
     }
 
+    // An overloaded node cannot afford to parse each request that it refuses.
+    if !contains_baton(body) {
+        return None;
+    }
     let outline = Outline::parse(body);
     let baton = mark_transaction_as_aborted(&outline.baton?)?;
     if starts_with_transaction_end(endpoint, body) {

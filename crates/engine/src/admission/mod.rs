@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use flotilla_sqlite::Reservation;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::node_monitor::NodeMonitor;
 pub(crate) use self::queue::Queue;
@@ -20,6 +21,7 @@ const MAX_SEARCHED_BODY_BYTES: usize = 32 * 1024;
 
 /// What a request holds from its admission to its end.
 pub(crate) struct Admission {
+    pub needs_write_lock: bool,
     _request_guards: Option<[CounterGuard; 2]>,
     _thread_permit: Option<OwnedSemaphorePermit>,
 }
@@ -39,15 +41,15 @@ impl Engine {
         if is_refused { Err(report_overload()) } else { Ok(()) }
     }
 
-    /// Waits until `job` may run. An open transaction is not refused for load: it frees resources by ending,
-    /// and the limit on streams bounds its requests.
+    /// Waits until `job` lacks at most the write lock. An open transaction is not refused for load: it
+    /// frees resources by ending, and the limit on streams bounds its requests.
     pub(crate) async fn admit(
         &self,
         database: &Database,
         job: &Job,
         stream: &mut Stream,
         reservation: &mut Reservation,
-        arrival_time: Duration,
+        deadline: Duration,
     ) -> Result<Admission, SqlError> {
         let is_new_work = !stream.has_open_transaction();
         let is_write = job.plan.contains_write(&stream.stored_sql);
@@ -57,7 +59,7 @@ impl Engine {
         }
         let mut request_guards = None;
         if is_new_work {
-            self.check_load(database, arrival_time)?;
+            self.check_load(database, self.runtime.get_monotonic_time())?;
             reservation.resize(job.plan.size_bytes)?;
             request_guards = Some(
                 [&database.request_count, &self.monitor.request_count].map(Counter::increment),
@@ -66,19 +68,16 @@ impl Engine {
                 job.volume.prepare_read();
             }
         }
-        let deadline = arrival_time + self.config.queue_timeout;
         // The statements of an aborted transaction fail without waiting.
         let is_aborted = matches!(stream.transaction, Transaction::Aborted(_));
-        if is_write && job.access == Access::ReadWrite && !is_aborted && stream.write_lock.is_none()
-        {
-            let acquisition = database.acquire_write_lock(&*job.volume, deadline);
-            stream.write_lock = Some(match is_new_work {
-                true => database.writer_queue.wait(&database.runtime, acquisition).await?,
-                false => acquisition.await?,
-            });
-        }
+        let needs_write_lock = is_write
+            && job.access == Access::ReadWrite
+            && !is_aborted
+            && stream.write_lock.is_none();
         let mut thread_permit = None;
-        if stream.write_lock.is_none() {
+        if needs_write_lock {
+            database.wait_for_write_capacity(&*job.volume, deadline).await?;
+        } else if stream.write_lock.is_none() {
             let acquire = |permits| database.acquire_permit(permits, deadline, "a thread");
             thread_permit = Some(match is_new_work {
                 true => {
@@ -90,7 +89,11 @@ impl Engine {
                 false => acquire(&database.transaction_permits).await?,
             });
         }
-        Ok(Admission { _request_guards: request_guards, _thread_permit: thread_permit })
+        Ok(Admission {
+            needs_write_lock,
+            _request_guards: request_guards,
+            _thread_permit: thread_permit,
+        })
     }
 
     fn check_load(&self, database: &Database, now: Duration) -> Result<(), SqlError> {
@@ -120,12 +123,23 @@ impl Engine {
     }
 }
 
+/// A transaction that began for a caller that has left would block writers until its timeout.
+pub(crate) async fn wait_unless_abandoned<T>(
+    abandonment: &CancellationToken,
+    wait: impl Future<Output = Result<T, SqlError>>,
+) -> Result<T, SqlError> {
+    let result = abandonment.run_until_cancelled(wait).await;
+    result.unwrap_or_else(|| {
+        Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
+    })
+}
+
 fn report_overload() -> SqlError {
     SqlError::refuse(429, "OVERLOADED", "the node is overloaded; retry later")
 }
 
 /// Returns whether the JSON text has a key `baton` with a string value, at any depth.
-fn contains_baton(body: &[u8]) -> bool {
+pub(crate) fn contains_baton(body: &[u8]) -> bool {
     const KEY: &[u8] = br#""baton""#;
     memchr::memmem::find_iter(body, KEY).any(|index| {
         let remainder = body[index + KEY.len()..].trim_ascii_start();

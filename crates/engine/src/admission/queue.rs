@@ -104,7 +104,7 @@ impl Queue {
     }
 
     /// Returns the output of `acquisition`, unless the queue is overloaded.
-    pub(super) async fn wait<T>(
+    pub(crate) async fn wait<T>(
         &self,
         runtime: &Runtime,
         acquisition: impl Future<Output = Result<T, SqlError>>,

@@ -14,7 +14,7 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use crate::baton::{Baton, generate_stream_id};
-use crate::database::Database;
+use crate::database::{Database, WriteLock};
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Committer, Engine, SqlError, SqlOutcome, Volume, VolumeError, sql};
@@ -37,13 +37,14 @@ struct Execution<'a> {
     needs_confirmation: bool,
 }
 
+/// Also returns the write lock, if the request has ended normally and its stream no longer needs it.
 pub(crate) fn run(
     engine: &Engine,
     database: &Database,
     job: &Job,
     mut stream: Stream,
     committer: Committer,
-) -> Result<SqlOutcome, SqlError> {
+) -> (Result<SqlOutcome, SqlError>, Option<WriteLock>) {
     let Job { ref volume, ref plan, endpoint, access, max_size_bytes, baton } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
@@ -63,8 +64,10 @@ pub(crate) fn run(
         needs_confirmation: false,
     };
     let result = execution.run_requests(&plan.pipeline.requests);
-    let result = result.and_then(|()| execution.finish(baton.as_ref(), committer));
-    result.or_else(|error| job.refuse(engine, database, None, error))
+    match result.and_then(|()| execution.finish(baton.as_ref(), committer)) {
+        Ok((outcome, write_lock)) => (Ok(outcome), write_lock),
+        Err(error) => (job.refuse(engine, database, None, error), None),
+    }
 }
 
 impl Execution<'_> {
@@ -186,7 +189,7 @@ impl Execution<'_> {
         mut self,
         previous_baton: Option<&Baton>,
         committer: Committer,
-    ) -> Result<SqlOutcome, SqlError> {
+    ) -> Result<(SqlOutcome, Option<WriteLock>), SqlError> {
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(previous_baton));
@@ -218,13 +221,13 @@ impl Execution<'_> {
         if let Some(connection) = stream.connection.take_if(|connection| connection.is_reusable()) {
             engine.pool.insert(database.pool_key, connection, now);
         }
-        if !stream.connection.as_ref().is_some_and(|connection| connection.is_writing()) {
-            stream.write_lock = None;
-        }
+        let is_writing =
+            stream.connection.as_ref().is_some_and(|connection| connection.is_writing());
+        let write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {
             database.streams.lock().insert(&baton, access, Some(stream), now);
         }
-        Ok(outcome)
+        Ok((outcome, write_lock))
     }
 
     fn save_stream_state(&mut self) -> Result<(), SqlError> {

@@ -67,7 +67,12 @@ impl Execution<'_> {
     pub(super) fn upgrade_to_writer(&mut self) -> Result<(), Failure> {
         self.check_write_access()?;
         if self.stream.write_lock.is_none() {
-            let acquisition = self.database.acquire_write_lock(self.volume, self.deadline);
+            let (database, volume, deadline) = (self.database, self.volume, self.deadline);
+            let acquisition = async {
+                database.wait_for_write_capacity(volume, deadline).await?;
+                let _waiting_upgrade = database.waiting_upgrade_count.increment();
+                database.acquire_write_lock(deadline).await
+            };
             let write_lock = self.database.runtime.block_on(acquisition);
             match write_lock.unwrap_or(Err(VolumeError::Closed.into())) {
                 Ok(write_lock) => self.stream.write_lock = Some(write_lock),

@@ -34,6 +34,20 @@ fn burst_after_takeover_fits() {
 }
 
 #[test]
+fn waiting_writers_run_in_order() {
+    let mut client = Client::with_table();
+    client.execute("BEGIN IMMEDIATE");
+    let start_writer = |index| {
+        let insert = format!("INSERT INTO items VALUES ({index})");
+        client.open_stream().start(build_requests(&[&insert]))
+    };
+    let writers: Vec<_> = (1..=200).map(start_writer).collect();
+    client.execute("COMMIT");
+    wait_for(futures::future::try_join_all(writers)).unwrap();
+    assert_eq!(client.execute("SELECT count(*) FROM items WHERE value = rowid"), "200");
+}
+
+#[test]
 fn growing_queue_is_refused() {
     let mut client = Client::with_table();
     let mut writers = VecDeque::new();
@@ -60,7 +74,7 @@ fn growing_queue_is_refused() {
 fn overloaded_node_refuses_the_busiest_database_first() {
     let client = Client::with_table();
     let mut busy_client = client.open_database(2);
-    busy_client.volume.has_write_capacity.send_replace(false);
+    busy_client.open_stream().execute("BEGIN IMMEDIATE");
     let start_writers = |count| -> Vec<_> {
         (0..count).map(|_| busy_client.start(build_requests(&["CREATE TABLE a(b)"]))).collect()
     };

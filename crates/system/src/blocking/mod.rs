@@ -31,8 +31,13 @@ impl BlockingPool {
         Ok(Self(scheduler))
     }
 
+    /// A job that another job submits may wait until that one ends or blocks. It then usually runs on
+    /// the same thread, which saves a wake-up.
     pub fn submit_job(&self, job: Job) {
-        self.0.submit_job(job);
+        match worker::is_pool_thread() {
+            true => self.0.queue_job(job),
+            false => self.0.submit_job(job),
+        }
     }
 }
 

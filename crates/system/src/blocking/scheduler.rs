@@ -65,6 +65,11 @@ impl Scheduler {
         self.dispatch_jobs(state);
     }
 
+    /// Leaves `job` to the next dispatch.
+    pub fn queue_job(&self, job: Job) {
+        self.state.lock().queued_jobs.push_back(job);
+    }
+
     /// Called when the job of `worker` blocks or is demoted.
     pub fn release_slot(&self, worker: &Arc<Worker>) {
         let mut state = self.state.lock();

@@ -93,6 +93,10 @@ pub fn yield_job() {
     JOB_CONTEXT.with(|cell| cell.get().map_or_else(yield_core, JobContext::yield_job));
 }
 
+pub fn is_pool_thread() -> bool {
+    JOB_CONTEXT.with(|cell| cell.get().is_some())
+}
+
 fn call_in_job(function: fn(&JobContext)) {
     JOB_CONTEXT.with(|cell| cell.get().map(function));
 }
