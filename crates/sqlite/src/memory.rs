@@ -152,6 +152,10 @@ impl Reservation {
         self.size_bytes
     }
 
+    pub fn get_account(&self) -> &MemoryAccount {
+        &self.account
+    }
+
     /// Changes the size. Shrinking always succeeds.
     pub fn resize(&mut self, size_bytes: usize) -> Result<(), MemoryLimitError> {
         self.set_size(size_bytes, true)

@@ -111,6 +111,7 @@ impl Output {
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {
         let size_bytes = self.writer.get_size() + additional_bytes;
         if size_bytes > self.max_bytes {
+            self.reservation.get_account().record_violation();
             return Err(self.create_size_error().into());
         }
         if size_bytes > self.reservation.get_size() + CHUNK_BYTES {
