@@ -68,5 +68,5 @@ took most of the processor: 60% of the core in one profile. The generator reache
 refusals took a median of 1.3 to 6.7 s, and 1,300 to 2,100 commits/s remained. The first attempt kept 2,600
 to 3,500 on one core, probably because its blocked connections stopped the generator from sending. If
 receiving costs a fraction `f` of a commit, twice the capacity leaves at most `(1 - 2f) / (1 - f)` of the
-throughput, so 90% needs `f` under 0.09. The next step is to refuse before the body is read. None of this
-has been measured on an idle machine.
+throughput, so 90% needs `f` under 0.09. None of this was measured on an idle machine.
+[interference.md](interference.md) continues with a new node-wide detector and smaller memory pools.
