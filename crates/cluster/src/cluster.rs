@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
 use crate::heartbeat::StoreHealth;
-use crate::membership::{News, Phase};
+use crate::membership::{PendingAnnouncement, Phase};
 use crate::{Member, Route, View};
 
 pub struct ClusterServices {
@@ -36,7 +36,7 @@ pub struct Cluster {
     pub(crate) last_ping_time: Mutex<Duration>,
     /// The sealed incarnations whose objects may still be in the store.
     pub(crate) uncollected: Mutex<Vec<IncarnationId>>,
-    pub(crate) news: Mutex<News>,
+    pub(crate) pending_announcement: Mutex<PendingAnnouncement>,
     pub(crate) announcement_signal: Notify,
     pub(crate) isolation_signal: Notify,
     change_signal: Notify,
@@ -58,7 +58,7 @@ impl Cluster {
             health: Mutex::new(StoreHealth::new(now)),
             last_ping_time: Mutex::new(now),
             uncollected: Mutex::default(),
-            news: Mutex::default(),
+            pending_announcement: Mutex::default(),
             announcement_signal: Notify::new(),
             isolation_signal: Notify::new(),
             change_signal: Notify::new(),
@@ -78,14 +78,14 @@ impl Cluster {
         self.get_view().get_successors(self.own.incarnation).cloned().collect()
     }
 
-    /// Returns whether `route` is news.
+    /// Returns whether `route` is new.
     pub fn record_route(&self, shard: ShardId, route: Route) -> bool {
-        let is_news =
+        let is_new =
             self.view.write().record_route(shard, route, self.runtime.get_monotonic_time());
-        if is_news {
+        if is_new {
             self.signal_change();
         }
-        is_news
+        is_new
     }
 
     pub fn record_seal(&self, incarnation: IncarnationId) {

@@ -92,7 +92,8 @@ impl Cluster {
             let ping = self.runtime.run_with_timeout(SUSPICION_DELAY, self.ping(&member));
             let first_result = ping.await.unwrap_or(PingResult::Unreachable);
             is_suspected.store(first_result != PingResult::Healthy, Ordering::Relaxed);
-            if first_result != PingResult::Healthy && self.investigate(&member, first_result).await
+            if first_result != PingResult::Healthy
+                && self.confirm_failure(&member, first_result).await
             {
                 tracing::warn!(address = member.address, symptom = ?first_result, "a member has failed");
                 self.take_over(member.incarnation).await;
@@ -113,7 +114,7 @@ impl Cluster {
     }
 
     /// Returns whether the member has failed, or else has answered a ping in good health.
-    async fn investigate(&self, member: &Member, first_result: PingResult) -> bool {
+    async fn confirm_failure(&self, member: &Member, first_result: PingResult) -> bool {
         let symptom = Mutex::new(first_result);
         let keep_pinging = async {
             let mut result = first_result;

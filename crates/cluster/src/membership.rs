@@ -15,7 +15,7 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every interval, a node exchanges announcements with one member, which repairs lost broadcasts.
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const LISTING_INTERVAL: Duration = Duration::from_secs(5);
-/// The pause after an announcement, for each member that it went to. Later news shares the next one.
+/// The pause after an announcement, for each member that it went to. Later changes share the next one.
 const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 const MIN_RECORD_READ_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -28,7 +28,7 @@ pub(crate) enum Phase {
 
 /// What the next announcement tells all members.
 #[derive(Default)]
-pub(crate) struct News {
+pub(crate) struct PendingAnnouncement {
     shards: Vec<(ShardId, Epoch)>,
     seals: Vec<IncarnationId>,
 }
@@ -92,19 +92,20 @@ impl Cluster {
     pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
         self.record_announcement(self.own.incarnation, self.create_announcement(shards.clone()));
         self.signal_change();
-        self.news.lock().shards.extend(shards);
+        self.pending_announcement.lock().shards.extend(shards);
         self.announcement_signal.notify_one();
     }
 
     pub(crate) fn announce_seal(&self, incarnation: IncarnationId) {
-        self.news.lock().seals.push(incarnation);
+        self.pending_announcement.lock().seals.push(incarnation);
         self.announcement_signal.notify_one();
     }
 
     pub(crate) async fn send_announcements(self: Arc<Self>) {
         loop {
             self.announcement_signal.notified().await;
-            let News { shards, seals } = std::mem::take(&mut *self.news.lock());
+            let PendingAnnouncement { shards, seals } =
+                std::mem::take(&mut *self.pending_announcement.lock());
             let announcement = self.create_announcement(shards);
             let request = ControlRequest::Announce { announcement, seals };
             let cluster = self.clone();
@@ -144,19 +145,19 @@ impl Cluster {
     pub(crate) fn record_announcement(&self, sender: IncarnationId, announcement: Announcement) {
         let now = self.runtime.get_monotonic_time();
         let mut view = self.view.write();
-        let mut is_news = false;
+        let mut is_new = false;
         if let Some(member) = view.add_member(sender, &announcement.address) {
             let mut state = member.state.lock();
             if announcement.state.counter > state.counter {
-                is_news = announcement.state.is_accepting != state.is_accepting;
+                is_new = announcement.state.is_accepting != state.is_accepting;
                 *state = announcement.state;
             }
         }
         for (shard, epoch) in announcement.shards {
-            is_news |= view.record_route(shard, Route { epoch, owner: Some(sender) }, now);
+            is_new |= view.record_route(shard, Route { epoch, owner: Some(sender) }, now);
         }
         drop(view);
-        if is_news {
+        if is_new {
             self.signal_change();
         }
     }
@@ -195,10 +196,11 @@ impl Cluster {
 
     /// Returns the sealed incarnations whose garbage this node should collect. Deleting the heartbeat
     /// marks one as collected.
-    pub fn get_collection_duties(&self) -> Vec<IncarnationId> {
-        let mut duties = self.uncollected.lock().clone();
-        duties.retain(|target| self.get_view().is_within_rank(self.own.incarnation, target.0, 0));
-        duties
+    pub fn list_logs_to_collect(&self) -> Vec<IncarnationId> {
+        let mut incarnations = self.uncollected.lock().clone();
+        incarnations
+            .retain(|target| self.get_view().is_within_rank(self.own.incarnation, target.0, 0));
+        incarnations
     }
 
     /// Learns from the store whether `incarnation` is a member or sealed, unless it was just checked.

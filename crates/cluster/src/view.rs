@@ -153,7 +153,7 @@ impl View {
         })
     }
 
-    /// Returns whether this is news.
+    /// Returns whether this is new.
     pub(crate) fn record_seal(&mut self, incarnation: IncarnationId, now: Duration) -> bool {
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
@@ -163,7 +163,7 @@ impl View {
         self.sealed.insert(incarnation)
     }
 
-    /// Returns whether `route` is news.
+    /// Returns whether `route` is new.
     pub(crate) fn record_route(&mut self, shard: ShardId, route: Route, now: Duration) -> bool {
         let Some(known) = self.routes.get_mut(shard.0 as usize) else { return false };
         if !route.is_newer_than(known) {

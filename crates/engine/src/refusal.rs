@@ -39,12 +39,12 @@ pub fn build_aborting_response(
     if !contains_baton(body) {
         return None;
     }
-    let outline = Outline::parse(body);
-    let baton = mark_transaction_as_aborted(&outline.baton?)?;
+    let summary = BodySummary::parse(body);
+    let baton = mark_transaction_as_aborted(&summary.baton?)?;
     if starts_with_transaction_end(endpoint, body) {
         return None;
     }
-    let result_count = if endpoint == Endpoint::Cursor { 1 } else { outline.request_count };
+    let result_count = if endpoint == Endpoint::Cursor { 1 } else { summary.request_count };
     let mut writer = endpoint.create_writer();
     for _ in 0..result_count {
         writer.write_error(&Error { message, code });
@@ -78,21 +78,21 @@ fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
 
 /// What a body shows before its first syntax error or its end.
 #[derive(Default)]
-struct Outline {
+struct BodySummary {
     baton: Option<String>,
     /// Includes a request that is incomplete.
     request_count: usize,
 }
 
-impl Outline {
+impl BodySummary {
     fn parse(body: &[u8]) -> Self {
-        let mut outline = Self::default();
-        drop(serde_json::Deserializer::from_slice(body).deserialize_map(&mut outline));
-        outline
+        let mut summary = Self::default();
+        drop(serde_json::Deserializer::from_slice(body).deserialize_map(&mut summary));
+        summary
     }
 }
 
-impl<'de> Visitor<'de> for &mut Outline {
+impl<'de> Visitor<'de> for &mut BodySummary {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

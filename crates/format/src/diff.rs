@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{FormatError, report_corruption};
+use crate::envelope::{FormatError, create_corruption_error};
 
 /// Pages are compared in words of this size. Every page size is a multiple of it.
 const WORD_BYTES: usize = 8;
@@ -37,7 +37,8 @@ impl PageDiff {
 
     /// Changes `page`, which holds the base or zeros, into the resulting page.
     pub fn apply(&self, page: &mut [u8]) -> Result<(), FormatError> {
-        let report = |cause| report_corruption(format!("page {}: {cause}", self.page_number));
+        let create_error =
+            |cause| create_corruption_error(format!("page {}: {cause}", self.page_number));
         let mut runs = &self.runs[..];
         while let Some((header, rest)) = runs.split_first_chunk::<4>() {
             let start = usize::from(u16::from_le_bytes([header[0], header[1]])) * WORD_BYTES;
@@ -45,13 +46,13 @@ impl PageDiff {
             let (Some(target), Some((source, rest))) =
                 (page.get_mut(start..start + length), rest.split_at_checked(length))
             else {
-                return Err(report("a changed range is out of bounds"));
+                return Err(create_error("a changed range is out of bounds"));
             };
             target.copy_from_slice(source);
             runs = rest;
         }
         if hash_page(page) != self.hash {
-            return Err(report("the hash of the replayed page does not match"));
+            return Err(create_error("the hash of the replayed page does not match"));
         }
         Ok(())
     }

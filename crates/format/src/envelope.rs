@@ -21,7 +21,7 @@ pub enum FormatError {
     Corrupt(String),
 }
 
-pub(crate) fn report_corruption(cause: impl ToString) -> FormatError {
+pub(crate) fn create_corruption_error(cause: impl ToString) -> FormatError {
     FormatError::Corrupt(cause.to_string())
 }
 
@@ -42,9 +42,9 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         let (content, checksum) = bytes
             .split_last_chunk::<CHECKSUM_LENGTH>()
             .filter(|(content, _)| content.len() >= HEADER_LENGTH && content.starts_with(&MAGIC))
-            .ok_or_else(|| report_corruption("the magic number is missing"))?;
+            .ok_or_else(|| create_corruption_error("the magic number is missing"))?;
         if xxh3_64(content).to_le_bytes() != *checksum {
-            return Err(report_corruption("the checksum does not match"));
+            return Err(create_corruption_error("the checksum does not match"));
         }
         let version = u16::from_le_bytes([content[8], content[9]]);
         if version != FORMAT_VERSION {
@@ -53,9 +53,11 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         if content[4..8] != Self::KIND {
             let (actual, expected) = (content[4..8].escape_ascii(), Self::KIND);
             let expected = expected.escape_ascii();
-            return Err(report_corruption(format!("the kind is {actual}, expected {expected}")));
+            return Err(create_corruption_error(format!(
+                "the kind is {actual}, expected {expected}"
+            )));
         }
-        postcard::from_bytes_exact(&content[HEADER_LENGTH..]).map_err(report_corruption)
+        postcard::from_bytes_exact(&content[HEADER_LENGTH..]).map_err(create_corruption_error)
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{FormatError, report_corruption};
+use crate::envelope::{FormatError, create_corruption_error};
 use crate::validation::decode_layer_length;
 use crate::{Epoch, StoredFormat, hash_page};
 
@@ -41,7 +41,7 @@ impl LayerRef {
     pub fn decode_index(&self, bytes: &[u8]) -> Result<LayerIndex, FormatError> {
         let index = LayerIndex::decode(bytes)?;
         if xxh3_64(bytes) != self.index_hash {
-            return Err(report_corruption("the index belongs to another layer"));
+            return Err(create_corruption_error("the index belongs to another layer"));
         }
         Ok(index)
     }
@@ -70,12 +70,12 @@ impl LayerPage {
             bytes.into()
         } else {
             let mut page = vec![0; page_size as usize];
-            lz4_flex::block::decompress_into(bytes, &mut page).map_err(report_corruption)?;
+            lz4_flex::block::decompress_into(bytes, &mut page).map_err(create_corruption_error)?;
             page.into()
         };
         if hash_page(&page) != self.hash {
             let page_number = self.page_number;
-            return Err(report_corruption(format!(
+            return Err(create_corruption_error(format!(
                 "the hash of page {page_number} does not match"
             )));
         }

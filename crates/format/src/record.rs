@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{FormatError, report_corruption, serialize_after};
+use crate::envelope::{FormatError, create_corruption_error, serialize_after};
 use crate::validation::decode_page_size;
 use crate::{DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff};
 
@@ -71,10 +71,10 @@ impl Record {
             .split_first_chunk()
             .map(|(length, compressed)| (u32::from_le_bytes(*length) as usize, compressed))
             .filter(|(length, compressed)| *length <= compressed.len() * MAX_EXPANSION)
-            .ok_or_else(|| report_corruption("the length of a record is invalid"))?;
+            .ok_or_else(|| create_corruption_error("the length of a record is invalid"))?;
         let mut serialized = vec![0; length];
         let length = lz4_flex::block::decompress_into(compressed, &mut serialized)
-            .map_err(report_corruption)?;
-        postcard::from_bytes_exact(&serialized[..length]).map_err(report_corruption)
+            .map_err(create_corruption_error)?;
+        postcard::from_bytes_exact(&serialized[..length]).map_err(create_corruption_error)
     }
 }

@@ -19,9 +19,9 @@ impl Node {
         let mut first_deletion_times = BTreeMap::new();
         loop {
             self.runtime.sleep_with_jitter(period / 4).await;
-            let duties = self.cluster.get_collection_duties();
-            first_deletion_times.retain(|target, _| duties.contains(target));
-            for target in duties {
+            let targets = self.cluster.list_logs_to_collect();
+            first_deletion_times.retain(|target, _| targets.contains(target));
+            for target in targets {
                 let first_time = first_deletion_times.get(&target).copied();
                 if first_time.is_some_and(|time| self.runtime.get_elapsed_time(time) < period) {
                     continue;

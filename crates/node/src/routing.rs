@@ -19,7 +19,7 @@ use crate::execution::Origin;
 use crate::protocol::{Attempt, ForwardReply, ForwardedRequest, PeerRequest};
 use crate::{Node, NodeError, Reply, Request};
 
-/// How long a request waits for news of its shard before it tries again.
+/// How long a request waits for a new route of its shard before it tries again.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One event wakes all requests that wait for a takeover. They resume at this spacing, so that requests
 /// for other shards do not queue behind them.
@@ -132,7 +132,7 @@ impl Node {
         let mut is_retry = false;
         loop {
             if std::mem::replace(&mut is_retry, true) {
-                self.wait_for_retry_turn().await;
+                self.wait_for_retry_slot().await;
             }
             let change = self.cluster.wait_for_change(RETRY_DELAY);
             if let Some(shard) = self.get_serving_shard(shard_id) {
@@ -176,7 +176,7 @@ impl Node {
         }
     }
 
-    async fn wait_for_retry_turn(&self) {
+    async fn wait_for_retry_slot(&self) {
         let now = self.runtime.get_monotonic_time();
         let delay = {
             let mut next_time = self.next_retry_time.lock();
@@ -243,7 +243,7 @@ impl Node {
             Ok(_) | Err(_) => delivery.failure_count += 1,
         }
         if delivery.failure_count.is_multiple_of(ATTEMPTS_PER_LOOKUP) {
-            // This node may have missed the news of a seal.
+            // This node may have missed the announcement of a seal.
             self.cluster.refresh_member(member.incarnation).await;
         }
         None

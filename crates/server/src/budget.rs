@@ -18,27 +18,27 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A request above this size waits for memory. A smaller one is refused at once.
 const LARGE_REQUEST_BYTES: usize = 1 << 20;
 
-/// A buffer is within a ceiling if both totals, with the buffer, are.
+/// A buffer is within a limit if both totals, with the buffer, are.
 #[derive(Clone, Copy)]
-struct Ceiling {
+struct UsageLimit {
     database_bytes: usize,
     node_bytes: usize,
 }
 
 /// A buffer must be within one of these. The more a database holds, the earlier it is stopped, so
 /// over a hundred databases at their limits still leave memory for those with ordinary traffic.
-const FAIRNESS_TIERS: [Ceiling; 4] = [
-    Ceiling { database_bytes: 256 << 10, node_bytes: 768 << 20 },
-    Ceiling { database_bytes: 2 << 20, node_bytes: 704 << 20 },
-    Ceiling { database_bytes: 48 << 20, node_bytes: 448 << 20 },
-    Ceiling { database_bytes: 192 << 20, node_bytes: 256 << 20 },
+const FAIRNESS_TIERS: [UsageLimit; 4] = [
+    UsageLimit { database_bytes: 256 << 10, node_bytes: 768 << 20 },
+    UsageLimit { database_bytes: 2 << 20, node_bytes: 704 << 20 },
+    UsageLimit { database_bytes: 48 << 20, node_bytes: 448 << 20 },
+    UsageLimit { database_bytes: 192 << 20, node_bytes: 256 << 20 },
 ];
 
-// It must also be within the ceiling of its kind. Large requests leave room for small ones, and
+// It must also be within the limit of its kind. Large requests leave room for small ones, and
 // both leave room for responses, whose refusal makes the outcome of a write unknown.
-const LARGE_REQUEST: Ceiling = Ceiling { database_bytes: 96 << 20, node_bytes: 320 << 20 };
-const SMALL_REQUEST: Ceiling = Ceiling { database_bytes: 128 << 20, node_bytes: usize::MAX };
-const RESPONSE: Ceiling = Ceiling { database_bytes: usize::MAX, node_bytes: usize::MAX };
+const LARGE_REQUEST: UsageLimit = UsageLimit { database_bytes: 96 << 20, node_bytes: 320 << 20 };
+const SMALL_REQUEST: UsageLimit = UsageLimit { database_bytes: 128 << 20, node_bytes: usize::MAX };
+const RESPONSE: UsageLimit = UsageLimit { database_bytes: usize::MAX, node_bytes: usize::MAX };
 
 #[derive(Default)]
 struct Usage {
@@ -124,15 +124,15 @@ impl MemoryBudget {
         self: &Arc<Self>,
         database: &DatabaseName,
         byte_count: usize,
-        ceiling: Ceiling,
+        limit: UsageLimit,
     ) -> Option<Reservation> {
         let mut usage = self.usage.lock();
         let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
-        let is_within = |ceiling: &Ceiling| {
-            database_bytes + byte_count <= ceiling.database_bytes
-                && usage.node_bytes + byte_count <= ceiling.node_bytes
+        let is_within = |limit: &UsageLimit| {
+            database_bytes + byte_count <= limit.database_bytes
+                && usage.node_bytes + byte_count <= limit.node_bytes
         };
-        if !is_within(&ceiling) || !FAIRNESS_TIERS.iter().any(is_within) {
+        if !is_within(&limit) || !FAIRNESS_TIERS.iter().any(is_within) {
             return None;
         }
         usage.node_bytes += byte_count;

@@ -17,7 +17,12 @@ pub async fn read_frames(input: &[u8]) {
     let (budget, database) = (Arc::default(), "a".parse().unwrap());
     let (mut buffer, mut reader) =
         (RequestBuffer::new(&budget, &database), FrameReader::new(input));
-    while reader.receive(&mut buffer).await.inspect_err(|end| drop(end.encode_payload())).is_ok() {
+    while reader
+        .receive_message(&mut buffer)
+        .await
+        .inspect_err(|end| drop(end.encode_payload()))
+        .is_ok()
+    {
         assert!(buffer.get_length() <= input.len());
     }
 }

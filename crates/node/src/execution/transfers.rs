@@ -89,12 +89,12 @@ impl Execution {
         if !is_valid_page_size(page_size) {
             return Err(report_bad_request(format!("page size {page_size} is invalid")).into());
         }
-        let vacancy = match self.shard.find_database(&self.request.database) {
+        let name_check = match self.shard.find_database(&self.request.database) {
             Ok(_) => Err(ShardError::AlreadyExists),
             Err(ShardError::NotFound) => Ok(()),
             Err(error) => Err(error),
         };
-        self.check(vacancy).await?;
+        self.check(name_check).await?;
         let transfer = self.add_transfer(Content::Import { page_size, layers: BTreeMap::new() })?;
         Ok(Reply::Import { transfer })
     }

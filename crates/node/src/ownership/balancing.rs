@@ -92,9 +92,9 @@ impl Node {
         let has_surplus = f64::from(own_count) >= mean + tolerance;
         let mut peers = self.list_accepting_peers();
         peers.retain(|&(_, count)| {
-            let is_needy =
+            let has_deficit =
                 f64::from(count) <= mean - tolerance || has_surplus && f64::from(count) < mean;
-            is_needy && count + 1 < own_count
+            has_deficit && count + 1 < own_count
         });
         let surplus = own_count.saturating_sub(mean as u32);
         if surplus == 0 || peers.is_empty() {

@@ -188,7 +188,7 @@ impl Node {
         }
         databases.sort_by_key(|(.., metadata)| Reverse(metadata.last_commit_at_ms));
         // The shards of a planned move arrive one by one, and share the concurrency limit.
-        let _turn = self.ownership.prefetch_turn.lock().await;
+        let _prefetch_guard = self.ownership.prefetch_lock.lock().await;
         let page_store = &self.context.page_store;
         let prefetch = |(shard, name, metadata): (Arc<Shard>, DatabaseName, DatabaseMetadata)| async move {
             if let Ok(version) = shard.get_latest_version(&name, metadata.id) {

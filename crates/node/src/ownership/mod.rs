@@ -23,7 +23,7 @@ pub(crate) struct Ownership {
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
     /// For each shard that this node has agreed to take, when it agreed.
     reservations: Mutex<VecDeque<Duration>>,
-    prefetch_turn: tokio::sync::Mutex<()>,
+    prefetch_lock: tokio::sync::Mutex<()>,
     has_known_all_owners: AtomicBool,
 }
 

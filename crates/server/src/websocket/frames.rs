@@ -18,12 +18,12 @@ const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
 
 /// Why a socket is closed.
 #[derive(Debug)]
-pub struct Closure {
+pub struct CloseReason {
     pub code: CloseCode,
     pub reason: String,
 }
 
-impl Closure {
+impl CloseReason {
     pub fn new(code: CloseCode, reason: impl Into<String>) -> Self {
         Self { code, reason: reason.into() }
     }
@@ -38,13 +38,13 @@ impl Closure {
     }
 }
 
-impl From<io::Error> for Closure {
+impl From<io::Error> for CloseReason {
     fn from(error: io::Error) -> Self {
         Self::new(CloseCode::Policy, format!("cannot read a frame: {error}"))
     }
 }
 
-impl From<ApiError> for Closure {
+impl From<ApiError> for CloseReason {
     fn from(ApiError(error): ApiError) -> Self {
         let code = if error.status == 413 { CloseCode::Size } else { CloseCode::Again };
         Self::new(code, error.message)
@@ -70,7 +70,10 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
     }
 
     /// Appends to `buffer` until the message ends or a ping interrupts it. Not cancellation-safe.
-    pub async fn receive(&mut self, buffer: &mut RequestBuffer<'_>) -> Result<Received, Closure> {
+    pub async fn receive_message(
+        &mut self,
+        buffer: &mut RequestBuffer<'_>,
+    ) -> Result<Received, CloseReason> {
         loop {
             // Empty frames add no bytes, so nothing else would make a flood of them yield.
             tokio::task::coop::consume_budget().await;
@@ -83,7 +86,7 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
             let (header, length) = run_before(deadline, self.read_header()).await?;
             let is_extended = header.rsv1 || header.rsv2 || header.rsv3;
             let mask = header.mask.filter(|_| !is_extended).ok_or_else(|| {
-                Closure::from_violation("a frame must have a mask and no reserved bit")
+                CloseReason::from_violation("a frame must have a mask and no reserved bit")
             })?;
             match (header.opcode, self.message_start_time) {
                 (OpCode::Data(Data::Text), None) | (OpCode::Data(Data::Continue), Some(_)) => {
@@ -96,7 +99,10 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
                     }
                 }
                 (OpCode::Data(Data::Binary), _) => {
-                    return Err(Closure::new(CloseCode::Unsupported, "expected a text message"));
+                    return Err(CloseReason::new(
+                        CloseCode::Unsupported,
+                        "expected a text message",
+                    ));
                 }
                 (OpCode::Control(kind), _)
                     if header.is_final && length <= MAX_CONTROL_PAYLOAD_BYTES as u64 =>
@@ -107,11 +113,11 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
                     match kind {
                         Control::Ping => return Ok(Received::Ping(payload)),
                         Control::Pong => {}
-                        _ => return Err(Closure::new(CloseCode::Normal, "")),
+                        _ => return Err(CloseReason::new(CloseCode::Normal, "")),
                     }
                 }
                 (opcode, _) => {
-                    return Err(Closure::from_violation(format!("unexpected {opcode} frame")));
+                    return Err(CloseReason::from_violation(format!("unexpected {opcode} frame")));
                 }
             }
         }

@@ -34,7 +34,7 @@ use crate::error::ApiError;
 use crate::limits::LINGER_TIMEOUT;
 use crate::selection::select_database;
 use crate::state::ServerState;
-use frames::{Closure, FrameReader, write_frame};
+use frames::{CloseReason, FrameReader, write_frame};
 use session::Session;
 
 /// In order of preference. Each version is a superset of the one below it, so all are served alike.
@@ -98,11 +98,11 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
         let messages =
             Session::new(context.clone(), outbox, stream_sender).read_messages(&mut reader);
         match stop_reading.run_until_cancelled(messages).await {
-            Some(Err(closure)) => {
+            Some(Err(close_reason)) => {
                 context.is_abandoned.store(true, Ordering::Relaxed);
-                closure
+                close_reason
             }
-            None => Closure::new(CloseCode::Away, "the node is stopping"),
+            None => CloseReason::new(CloseCode::Away, "the node is stopping"),
         }
     };
     let run_streams = stream_receiver
@@ -114,11 +114,12 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
         })
     };
     // In this order, a stream sees all requests that have arrived before it starts on the first.
-    let (closure, (), write_result) =
+    let (close_reason, (), write_result) =
         tokio::join!(biased; read_messages, run_streams, write_responses);
     write_result?;
 
-    write_frame(&mut output, OpCode::Control(Control::Close), &[&closure.encode_payload()]).await?;
+    write_frame(&mut output, OpCode::Control(Control::Close), &[&close_reason.encode_payload()])
+        .await?;
     output.shutdown().await?;
     let mut sink = tokio::io::sink();
     tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy_buf(&mut reader.input, &mut sink))

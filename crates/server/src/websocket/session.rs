@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::SocketContext;
-use super::frames::{Closure, FrameReader, Received};
+use super::frames::{CloseReason, FrameReader, Received};
 use super::messages::{
     ClientMessage, SocketRequest, SqlSource, encode_hello_response, parse_message,
 };
@@ -69,9 +69,9 @@ impl Session {
     pub async fn read_messages(
         mut self,
         reader: &mut FrameReader<impl AsyncBufRead + Unpin>,
-    ) -> Result<Infallible, Closure> {
+    ) -> Result<Infallible, CloseReason> {
         let hello = tokio::time::timeout(SOCKET_TIMEOUT, self.read_message(reader)).await;
-        hello.map_err(|_| Closure::new(CloseCode::Policy, "timed out waiting for hello"))??;
+        hello.map_err(|_| CloseReason::new(CloseCode::Policy, "timed out waiting for hello"))??;
         loop {
             self.read_message(reader).await?;
         }
@@ -80,13 +80,13 @@ impl Session {
     async fn read_message(
         &mut self,
         reader: &mut FrameReader<impl AsyncBufRead + Unpin>,
-    ) -> Result<(), Closure> {
+    ) -> Result<(), CloseReason> {
         let SocketContext { state, database, .. } = &*self.context;
         let mut buffer = match self.token {
             Some(_) => RequestBuffer::new(&state.budget, database),
             None => RequestBuffer::new_control(),
         };
-        while let Received::Ping(payload) = reader.receive(&mut buffer).await? {
+        while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
             self.outbox.reserve_slot().await.send_pong(payload);
         }
         let slot = self.outbox.reserve_slot().await;
@@ -95,13 +95,13 @@ impl Session {
         let parse = move || (parse_message(&bytes, has_stored_sql), bytes);
         let (content, bytes) = self.context.state.process_bytes(byte_count, parse).await;
         let content = content.map_err(|error| {
-            Closure::new(CloseCode::Invalid, format!("the message is invalid: {error}"))
+            CloseReason::new(CloseCode::Invalid, format!("the message is invalid: {error}"))
         })?;
         match content {
             ClientMessage::Hello { token } => {
                 let result = state.authenticate(&token, database).map(drop);
                 slot.send_message(encode_hello_response(result.clone().map_err(Into::into)));
-                result.map_err(|error| Closure::new(CloseCode::Policy, error.0.message))?;
+                result.map_err(|error| CloseReason::new(CloseCode::Policy, error.0.message))?;
                 self.token = Some(token.into());
             }
             ClientMessage::Request { request_id, request } => {
@@ -123,10 +123,10 @@ impl Session {
         &mut self,
         request: SocketRequest,
         message: Message,
-    ) -> Result<Dispatch, Closure> {
+    ) -> Result<Dispatch, CloseReason> {
         let token = self.token.clone();
         let token =
-            token.ok_or_else(|| Closure::from_violation("the first message is not hello"))?;
+            token.ok_or_else(|| CloseReason::from_violation("the first message is not hello"))?;
         Ok(match request {
             SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id).await?,
             SocketRequest::CloseStream { stream_id } => match self.streams.remove(&stream_id) {
@@ -138,7 +138,7 @@ impl Session {
             }
             SocketRequest::OpenCursor { stream_id, cursor_id, source } => {
                 if self.find_cursor(cursor_id).is_some() {
-                    return Err(Closure::from_violation(format!("cursor {cursor_id} is open")));
+                    return Err(CloseReason::from_violation(format!("cursor {cursor_id} is open")));
                 }
                 self.queue_work(stream_id, Some(cursor_id), source, message, token)
             }
@@ -171,9 +171,9 @@ impl Session {
     }
 
     /// The owner learns of the stream with its first statement.
-    async fn open_stream(&mut self, stream_id: i32) -> Result<Dispatch, Closure> {
+    async fn open_stream(&mut self, stream_id: i32) -> Result<Dispatch, CloseReason> {
         if self.streams.contains_key(&stream_id) {
-            return Err(Closure::from_violation(format!("stream {stream_id} is open")));
+            return Err(CloseReason::from_violation(format!("stream {stream_id} is open")));
         }
         if self.streams.len() >= MAX_STREAM_COUNT {
             let message = format!("a socket may have at most {MAX_STREAM_COUNT} open streams");
@@ -224,9 +224,9 @@ impl Session {
         self.streams.values_mut().find(|stream| stream.cursor_id == Some(cursor_id))
     }
 
-    fn store_sql(&mut self, sql_id: i32, sql: Bytes) -> Result<Dispatch, Closure> {
+    fn store_sql(&mut self, sql_id: i32, sql: Bytes) -> Result<Dispatch, CloseReason> {
         if self.stored_sql.contains_key(&sql_id) {
-            return Err(Closure::from_violation(format!("sql_id {sql_id} is in use")));
+            return Err(CloseReason::from_violation(format!("sql_id {sql_id} is in use")));
         }
         let stored_bytes = self.stored_sql.values().map(Bytes::len).sum::<usize>() + sql.len();
         if self.stored_sql.len() >= MAX_STORED_SQL_COUNT || stored_bytes > MAX_STORED_SQL_BYTES {

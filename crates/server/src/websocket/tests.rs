@@ -29,12 +29,12 @@ fn encode_frames(frames: impl IntoIterator<Item = Frame>) -> Vec<u8> {
 /// Returns the first message and the pings before its end.
 async fn receive_message(
     input: impl tokio::io::AsyncRead + Unpin,
-) -> Result<(Vec<u8>, Vec<Vec<u8>>), Closure> {
+) -> Result<(Vec<u8>, Vec<Vec<u8>>), CloseReason> {
     let (budget, database) = (Arc::default(), "app".parse().unwrap());
     let mut buffer = RequestBuffer::new(&budget, &database);
     let mut reader = FrameReader::new(BufReader::with_capacity(1001, input));
     let mut pings = Vec::new();
-    while let Received::Ping(payload) = reader.receive(&mut buffer).await? {
+    while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
         pings.push(payload);
     }
     Ok((buffer.into_parts().0, pings))

@@ -57,8 +57,9 @@ impl Transfers {
         };
         let admission =
             admission_permits.clone().try_acquire_owned().or(Err(TransferError::Busy))?;
-        let turn = self.running_permits.clone().acquire_owned();
-        let Some(Ok(turn)) = self.runtime.run_with_timeout(self.config.idle_timeout, turn).await
+        let running_permit = self.running_permits.clone().acquire_owned();
+        let Some(Ok(running_permit)) =
+            self.runtime.run_with_timeout(self.config.idle_timeout, running_permit).await
         else {
             return Err(TransferError::Busy);
         };
@@ -69,7 +70,7 @@ impl Transfers {
             executor,
             credential,
             start_time: self.runtime.get_monotonic_time(),
-            _permits: [admission, turn],
+            _permits: [admission, running_permit],
         });
         Ok(JobGuard { cancellation: CancellationGuard(job.runtime.clone()), job })
     }

@@ -37,7 +37,7 @@ pub struct TransferConfig {
     /// An existing directory for temporary files.
     pub directory: PathBuf,
     pub max_running_count: usize,
-    /// How many more transfers may wait for their turn, each for at most `idle_timeout`.
+    /// How many more transfers may wait to run, each for at most `idle_timeout`.
     pub max_waiting_count: usize,
     /// A transfer fails rather than leave less free space than this in `directory`.
     pub min_free_bytes: u64,
