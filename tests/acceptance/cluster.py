@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 from client import ADMIN_TOKEN, LONG_TIMEOUT, Client, Response
 from proxy import PeerProxy
 
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 BUCKET = "acceptance"
 PREFIX = "data"
 STORE_URL = f"s3://{BUCKET}/{PREFIX}"
@@ -113,11 +113,11 @@ class Cluster:
         self.directory = directory
         self.proxy = PeerProxy()
         self.store = Server("store", directory)
-        self.nodes = [Node(index, directory, self.proxy) for index in range(NODE_COUNT)]
+        self.nodes = [Node(index, directory, self.proxy) for index in range(CLUSTER_SIZE)]
         self.fault_ids = itertools.count(1)
 
     def start_store(self) -> None:
-        address = f"{get_loopback_host(NODE_COUNT)}:0"
+        address = f"{get_loopback_host(CLUSTER_SIZE)}:0"
         self.store.spawn_process([self.binary, "test-store", "--listen", address], {})
         wait_until(self.store.read_address, "the store's address")
 
@@ -163,12 +163,12 @@ class Cluster:
             if not node.is_healthy() or response.status != 200:
                 return False
             shard_counts = [member["shard_count"] for member in response.parse_json()["members"]]
-            if len(shard_counts) != NODE_COUNT or min(shard_counts) < 256:
+            if len(shard_counts) != CLUSTER_SIZE or min(shard_counts) < 256:
                 return False
         return True
 
     def wait_until_ready(self) -> None:
-        wait_until(self.is_ready, f"{NODE_COUNT} healthy nodes with at least 256 shards each")
+        wait_until(self.is_ready, f"{CLUSTER_SIZE} healthy nodes with at least 256 shards each")
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
