@@ -115,7 +115,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     pub duration: Option<Duration>,
     /// A pause before the run, in which the nodes write the set-up's data to snapshots
-    /// [default: none; 610s for the cold scenarios]
+    /// [default: none; 90s for the cold scenarios]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub idle_time: Option<Duration>,
     /// The time after which a request counts as failed

@@ -22,8 +22,8 @@ use crate::run::Run;
 use crate::run::recorder::{Class, Sample};
 use crate::run::worker::Worker;
 
-/// A new owner prefetches the databases that have committed in the last 10 minutes.
-const COLD_IDLE_TIME: Duration = Duration::from_secs(610);
+/// A new owner prefetches the databases that have committed in the last minute.
+const COLD_IDLE_TIME: Duration = Duration::from_secs(90);
 /// The time in which an interference opens its connections before it starts.
 const PREPARATION_TIME: Duration = Duration::from_secs(2);
 
