@@ -1,0 +1,36 @@
+# Audit of changes to fault tests
+
+A test that is changed after a failure can hide a bug. So every change to an existing fault test, simulator
+scenario, acceptance check or test store setting up to `54cdb5e` was reviewed by someone other than its
+author. The verdicts come from reading the diffs and the product code; no test was run. Changes made before
+a file's first commit are visible only where the journal records them.
+
+No change was found to hide a product bug. The checker's rules have not changed since `d4c7423`.
+
+## Less strict than before
+
+| Commit | Change | Verdict | What would restore it |
+|---|---|---|---|
+| `4a5757f`, before the first commit | A monotonic clock jumps by 65 s at most | The old test was wrong: a key expires when both clocks show 5 minutes, and `f8ef155` fixed the bug with one wrong clock. But the cap also applies to forwarded requests and fencing, which must not depend on any clock. No test expires a key. The guarantee of 5 minutes does not state that one clock must be right | Long jumps in seeds without wall clock faults; a test of expiry; the condition in the guarantees |
+| `4a5757f`, before the first commit | Without a cache, the short request timeout is 10 s, not 1 s. The final read-back uses default settings | The old test was wrong: dozens of sequential 40 ms reads exceed 1 s. Default settings already fix the final read-back, so the first change is wider than that failure needs. A request timeout during a page fetch is now rare | 1 s without a cache during the faults, and a longer timeout for the recovery check |
+| `0fc53c4` | The harness restarts a node that exits with `cannot open the store` | The old test was wrong: that exit is documented for an unreachable store. But every error of `open_cluster` has that prefix, including a false result of the conditional write probe and a missing `cluster` object, and no store fault has to be active | Accept only connection errors and timeouts, after a store fault |
+| `ef714da` | A test of six kinds of damaged object replaces the test of layers | Wider, but it dropped the assertion that an undamaged database on the same node still commits. The acceptance check damages all layers, so it does not cover that. The assertion that the client's error names the layer is now only in the acceptance check | A second, undamaged database in the layer test |
+| `763b8f0` | Old owners are also cut from their peers. A request to one counts as a fencing check even if it has no answer and no effect | The faults are stricter, and no violation is accepted. But the count of fencing checks no longer shows that an old owner answered or committed, and held store requests are no longer tested with reachable peers | Count those requests separately; run both variants |
+
+## As strict, or stricter
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `98b6919` | The test of abandoned requests queues 3 inserts, not 20 `BEGIN`s | Stricter: one abandoned write fails it, and a killed forwarder is added. Both kinds wait in `Engine::admit` |
+| `52c3f1e` | The fence test isolates its victim and stops the load; the gap test stalls 40 uploads in a row | The old tests passed with their rule broken. The fence test dropped its queued reads, which the scenario `paused-owner` covers |
+| `0523538` | The load has no blocking limit per node, and tries the next node after a connection error | The old client was wrong: its semaphore delayed the `COMMIT` that its other requests waited for. A request that was sent is still never repeated |
+| `1476dcd` | `OUTCOME_UNKNOWN` in a statement's result is no definite failure | The old check contradicted the documented API and the Rust checker. Such a write must still be atomic and run at most once |
+| `69ece18` | The log must name a damaged object, where the log or the response sufficed | Stricter |
+| `3bfe634` | `segment-during-stall` waits 20 ms before it intercepts uploads | The old script could hold its own write's first upload. The assertions are the same, and it must still catch `advance-first-slot-early` |
+| `3bfe634`, `e891d30` | Longer faults, a slower store (with a cache only), more preemption, a wider range of payloads | Stricter |
+| `852c04f` | The short client timeout is 50 ms or 2 s, not 2 s or 20 s, and applies only during the faults. Status 500 and leaks fail a run | Stricter. Recovery still has 45 s |
+| `192b07a` | Imports are also read from the bucket without a node; moves by load are drawn | Stricter |
+| `49cfcb7` | The test store's timer compensates for wake-up latency | No response precedes its configured latency. Responses are about 0.3 ms earlier, so older latency figures are not comparable |
+| `988bf52`, `ef714da` | A higher descriptor limit; at least 4 concurrent tests, not 2 | No assertion or timeout changed |
+
+The other commits to these directories add tests, rename or refactor.
