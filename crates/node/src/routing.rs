@@ -162,7 +162,7 @@ impl Node {
                     }
                 }
                 (Destination::Unknown(owner), _) => {
-                    self.cluster.refresh_member(owner).await;
+                    Box::pin(self.cluster.refresh_member(owner)).await;
                     if self.cluster.get_view().get_member(owner).is_some() {
                         continue;
                     }
@@ -244,7 +244,7 @@ impl Node {
         }
         if delivery.failure_count.is_multiple_of(ATTEMPTS_PER_LOOKUP) {
             // This node may have missed the announcement of a seal.
-            self.cluster.refresh_member(member.incarnation).await;
+            Box::pin(self.cluster.refresh_member(member.incarnation)).await;
         }
         None
     }
@@ -275,7 +275,7 @@ impl Node {
         if let Some(owner) = route.owner.filter(|owner| *owner != self.incarnation) {
             self.cluster.record_seal(owner);
         }
-        self.find_newer_route(shard_id, route)
+        Box::pin(self.find_newer_route(shard_id, route))
             .await
             .map_or_else(ForwardReply::Unavailable, ForwardReply::Redirect)
     }

@@ -56,7 +56,7 @@ impl PageStore {
     /// after a takeover would start one for each database.
     pub async fn load_initial_blocks(self: &Arc<Self>, version: &Version) -> Option<LoadGuard> {
         let mut guard = None;
-        let load = async { guard = self.fetch_initial_blocks(version).await };
+        let load = async { guard = Box::pin(self.fetch_initial_blocks(version)).await };
         version.layers.first()?.initial_load.get_or_init(|| load).await;
         guard
     }

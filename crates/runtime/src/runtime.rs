@@ -3,7 +3,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, pending, select};
+use futures::future::{Either, FutureExt, pending, select};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -53,7 +53,8 @@ impl Runtime {
 
     /// Runs `task` until it completes or the task group is cancelled.
     pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.cancellation.clone().run_until_cancelled_owned(task);
+        // Each `async` wrapper holds two copies of an unboxed future (journal/interference.md).
+        let task = self.cancellation.clone().run_until_cancelled_owned(Box::pin(task));
         self.platform.spawn(pool, Box::pin(async move { task.await.unwrap_or_default() }));
     }
 
@@ -65,7 +66,7 @@ impl Runtime {
         F: Future<Output = T> + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.spawn(pool, async move { drop(sender.send(task.await)) });
+        self.spawn(pool, task.map(move |output| drop(sender.send(output))));
         receive_output(receiver)
     }
 

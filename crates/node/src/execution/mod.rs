@@ -90,6 +90,14 @@ impl Execution {
                 let is_repeated = origin.is_some_and(|origin| origin.attempt.unknown_count > 0);
                 self.execute_sql(&node, is_repeated).await
             }
+            // Boxed, so that these operations do not enlarge the task of each SQL request.
+            _ => Box::pin(self.execute_control_operation()).await,
+        }
+    }
+
+    async fn execute_control_operation(mut self) -> Result<Reply, Failure> {
+        match self.request.operation {
+            Operation::Pipeline | Operation::Cursor => unreachable!("`run` executes SQL requests"),
             Operation::Create { max_size_bytes } => {
                 self.create_empty_database(max_size_bytes).await
             }
