@@ -105,7 +105,7 @@ impl Engine {
         }
         if self.monitor.record_arrival(now) {
             metrics::counter!("flotilla_overloads_total").increment(1);
-            self.refuse_long_queues();
+            self.refuse_long_queues(now);
         }
         // The higher limit is for the requests that `check_overload` has not examined.
         if self.monitor.is_shedding(now) && self.monitor.get_load_multiple(request_count) >= 2 {
@@ -115,10 +115,10 @@ impl Engine {
     }
 
     /// A database advances by one write per turn, so its backlog would outlast the overload.
-    fn refuse_long_queues(&self) {
+    fn refuse_long_queues(&self, now: Duration) {
         for database in self.databases.read().values() {
-            database.writer_queue.refuse_backlog();
-            database.reader_queue.refuse_backlog();
+            database.writer_queue.refuse_backlog(now);
+            database.reader_queue.refuse_backlog(now);
         }
     }
 }

@@ -13,7 +13,10 @@ use crate::database::Counter;
 
 const WINDOW: Duration = Duration::from_millis(200);
 /// A window is saturated if most of its arrivals found this many runnable requests.
-const MIN_SATURATED_COUNT: usize = 8;
+/// A moderate overload delays only the few busiest databases, each of which has one runnable request.
+const MIN_SATURATED_COUNT: usize = 3;
+/// The same while shedding. It is higher, so that a node that is merely busy stops shedding.
+const MIN_SHEDDING_COUNT: usize = 8;
 /// Fewer requests in progress than this are never an overload.
 const MIN_BACKLOG_COUNT: usize = 512;
 /// More than the burst after a takeover.
@@ -63,10 +66,11 @@ impl NodeMonitor {
 
     /// Returns whether the shedding starts.
     pub(super) fn record_arrival(&self, now: Duration) -> bool {
+        let was_shedding = self.is_shedding(now);
+        let min_count = if was_shedding { MIN_SHEDDING_COUNT } else { MIN_SATURATED_COUNT };
         let mut window = self.window.lock();
         window.arrival_count += 1;
-        window.saturated_arrival_count +=
-            u32::from(self.runnable_count.get_value() >= MIN_SATURATED_COUNT);
+        window.saturated_arrival_count += u32::from(self.runnable_count.get_value() >= min_count);
         if now < window.start_time + WINDOW {
             return false;
         }
@@ -81,7 +85,6 @@ impl NodeMonitor {
             growth_window_count: if has_grown { window.growth_window_count + 1 } else { 0 },
             ..Window::default()
         };
-        let was_shedding = self.is_shedding(now);
         let is_overloaded = is_saturated
             && (was_shedding
                 || request_count > MAX_BURST_COUNT
@@ -136,7 +139,7 @@ mod tests {
         let times_ms = list_shedding_times_ms(|time_ms| match time_ms {
             ..1000 => (5 * time_ms, 100),
             1000..5000 => (200, 100),
-            _ => (10, 0),
+            _ => (50, 5),
         });
         assert_eq!(times_ms, (800..5600).step_by(10).collect::<Vec<_>>());
     }

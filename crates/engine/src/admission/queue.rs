@@ -22,7 +22,7 @@ const GROWTH_INTERVAL_COUNT: u32 = 3;
 /// Shedding ends this long after the last refusal.
 const SHEDDING_PERIOD: Duration = Duration::from_secs(2);
 const MIN_SHEDDING_LENGTH: usize = 2;
-/// A longer queue is refused when the node becomes overloaded.
+/// A longer queue starts its shedding when the node becomes overloaded.
 const MAX_OVERLOAD_LENGTH: usize = 16;
 
 /// A period in which every departing request had waited longer than `TARGET_DELAY`.
@@ -97,8 +97,9 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn refuse_backlog(&self) {
+    pub(super) fn refuse_backlog(&self, now: Duration) {
         if self.length.get_value() > MAX_OVERLOAD_LENGTH {
+            self.policy.lock().shedding_end_time = now + SHEDDING_PERIOD;
             self.shedding_start.notify_waiters();
         }
     }
