@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
@@ -64,6 +64,7 @@ pub struct Log {
     pub(crate) unsegmented_bytes: AtomicU64,
     pub(crate) upload_signal: Notify,
     pub(crate) segment_signal: Notify,
+    is_fenced: AtomicBool,
 }
 
 impl Log {
@@ -107,6 +108,7 @@ impl Log {
             unsegmented_bytes: AtomicU64::new(0),
             upload_signal: Notify::new(),
             segment_signal: Notify::new(),
+            is_fenced: AtomicBool::new(false),
         });
         runtime.spawn(Pool::Log, log.clone().upload_batches());
         runtime.spawn(Pool::Log, log.clone().request_confirmations());
@@ -197,10 +199,10 @@ impl Log {
 
     /// Ends the incarnation, because another node has started to seal it.
     pub fn stop_as_fenced(&self, evidence: &str) {
-        if !self.runtime.is_cancelled() {
+        if !self.runtime.is_cancelled() && !self.is_fenced.swap(true, Ordering::Relaxed) {
             tracing::warn!(incarnation = %self.incarnation, evidence, "this incarnation is fenced");
             metrics::counter!("flotilla_fenced_total").increment(1);
-            self.runtime.cancel();
         }
+        self.runtime.cancel();
     }
 }
