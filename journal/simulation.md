@@ -35,9 +35,9 @@ copying and allocation lead, and SQLite's virtual machine has 1%.
 - Near the end of a fault, clients use the other nodes first and the victim second. Otherwise a stale
   answer has nothing to contradict.
 - One mechanism, a rule that holds, delays or fails matching requests, serves for partitions, outages and scripts.
-- Clock faults stay within what the product documents. With read leases, rates differ by 5% only. The
-  monotonic clock jumps by a minute at most: once both clocks jump by five minutes, an idempotency key
-  has expired by any measure.
+- Clock faults stay within what the product documents. With read leases, rates differ by 5% only. In
+  seeds with wall clock faults, the monotonic clock jumps by a minute at most: once both clocks jump by
+  five minutes, an idempotency key has expired by any measure.
 
 ## Is it sensitive?
 

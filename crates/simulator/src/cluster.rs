@@ -55,6 +55,8 @@ pub struct Cluster {
     pub workload: Workload,
     /// How long a client waits for a response.
     pub client_timeout: Cell<Duration>,
+    /// Whether the run draws `Fault::WallClock`.
+    pub has_wall_clock_faults: Cell<bool>,
     pub copies: RefCell<Vec<DatabaseCopy>>,
     /// No fault damages the store, so no client may get status 500.
     pub first_server_error: OnceCell<NodeError>,
@@ -79,6 +81,7 @@ impl Cluster {
             machines,
             workload,
             client_timeout: Cell::new(DEFAULT_CLIENT_TIMEOUT),
+            has_wall_clock_faults: Cell::new(false),
             copies: RefCell::default(),
             first_server_error: OnceCell::new(),
             pending_operations: RefCell::default(),

@@ -75,6 +75,10 @@ impl Cluster {
         if self.get_running_machines().is_empty() {
             self.machines[0].start();
         }
+        // Without a cache, the sequential store requests of one request can exceed a short timeout.
+        for process in self.machines.iter().filter_map(|machine| machine.get_process()) {
+            process.platform.extend_request_timeout();
+        }
         let config = self.workload.get_config();
         let permanent_count = config.database_count - config.deletable_database_count;
         let writes = (0..config.database_count).map(|database| (Target::Any, database, true));

@@ -20,6 +20,7 @@ fn guarantees_hold_under_random_faults() {
         "commit.acknowledged",
         "commit.unacknowledged",
         "fault.disk",
+        "fault.long_clock_jump",
         "fault.pause_with_stopped_clock",
         "fault.seal_from_outside",
         "fault.store_landing_after_death",

@@ -10,6 +10,6 @@ mod store_request;
 pub use disk::Disk;
 pub use interception::{Effect, Interception, Phase};
 pub use network::{Network, NetworkProfile};
-pub use platform::SimulatedPlatform;
+pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform};
 pub use store::{Store, StoreProfile};
 pub use store_request::{Method, StoreRequest};

@@ -1,5 +1,5 @@
 use std::pin::Pin;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use flotilla_runtime::{Platform, Pool};
@@ -11,16 +11,30 @@ use crate::executor::{self, ProcessId, random};
 const START_UNIX_TIME_MS: i64 = 1_800_000_000_000;
 const COARSE_TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const PRECISE_TIMER_RESOLUTION: Duration = Duration::from_micros(50);
+/// The request timeout of nodes without a cache. The extra nanosecond identifies its timers, so that
+/// `extend_request_timeout` works on a running node, whose configuration is immutable.
+pub const EXTENSIBLE_REQUEST_TIMEOUT: Duration = Duration::new(1, 1);
+const EXTENDED_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operating system of one process.
 pub struct SimulatedPlatform {
     pub process: ProcessId,
     wall_clock_error_ms: AtomicI64,
+    is_request_timeout_extended: AtomicBool,
 }
 
 impl SimulatedPlatform {
     pub fn new(process: ProcessId) -> Self {
-        Self { process, wall_clock_error_ms: AtomicI64::new(0) }
+        Self {
+            process,
+            wall_clock_error_ms: AtomicI64::new(0),
+            is_request_timeout_extended: AtomicBool::new(false),
+        }
+    }
+
+    /// Makes later timers of `EXTENSIBLE_REQUEST_TIMEOUT` last `EXTENDED_REQUEST_TIMEOUT`.
+    pub fn extend_request_timeout(&self) {
+        self.is_request_timeout_extended.store(true, Ordering::Relaxed);
     }
 
     pub fn set_wall_clock_error(&self, error_ms: i64) {
@@ -60,6 +74,9 @@ impl Platform for SimulatedPlatform {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let is_extended = duration == EXTENSIBLE_REQUEST_TIMEOUT
+            && self.is_request_timeout_extended.load(Ordering::Relaxed);
+        let duration = if is_extended { EXTENDED_REQUEST_TIMEOUT } else { duration };
         self.sleep_inexactly(duration, COARSE_TIMER_RESOLUTION)
     }
 

@@ -95,8 +95,11 @@ impl Cluster {
         let (jump, rate_percent) = if self.has_read_leases() {
             // A lease assumes that the rates of two clocks differ by less than its margin.
             (Duration::ZERO, random::choose_item(&[95, 105]))
+        } else if !self.has_wall_clock_faults.get() && random::generate_bool(0.4) {
+            // Long jumps of both clocks would expire idempotency keys, as documented.
+            count_event("fault.long_clock_jump");
+            (random::generate_log_uniform_duration(1 << 16..1 << 27), 100)
         } else if random::generate_bool(0.4) {
-            // Jumps of both clocks by more than their retention would expire idempotency keys.
             (random::generate_log_uniform_duration(128..1 << 16), 100)
         } else {
             (Duration::ZERO, random::choose_item(&[0, 20, 400]))

@@ -10,7 +10,7 @@ use strum::VariantArray;
 
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{NetworkProfile, StoreProfile};
+use crate::environment::{EXTENSIBLE_REQUEST_TIMEOUT, NetworkProfile, StoreProfile};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::Failure;
@@ -34,6 +34,7 @@ pub async fn run_random_faults() -> Result<(), Failure> {
     let mut faults = Fault::VARIANTS.to_vec();
     random::shuffle_items(&mut faults);
     faults.truncate(random::generate_integer(1..Fault::VARIANTS.len()));
+    cluster.has_wall_clock_faults.set(faults.contains(&Fault::WallClock));
     let end_time = executor::get_time() + FAULT_PHASE_DURATION;
     let injectors = (0..choose_item(&[1, 2, 2, 3])).map(async |_| {
         while executor::get_time() < end_time {
@@ -68,7 +69,11 @@ fn draw_cluster_config() -> ClusterConfig {
     let shard_count = choose_item(&[1, 2, 3, 4, 8]);
     let mut config = ClusterConfig::new(machine_count, shard_count, random::generate_integer(1..6));
     let memory_cache_bytes = choose_item(&[0, 64 << 10, 256 << 20, 256 << 20]);
-    let short_timeout_ms = if memory_cache_bytes < MIN_USEFUL_CACHE_BYTES { 10_000 } else { 1000 };
+    let short_timeout = if memory_cache_bytes < MIN_USEFUL_CACHE_BYTES {
+        EXTENSIBLE_REQUEST_TIMEOUT
+    } else {
+        Duration::from_secs(1)
+    };
     config.node = NodeConfig {
         batch_interval: choose_duration(&[1, 3, 3, 10]),
         read_lease: choose_duration(&[0, 0, 0, 0, 0, 30, 300, 2000]),
@@ -77,7 +82,7 @@ fn draw_cluster_config() -> ClusterConfig {
         max_backlog_bytes: choose_item(&[64 << 10, 1 << 20, 768 << 20]),
         memory_cache_bytes,
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
-        request_timeout: choose_duration(&[short_timeout_ms, 60_000]),
+        request_timeout: choose_item(&[short_timeout, Duration::from_secs(60)]),
         min_rebalance_load: choose_item(&[1, 3000]),
         ..config.node
     };
