@@ -4,6 +4,7 @@ mod balancing;
 mod fencing;
 mod forwarding;
 mod hazards;
+mod idempotency;
 mod random_faults;
 mod script;
 
@@ -37,6 +38,8 @@ pub enum Scenario {
     LostReply,
     /// A database is deleted before a write with an `Idempotency-Key` is repeated.
     DeletionBeforeRepeat,
+    /// Responses for `Idempotency-Key` reach their size limit, and then expire.
+    KeyExpiry,
     /// A frozen node repeats a forwarded write on itself.
     FrozenSender,
     /// Each node drains and restarts under load.
@@ -64,6 +67,7 @@ impl Scenario {
             Self::ReadLease => fencing::run_read_lease().await,
             Self::LostReply => forwarding::run_lost_reply().await,
             Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
+            Self::KeyExpiry => idempotency::run_key_expiry().await,
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
