@@ -6,13 +6,13 @@ use flotilla_teststore::Damage;
 use futures::future::try_join_all;
 
 use crate::fixture::configure_cluster;
-use crate::sql::{create_items, read_fingerprint};
+use crate::sql::{create_items, insert_items, read_fingerprint};
 
 /// `None` deletes the object.
 const ALL_DAMAGES: [Option<Damage>; 3] =
     [Some(Damage::FlipByte { offset: 200_000 }), Some(Damage::Truncate { size: 3 }), None];
 
-/// How far the only database has been checkpointed when its node stops.
+/// How far the damaged database has been checkpointed when its node stops.
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Log,
@@ -20,7 +20,8 @@ enum Stage {
     Snapshot,
 }
 
-/// Damages every object in `directory` while no node runs, and then reads the database.
+/// Damages the database's objects in `directory` while no node runs, and then reads the database.
+/// After damage to layers, the same node must still serve a database with undamaged layers.
 async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>) -> Result<()> {
     let config = configure_cluster(1)
         .with_node_flag("--shard-count", "1")
@@ -32,6 +33,15 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let bucket = cluster.get_store_endpoint("").bucket;
     let list_keys =
         async |directory| store.list_keys(&bucket, &format!("{STORE_PREFIX}/{directory}/")).await;
+    let has_undamaged_database = directory == "layers";
+    let mut undamaged_keys = Vec::new();
+    if has_undamaged_database {
+        create_items(&node.client, "undamaged", 100).await?;
+        ensure!(node.terminate().await?.success(), "the drain failed");
+        undamaged_keys = list_keys(directory).await?;
+        node.start(CacheState::Deleted).await?;
+        node.wait_until_healthy().await?;
+    }
     create_items(&node.client, "items", 1000).await?;
     match stage {
         Stage::Log => node.kill(),
@@ -46,8 +56,9 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
         Stage::Snapshot => ensure!(node.terminate().await?.success(), "the drain failed"),
     }
 
-    let keys = list_keys(directory).await?;
-    ensure!(!keys.is_empty(), "{directory} is empty");
+    let mut keys = list_keys(directory).await?;
+    keys.retain(|key| !undamaged_keys.contains(key));
+    ensure!(!keys.is_empty(), "{directory} has no object to damage");
     for key in keys {
         match damage {
             Some(damage) => store.damage_object(&bucket, &key, damage).await?,
@@ -67,6 +78,12 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let log = node.read_log();
     let object_text = format!("object {directory}/");
     assert!(log.contains(&object_text), "{context}: {message}");
+    if has_undamaged_database {
+        assert!(message.contains(&object_text), "{context}: the error names no layer: {message}");
+        insert_items(&node.client, "undamaged", 1).await?;
+        let row_count = &read_fingerprint(&node.client, "undamaged").await?[0][0];
+        assert_eq!(*row_count, 101, "the row count of the undamaged database after {context}");
+    }
     node.check_process()
 }
 
