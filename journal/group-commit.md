@@ -1,0 +1,64 @@
+# Group commit
+
+## Problem
+
+A store request takes 5-10 ms, and one in 1,000 stalls for 300 ms. The log must be acknowledged in order, so
+a stalled upload holds back the 100 batches behind it: at 333 batches a second, a tenth of the time. The
+budget is 0.25 store writes per commit, so one upload per commit is out as well.
+
+## What prior work taught
+
+- SlateDB batches writes into a log and acknowledges in order. On the test store it shows exactly this:
+  p99 226-266 ms with stalls and imports, and 21 ms without.
+- One PUT per commit has the floor's p99, but each stall reaches a client, and it costs four times the budget.
+- libSQL's bottomless storage once skipped a failed upload, and the fix buffered without a limit. So an entry
+  is never withdrawn here, and the log has a byte limit at which writers wait.
+- Litestream uploads per database, which is CPU-bound at 2,000 databases. The batch has to be node-wide.
+
+## Policies
+
+One node with the standard workload on an 8-core guest that also ran the store and the generator; three
+alternating runs of 40 s; ranges in ms. The two stall rates ran on different guests. Commit `7ebcda6` has the
+first two policies as switches. The others are values of `--eager-repeat-count`.
+
+| Policy | Stalls 0.1%: p99 | p99.9 | Stalls 1%: p99 | p99.9 | Bytes per payload byte |
+|---|---|---|---|---|---|
+| Acknowledge in order | 246-285 | 311-314 | 310 | 314 | 2.6 |
+| Second PUT of an overdue slot | 14.9-16.7 | 22.5-24.1 | 21.8-23.6 | 27.3-32.5 | 2.6 |
+| Repeat overdue records only (0) | 14.7-15.9 | 21.4-24.0 | 22.8-23.2 | 27.1-32.1 | 2.6 |
+| **Also repeat each record in the next batch (1)** | 14.5-15.0 | 15.9-16.5 | 14.3-14.5 | 16.3-16.9 | 3.4 |
+| Repeat every unconfirmed record (9) | 15.0-15.4 | 16.1-16.8 | 14.5 | 16.4-17.2 | 4.5 |
+
+The starting design repeated everything, because its model has no transfer time. The second and third copies
+leave 6 and 9 ms late, when the first has nearly always arrived, and they make every batch slower. One copy
+gives all of the protection. Hedging reacts only after 11 ms, so it cannot meet either tail target.
+
+"Overdue" is 9/8 of the 90th percentile of recent requests, so other stores need no tuning;
+`docs/performance.md` has those runs, and the curve of the interval against cost.
+
+## When a batch leaves
+
+The first version sent a batch 3 ms after the previous one. Timer latency made that 3.2 ms, and a record that
+arrived just after a send waited all of it. Now a batch stays open for a delay after its *first* record, and a
+controller sets the delay so that the mean interval is 3 ms. The gap without records is then free: at
+1,500 commits/s the longest wait is about 2.3 ms, and a lone commit leaves at once.
+
+At 15,000 commits/s, batches filled their 128 KB with new records, left no room for repeats, and p99.9 was
+27-30 ms. With a limit of 64 KB of new records it is 19-21 ms, for 0.087 writes per commit instead of 0.061.
+Both changes were measured together with smaller thread pools (`commit-path.md`), not each by itself.
+
+## Diffs against page images
+
+| Record | p99 | Bytes per payload byte | CPU per commit |
+|---|---|---|---|
+| **Changed byte ranges** | 14.0-14.2 | 3.4-3.6 | 725-806 µs |
+| Page images (`7ebcda6`) | 14.7-14.8 | 6.6 | 712-772 µs |
+
+Images would let a successor replay without base pages. Lazy replay gives the same: a diff whose base is in a
+layer is kept until the page is first read.
+
+## Large records
+
+The design's limit of 256 KB for inline records would add 5 ms to two batches. Records above 64 KiB go to blobs
+instead, and cost their own database a second round trip. This was chosen by that arithmetic; `interference.md`
+has the flood that tests it.
