@@ -14,7 +14,7 @@ use flotilla_runtime::{Pool, Runtime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
@@ -27,6 +27,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
 /// Larger transfers say little about the store's latency.
 const MAX_SAMPLED_BYTES: u64 = 64 << 10;
+/// These limit the small and the large operations that are being hedged. Many overdue operations mean
+/// a saturated link, which hedges would slow down further: see `journal/fleet.md`.
+const MAX_HEDGED_SMALL_OPERATIONS: usize = 32;
+const MAX_HEDGED_BYTES: usize = 8 << 20;
 /// A transfer is expected to take at most this long for each byte (50 MB/s).
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
 
@@ -46,8 +50,33 @@ pub struct Store {
     backend: Arc<dyn StoreBackend>,
     latency: Arc<Mutex<LatencyTracker>>,
     permits: Arc<Semaphore>,
+    hedge_budget: Arc<HedgeBudget>,
     min_hedge_delay: Duration,
     overdue_count: Arc<AtomicUsize>,
+}
+
+struct HedgeBudget {
+    small_operations: Semaphore,
+    bytes: Semaphore,
+}
+
+impl Default for HedgeBudget {
+    fn default() -> Self {
+        Self {
+            small_operations: Semaphore::new(MAX_HEDGED_SMALL_OPERATIONS),
+            bytes: Semaphore::new(MAX_HEDGED_BYTES),
+        }
+    }
+}
+
+impl HedgeBudget {
+    async fn acquire_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
+        if size <= MAX_SAMPLED_BYTES {
+            self.small_operations.acquire().await.ok()
+        } else {
+            self.bytes.acquire_many(size.min(MAX_HEDGED_BYTES as u64) as u32).await.ok()
+        }
+    }
 }
 
 /// Counts an operation as overdue until it ends or is cancelled.
@@ -79,6 +108,7 @@ impl Store {
             backend: backend.clone(),
             latency: Arc::default(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_millis(5),
             overdue_count: Arc::default(),
         }
@@ -88,6 +118,7 @@ impl Store {
     pub fn create_low_priority_client(&self) -> Self {
         Self {
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_secs(2),
             overdue_count: Arc::default(),
             ..self.clone()
@@ -189,6 +220,7 @@ impl Store {
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
         let mut overdue_marker = None;
+        let mut hedge_permit = None;
         loop {
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                 // The oldest attempt stays, because a slow store may be about to complete it.
@@ -206,7 +238,13 @@ impl Store {
             attempt_count += 1;
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
-                match select(first_result, self.runtime.sleep(hedge_delay)).await {
+                let hedge_turn = pin!(async {
+                    self.runtime.sleep(hedge_delay).await;
+                    if hedge_permit.is_none() {
+                        hedge_permit = self.hedge_budget.acquire_permit(size).await;
+                    }
+                });
+                match select(first_result, hedge_turn).await {
                     Either::Left((result, _)) => Some(result),
                     Either::Right(_) => None,
                 }

@@ -1,0 +1,80 @@
+//! Hedging on a store that answers nothing.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::{
+    ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
+    StoredObject,
+};
+use flotilla_system::SystemPlatform;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+struct HangingBackend {
+    put_counts: Mutex<BTreeMap<String, u32>>,
+}
+
+impl HangingBackend {
+    fn count_keys(&self, prefix: &str, min_put_count: u32) -> usize {
+        let counts = self.put_counts.lock();
+        counts
+            .iter()
+            .filter(|(key, count)| key.starts_with(prefix) && **count >= min_put_count)
+            .count()
+    }
+}
+
+#[async_trait]
+impl StoreBackend for HangingBackend {
+    async fn put(&self, key: &str, _: Bytes, _: PutCondition) -> Result<ObjectVersion, StoreError> {
+        *self.put_counts.lock().entry(key.to_owned()).or_default() += 1;
+        pending().await
+    }
+
+    async fn get(&self, _: &str, _: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
+        pending().await
+    }
+
+    async fn list(&self, _: &str) -> Result<Vec<ObjectEntry>, StoreError> {
+        pending().await
+    }
+
+    async fn delete(&self, _: &[String]) -> Result<(), StoreError> {
+        pending().await
+    }
+}
+
+#[test]
+fn only_32_small_uploads_and_8_mib_of_large_ones_are_hedged_at_once() {
+    let platform = SystemPlatform::new().unwrap();
+    let runtime = Runtime::new(platform.clone());
+    let backend = Arc::new(HangingBackend::default());
+    let backends = StoreBackends {
+        foreground: backend.clone(),
+        log: backend.clone(),
+        background: backend.clone(),
+    };
+    let store = Store::new(runtime.clone(), &backends, Pool::Background);
+    for (prefix, size) in [("large", 1 << 20), ("small", 1 << 10)] {
+        for index in 0..64 {
+            let (store, key) = (store.clone(), format!("{prefix}/{index}"));
+            runtime.spawn(
+                Pool::Background,
+                async move { store.put(&key, vec![0; size].into()).await },
+            );
+        }
+    }
+    while backend.count_keys("large", 4) < 8 || backend.count_keys("small", 4) < 32 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(backend.count_keys("large", 2), 8);
+    assert_eq!(backend.count_keys("small", 2), 32);
+    runtime.cancel();
+}
