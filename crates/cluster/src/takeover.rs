@@ -1,5 +1,6 @@
 //! Seals a failed member's log and tells the cluster, whose nodes then claim its shards.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +8,17 @@ use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
 use flotilla_runtime::Pool;
 use flotilla_store::ObjectError;
+use futures::future::{Either, select};
 
 use crate::Cluster;
+use crate::detection::PingResult;
 use crate::protocol::ControlRequest;
 
 /// How long a node leaves the sealing to the node that froze the log, which may have died since.
 const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
+/// How much longer it does so while that node answers pings. A slow seal is limited by the store, so
+/// further sealers would only delay it.
+const RESPONSIVE_SEALER_TIMEOUT: Duration = Duration::from_secs(3);
 const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,6 +50,14 @@ impl Cluster {
         })
     }
 
+    async fn wait_until_unresponsive(&self, incarnation: IncarnationId) {
+        let member = self.get_view().get_member(incarnation).cloned();
+        let Some(peer) = member.filter(|_| incarnation != self.own.incarnation) else { return };
+        while self.ping(&peer).await == PingResult::Healthy {
+            self.runtime.sleep(SEALER_POLL_INTERVAL).await;
+        }
+    }
+
     async fn seal_member(&self, target: IncarnationId) -> Result<(), ObjectError> {
         let (store, own) = (&self.services.sealing_store, self.own.incarnation);
         let start_time = self.runtime.get_monotonic_time();
@@ -57,10 +71,15 @@ impl Cluster {
                         self.runtime.sleep(SEALER_POLL_INTERVAL).await;
                     }
                 };
-                match self.runtime.run_with_timeout(timeout, wait_for_sealer).await {
-                    Some(()) => return Ok(()),
-                    None => record,
+                let sealer_timeout = async {
+                    self.runtime.sleep(timeout).await;
+                    let sealer_failure = self.wait_until_unresponsive(record.value.writer);
+                    self.runtime.run_with_timeout(RESPONSIVE_SEALER_TIMEOUT, sealer_failure).await;
+                };
+                if let Either::Left(_) = select(pin!(wait_for_sealer), pin!(sealer_timeout)).await {
+                    return Ok(());
                 }
+                record
             }
         };
         seal_log(store, own, target, record).await?;

@@ -11,13 +11,15 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{
     ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned, decode_object,
 };
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::sealed::{list_slots, take_gap_free_entries};
 use crate::segments::write_segments;
 
 /// Smaller than other segments, because a takeover waits for their upload.
 const LAST_SEGMENT_BYTES: usize = 1 << 20;
+/// More would open connections and queue up until the requests are hedged.
+const MAX_CONCURRENT_SLOTS: usize = 96;
 
 pub enum FreezeOutcome {
     /// This call changed the record from live to sealing.
@@ -100,16 +102,20 @@ async fn resolve_slots(
         if slots.is_empty() {
             return Ok(contents);
         }
-        let resolutions = slots.clone().map(|slot| {
+        // The seals come first, so that an owner that still writes is stopped.
+        let resolutions = stream::iter(slots.rev()).map(|slot| {
             let is_listed = listed_slots.contains_key(&slot);
             let resolution = resolve_slot(store.clone(), format_slot_key(target, slot), is_listed);
             let is_skipped =
                 is_mutated(Mutation::SkipUnresolvedSlots) && !is_listed && slot < first_seal_slot;
             store.get_runtime().run_on(Pool::Background, async move {
-                if is_skipped { Ok(SlotContent::Seal) } else { resolution.await }
+                let content = if is_skipped { SlotContent::Seal } else { resolution.await? };
+                Ok::<_, ObjectError>((slot, content))
             })
         });
-        for (slot, content) in slots.zip(try_join_all(resolutions).await?) {
+        let resolved_slots: BTreeMap<_, _> =
+            resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect().await?;
+        for (slot, content) in resolved_slots {
             if content != SlotContent::Seal {
                 last_batch_slot = last_batch_slot.max(Some(slot));
             }

@@ -37,7 +37,7 @@ impl NodeConfig {
             batch_interval: Duration::from_millis(3),
             eager_repeat_count: 1,
             read_lease: Duration::ZERO,
-            segment_period: Duration::from_secs(2),
+            segment_period: Duration::from_secs(1),
             snapshot_period: Duration::from_secs(40),
             max_backlog_bytes: 768 << 20,
             memory_cache_bytes: 256 << 20,
