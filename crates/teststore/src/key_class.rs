@@ -36,9 +36,10 @@ impl KeyClass {
         })
     }
 
-    /// Whether the class carries bulk data, in directories that each have one writer.
+    /// Whether the class carries bulk data, in directories that each have one writer. Segments do too,
+    /// but a takeover reads all of a directory at once, which one process's link would serialize.
     pub(crate) fn is_bulk(self) -> bool {
-        matches!(self, Self::Log | Self::Blobs | Self::Segments | Self::Layers)
+        matches!(self, Self::Log | Self::Blobs | Self::Layers)
     }
 }
 
