@@ -67,7 +67,9 @@ impl Node {
         let mut shards = self.shards.get_all();
         let update_load = |shard: &Arc<Shard>| {
             let rate = shard.take_request_count() as f64 / seconds;
-            (shard.id, loads.get(&shard.id).map_or(rate, |load| load + (rate - load) * weight))
+            // A new shard starts at zero, because its first sample has the requests that waited for it.
+            let load = loads.get(&shard.id).copied().unwrap_or(0.0);
+            (shard.id, load + (rate - load) * weight)
         };
         *loads = shards.iter().map(update_load).collect();
         self.cluster.set_load(loads.values().sum::<f64>() as u32);
