@@ -4,6 +4,7 @@ mod backend;
 mod client;
 mod latency;
 mod objects;
+mod pacing;
 mod probe;
 mod s3;
 

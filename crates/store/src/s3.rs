@@ -1,6 +1,7 @@
 //! `StoreBackend` for S3 and compatible stores.
 
 use std::error::Error;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,14 +16,15 @@ use object_store::{
 };
 use url::Url;
 
+use crate::pacing::PacingConnector;
 use crate::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// S3 closes connections that are idle for 5 s or more, which would fail the next request.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_IDLE_CONNECTION_COUNT: usize = 256;
 const EXPRESS_BUCKET_SUFFIX: &str = "--x-s3";
 
@@ -33,6 +35,10 @@ pub struct S3Settings {
     /// `None` selects us-east-1.
     pub region: Option<String>,
     pub credentials: S3Credentials,
+    /// The limit, in bytes per second, on large uploads other than the log's. On a link of a few Gbit/s,
+    /// it shortens the tail of commit latency. It is off by default, because it slows imports and
+    /// limits a node's write rate: see `journal/fleet.md`.
+    pub bulk_upload_rate: Option<NonZeroU64>,
 }
 
 #[derive(Clone)]
@@ -58,14 +64,22 @@ pub fn create_s3_backends(
 ) -> Result<StoreBackends, S3SettingsError> {
     let (bucket, prefix) = parse_store_url(store_url)?;
     let builder = configure_client(bucket, settings)?;
-    let create_backend = || -> Result<Arc<dyn StoreBackend>, S3SettingsError> {
-        let client = builder.clone().build().map_err(|error| S3SettingsError(error.to_string()))?;
-        Ok(Arc::new(S3Backend { client, prefix: prefix.clone() }))
+    let bulk_builder = match settings.bulk_upload_rate {
+        Some(bytes_per_second) => {
+            builder.clone().with_http_connector(PacingConnector { bytes_per_second })
+        }
+        None => builder.clone(),
     };
+    let create_backend =
+        |builder: &AmazonS3Builder| -> Result<Arc<dyn StoreBackend>, S3SettingsError> {
+            let client =
+                builder.clone().build().map_err(|error| S3SettingsError(error.to_string()))?;
+            Ok(Arc::new(S3Backend { client, prefix: prefix.clone() }))
+        };
     Ok(StoreBackends {
-        foreground: create_backend()?,
-        log: create_backend()?,
-        background: create_backend()?,
+        foreground: create_backend(&builder)?,
+        log: create_backend(&builder)?,
+        background: create_backend(&bulk_builder)?,
     })
 }
 

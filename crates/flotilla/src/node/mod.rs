@@ -77,7 +77,11 @@ async fn serve_node(
 
     let descriptor_limit = raise_descriptor_limit();
     let exporter = MetricsExporter::install(runtime)?;
-    let store = connect_store(&arguments.store, arguments.instance_credentials)?;
+    let store = connect_store(
+        &arguments.store,
+        arguments.instance_credentials,
+        arguments.tuning.bulk_upload_rate,
+    )?;
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
         cache_file::open_cache_file(&arguments.cache_dir).with_context(cache_context)?;

@@ -46,7 +46,12 @@ fn connect_bucket(harness: &Harness) -> StoreBackends {
         secret_access_key: endpoint.secret_access_key,
         session_token: None,
     };
-    let settings = S3Settings { endpoint: Some(endpoint.url), region: None, credentials };
+    let settings = S3Settings {
+        endpoint: Some(endpoint.url),
+        region: None,
+        credentials,
+        bulk_upload_rate: None,
+    };
     create_s3_backends(&format!("s3://{}/{STORE_PREFIX}", endpoint.bucket), &settings).unwrap()
 }
 
