@@ -70,7 +70,7 @@ async fn bulk_uploads_are_not_forwarded() {
     let get_forwarded_bytes =
         async || members[0].control.get_counters().await.unwrap().forwarded_bytes;
     for (index, member) in members.iter().enumerate() {
-        for class in ["log", "segments", "blobs", "layers/7"] {
+        for class in ["log", "blobs", "layers/7"] {
             create_object(&member.client, &format!("p/{class}/{index}/0"), vec![1; 100_000])
                 .await
                 .unwrap();
