@@ -16,6 +16,7 @@ use flotilla_format::ShardId;
 use flotilla_shard::Shard;
 use futures::future::join_all;
 
+use super::moves::compute_move_limit;
 use crate::Node;
 use crate::protocol::PeerRequest;
 
@@ -132,7 +133,7 @@ impl Node {
         if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
             let accepted = shards.into_iter().take(count as usize);
             let moves = accepted.map(|shard| (shard, Some(peer.clone())));
-            self.move_shards(moves.collect()).await;
+            self.move_shards(moves.collect::<Vec<_>>()).await;
         }
     }
 
@@ -147,7 +148,9 @@ impl Node {
         reservations.retain(|time| now < *time + RESERVATION_TIMEOUT);
         let free_count =
             (limit as usize).saturating_sub(self.shards.get_count() + reservations.len());
-        let count = free_count.min(offered_count as usize);
+        let count = free_count
+            .min(offered_count as usize)
+            .min(compute_move_limit(limit as usize).saturating_sub(reservations.len()));
         reservations.extend(std::iter::repeat_n(now, count));
         count as u32
     }

@@ -15,6 +15,7 @@ use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
 
+const MIN_CONCURRENT_MOVES: usize = 4;
 const MAX_CONCURRENT_MOVES: usize = 16;
 /// How long a move waits for a moment without open transactions, which it would abort.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -38,10 +39,16 @@ impl Node {
         self.runtime.run_until_cancelled(drain).await;
     }
 
-    /// Gives each shard to the accepting member that would have the fewest, if there is one.
-    fn plan_drain(&self) -> Vec<(Arc<Shard>, Option<Arc<Member>>)> {
+    /// Gives each shard to the accepting member that would have the fewest, if there is one. It does so
+    /// when the move starts, because other nodes give shards to the same members meanwhile.
+    fn plan_drain(&self) -> impl Iterator<Item = (Arc<Shard>, Option<Arc<Member>>)> + Send {
         let mut targets = self.list_accepting_peers();
-        let assign_target = |shard| {
+        let assign_target = move |shard| {
+            let view = self.cluster.get_view();
+            targets.retain_mut(|(member, shard_count)| {
+                *shard_count = view.get_shard_count(member.incarnation).max(*shard_count);
+                member.is_accepting()
+            });
             let target = targets.iter_mut().min_by_key(|(_, shard_count)| *shard_count);
             let member = target.map(|(member, shard_count)| {
                 *shard_count += 1;
@@ -49,7 +56,7 @@ impl Node {
             });
             (shard, member)
         };
-        self.shards.get_all().into_iter().map(assign_target).collect()
+        self.shards.get_all().into_iter().map(assign_target)
     }
 
     /// Returns each with its number of shards.
@@ -62,12 +69,13 @@ impl Node {
 
     pub(super) async fn move_shards(
         self: &Arc<Self>,
-        moves: Vec<(Arc<Shard>, Option<Arc<Member>>)>,
+        moves: impl IntoIterator<Item = (Arc<Shard>, Option<Arc<Member>>)>,
     ) {
         let start_move = |(shard, target)| {
             self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
         };
-        stream::iter(moves).for_each_concurrent(MAX_CONCURRENT_MOVES, start_move).await;
+        let limit = compute_move_limit(self.shards.get_count()).min(MAX_CONCURRENT_MOVES);
+        stream::iter(moves).for_each_concurrent(limit, start_move).await;
     }
 
     async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
@@ -153,6 +161,12 @@ impl Node {
         self.ownership.reservations.lock().pop_front();
         route.unwrap_or(stale_route)
     }
+}
+
+/// Returns how many of a node's `shard_count` shards may move at once. The snapshots and cache contents
+/// of more would saturate its link, and delay its commits.
+pub(super) fn compute_move_limit(shard_count: usize) -> usize {
+    (shard_count / 8).max(MIN_CONCURRENT_MOVES)
 }
 
 fn list_volumes(shard: &Shard) -> Vec<VolumeId> {
