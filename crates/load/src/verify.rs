@@ -43,7 +43,10 @@ pub async fn verify_dataset(client: &Arc<Client>, dataset: &Arc<Dataset>, report
     while let Some((result, position)) = tasks.next().await {
         match result.expect("the verification task must not panic") {
             Ok(verification) => total.merge(&verification),
-            Err(violation) => report.violations.add_violation(violation),
+            Err(violation) => {
+                eprintln!("{violation}");
+                report.violations.add_violation(violation);
+            }
         }
         progress.set_position(position, format!("{} violations", report.violations.count));
     }
