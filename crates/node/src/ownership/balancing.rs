@@ -127,7 +127,9 @@ impl Node {
     }
 
     /// Moves as many of `shards` as `peer` takes.
-    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: Vec<Arc<Shard>>) {
+    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, mut shards: Vec<Arc<Shard>>) {
+        // Otherwise a peer that takes only some would get the least busy.
+        shards.sort_by_cached_key(|_| self.runtime.generate_random_u64());
         let offer = PeerRequest::OfferShards(shards.len() as u32);
         let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
         if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {

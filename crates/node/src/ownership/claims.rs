@@ -16,6 +16,8 @@ use crate::{Node, NodeError};
 
 /// An orphan is left to its first-ranked member for this long, then also to the second, and so on.
 const CLAIM_DELAY_PER_RANK: Duration = Duration::from_secs(1);
+/// How long a cluster in which no shard has an owner waits for members that are still joining.
+const COLD_START_TIMEOUT: Duration = Duration::from_secs(3);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the sweeps that a stream of announcements causes.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
@@ -33,6 +35,8 @@ const MAX_CONCURRENT_PREFETCHES: usize = 4;
 
 impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
+        self.runtime.run_with_timeout(COLD_START_TIMEOUT, self.wait_for_joining_members()).await;
+        self.ownership.first_sweep_time.get_or_init(|| self.runtime.get_monotonic_time());
         loop {
             let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
             self.claim_orphans(None);
@@ -48,6 +52,23 @@ impl Node {
             self.runtime
                 .sleep(MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_ORPHAN * orphan_count))
                 .await;
+        }
+    }
+
+    /// When all nodes restart, the first ones to join would otherwise claim every shard, and get the
+    /// load of the whole cluster.
+    async fn wait_for_joining_members(&self) {
+        loop {
+            let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
+            {
+                let view = self.cluster.get_view();
+                if view.get_orphans().len() < self.shard_count as usize
+                    || view.get_members().all(|member| member.is_accepting())
+                {
+                    return;
+                }
+            }
+            change.await;
         }
     }
 
@@ -105,8 +126,9 @@ impl Node {
             let view = self.cluster.get_view();
             let transitions = self.ownership.transitions.lock();
             let due_orphans = view.get_orphans().iter().filter(|&(shard, since)| {
-                let rank =
-                    self.runtime.get_elapsed_time(*since).div_duration_f32(CLAIM_DELAY_PER_RANK);
+                let Some(start_time) = self.ownership.first_sweep_time.get() else { return false };
+                let delay = self.runtime.get_elapsed_time(*since.max(start_time));
+                let rank = delay.div_duration_f32(CLAIM_DELAY_PER_RANK);
                 !transitions.contains(shard)
                     && view.is_within_rank(self.incarnation, shard.0.into(), rank as usize)
             });

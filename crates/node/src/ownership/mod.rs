@@ -5,8 +5,8 @@ mod claims;
 mod moves;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_format::ShardId;
@@ -24,6 +24,8 @@ pub(crate) struct Ownership {
     /// For each shard that this node has agreed to take, when it agreed.
     reservations: Mutex<VecDeque<Duration>>,
     prefetch_lock: tokio::sync::Mutex<()>,
+    /// Before this time, the node claims only the shards that a request needs.
+    first_sweep_time: OnceLock<Duration>,
     has_known_all_owners: AtomicBool,
 }
 
