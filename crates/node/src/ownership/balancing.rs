@@ -127,14 +127,14 @@ impl Node {
     }
 
     /// Moves as many of `shards` as `peer` takes.
-    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, mut shards: Vec<Arc<Shard>>) {
-        // Otherwise a peer that takes only some would get the least busy.
-        shards.sort_by_cached_key(|_| self.runtime.generate_random_u64());
+    async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: Vec<Arc<Shard>>) {
         let offer = PeerRequest::OfferShards(shards.len() as u32);
         let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
         if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-            let accepted = shards.into_iter().take(count as usize);
-            let moves = accepted.map(|shard| (shard, Some(peer.clone())));
+            // A peer that takes only some gets an even sample of their loads, the busiest included.
+            let count = shards.len().min(count as usize);
+            let accepted = (1..=count).map(|index| &shards[index * shards.len() / count - 1]);
+            let moves = accepted.map(|shard| (shard.clone(), Some(peer.clone())));
             self.move_shards(moves.collect::<Vec<_>>()).await;
         }
     }
