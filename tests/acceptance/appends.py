@@ -205,7 +205,7 @@ def check_list(operations: list[Operation], entries: list[str], report: Report) 
             is_prefix = final_lengths.get(last_id, 0) == length and (length > 0) == bool(last_id)
             report.check_condition("visibility", is_prefix, "not in the final list:", item)
         elif item.sent_to_old_owner and item.write_id not in final_lengths:
-            report.check_counts[promise] += 1  # No answer and no effect: the usual result.
+            report.unanswered_old_owner_count += 1  # No result and no effect, so nothing to check.
 
 
 def check_history(history: History, report: Report) -> None:

@@ -52,6 +52,7 @@ class FaultInjector:
             self.pause_isolated_node,
             self.cut_node_from_store,
             self.hold_store_requests,
+            self.hold_store_requests_of_isolated_node,
             self.cut_node_from_peers,
             self.cut_store,
             self.cut_store_and_kill_all,
@@ -189,6 +190,11 @@ class FaultInjector:
 
     def hold_store_requests(self) -> None:
         """The uploads of the old owner reach the store after the takeover."""
+        target = self.choose_target()
+        fault = self.cluster.inject_store_fault("hold", caller=target.node.name)
+        self.replace_running_node(target, fault)
+
+    def hold_store_requests_of_isolated_node(self) -> None:
         target = self.choose_target()
         fault = self.cluster.inject_store_fault("hold", caller=target.node.name)
         self.replace_running_node(target, self.isolate_node(target.node, fault))

@@ -85,6 +85,7 @@ PROMISES = {
 class Report:
     def __init__(self) -> None:
         self.check_counts: Counter[str] = Counter()
+        self.unanswered_old_owner_count = 0
         self.violations: defaultdict[str, list[str]] = defaultdict(list)
 
     def check_condition(self, promise: str, condition: object, *details: object) -> None:
@@ -103,5 +104,9 @@ class Report:
             print(f"{'FAIL' if failed else 'pass'}  {description} ({counts})")
             for violation in violations[:8]:
                 print(f"        {violation}")
+        print(
+            f"{self.unanswered_old_owner_count} requests to an old owner had no result and no "
+            "effect, and are not counted as checks"
+        )
         print(f"{len(PROMISES) - failed_count} passed, {failed_count} failed")
         return failed_count == 0
