@@ -17,6 +17,31 @@ No change was found to hide a product bug. The checker's rules have not changed 
 | `ef714da` | A test of six kinds of damaged object replaces the test of layers | Wider, but it dropped the assertion that an undamaged database on the same node still commits. The acceptance check damages all layers, so it does not cover that. The assertion that the client's error names the layer is now only in the acceptance check | A second, undamaged database in the layer test |
 | `763b8f0` | Old owners are also cut from their peers. A request to one counts as a fencing check even if it has no answer and no effect | The faults are stricter, and no violation is accepted. But the count of fencing checks no longer shows that an old owner answered or committed, and held store requests are no longer tested with reachable peers | Count those requests separately; run both variants |
 
+## What was restored
+
+All but one half of one item, without a change to the product. These changes were not reviewed by a second person.
+
+| Item | Now | Result |
+|---|---|---|
+| Clock jumps | Seeds without wall clock faults and read leases also draw monotonic jumps of 65 s to 37 hours. The guarantees state the condition on the clocks | 2,000 seeds pass, 76 of them with such a jump |
+| Key expiry | The scenario `key-expiry` reaches `IDEMPOTENCY_LIMIT`, repeats a key after 299 s with one wrong clock or a new owner, and requires expiry 300 s later | 24 seeds pass |
+| Request timeout | 1 s without a cache too. A running node's settings are immutable, and a restart would weaken the recovery check, so the simulated platform extends that one timer to 10 s for the check | The same 2,000 seeds |
+| Undamaged database | After each kind of damage to layers, a second database on the node and shard commits and is intact. The client's error must name a layer | Passes |
+| Old owners | Requests without a result or an effect have their own count. Store requests are held with and without reachable peers | Two runs pass, with 78 and 84 fencing checks, and 119 and 99 such requests |
+| Restart by the harness | Only if a store fault applied to that node after its process started. Each restart is printed with its cause | Four runs of 70 s pass, with 6 restarts |
+
+**Not restored:** the harness still accepts any cause after `cannot open the store`. A version that accepted
+only connection errors and timeouts failed:
+
+```sh
+flotilla-faults --seed 2 --rate 30 --databases 8 --faults kill,kill-all,store-outage --max-fault-duration 8s
+```
+
+`check_connection` makes 8 attempts whatever the error is, so a starting node exits after 2.8 s of status
+503 `SlowDown`, which is one form of the injected outage. All 6 restarts above had that cause. No data is at
+risk. The stricter rule needs either a node that retries status 5xx until a timeout, or a decision that
+this exit is correct.
+
 ## As strict, or stricter
 
 | Commit | Change | Verdict |

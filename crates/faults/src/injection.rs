@@ -10,7 +10,7 @@ use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Harness;
 
@@ -186,8 +186,14 @@ impl Injection<'_> {
         let (store, workload) = (self.harness.cluster.get_store(), &self.harness.workload);
         let is_outage = self.kind == FaultKind::StoreOutage;
         let mut ids = Vec::new();
-        for fault in faults {
-            ids.push(store.add_fault(fault).await?);
+        let record_faults = |end_time| {
+            for fault in &faults {
+                self.harness.record_store_fault(fault.caller.as_deref(), end_time);
+            }
+        };
+        record_faults(Instant::now() + self.duration);
+        for fault in &faults {
+            ids.push(store.add_fault(fault.clone()).await?);
         }
         if is_outage {
             workload.record_store_outage_start();
@@ -201,6 +207,7 @@ impl Injection<'_> {
             trigger_count += store.get_trigger_count(id).await?;
             store.remove_fault(id).await?;
         }
+        record_faults(Instant::now());
         Ok(trigger_count > 0)
     }
 
