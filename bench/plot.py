@@ -46,6 +46,7 @@ def mark_events(axes: Axes, report: Report) -> None:
             event["description"],
             (event["time_s"], 0.98),
             xycoords=("data", "axes fraction"),
+            annotation_clip=True,
             rotation=90,
             verticalalignment="top",
             fontsize="small",
