@@ -1,0 +1,64 @@
+# Takeover
+
+## Problem
+
+A dead node's 10,000 databases must commit again within 2 s. On 3 nodes, each survivor takes 170 shards and 1,000 active,
+cold databases, while it keeps serving its own. The first complete version took 5-8 s, and 18 s with databases of 1 MB.
+
+## Design
+
+- **One way to acquire a shard**: claim its manifest when it is released or its owner is sealed. A failure, a planned move,
+  a death in mid-takeover and a restart of the cluster all use it.
+- **Replay fetches no page.** A diff whose base is in a layer is kept as a diff, and applied on the first read.
+- **All orphans of a node are claimed together**, so that each segment index is read once and neighbouring sections merge
+  into one request.
+- **Requests wait on the node that received them**, and are repeated with a receipt, since no client retries.
+
+Detection is in [failure-detection.md](failure-detection.md), cold pages in [page-cache.md](page-cache.md), and the bound
+on replay in [checkpoints.md](checkpoints.md). [docs/takeover.md](../docs/takeover.md) has the current figures.
+
+## What was tried
+
+The runs are `flotilla-load takeover --local 3` in one 8-core VM, unless stated. The changes were measured in groups, so a
+figure belongs to one change only where it is a count of that change's own requests.
+
+The first guess was that sealing and replay would dominate. They took 0.9 s of the first 7.6 s. The rest was the first
+commits, and [page-cache.md](page-cache.md) has the two changes that brought the total to 2.7 and then 1.8 s.
+
+| Change | Evidence | Result |
+|---|---|---|
+| A forwarded request that bypasses the owner tells its receiver that the owner is sealed | Requests outran the seal's announcement, so the receiver claimed each shard by itself and read all segment indexes for each | 7,200 segment reads per takeover became 1,600 |
+| Sections up to 128 KB apart share a request (was 48 KB); 96 requests at once; sections are copied out of the response | Each request may open a connection, and each buffer is fresh memory | 1,500 reads became 850. No gain in time was visible: `fetch` was 100-230 ms before and 108-564 ms after, on a noisy VM. It is 50-100 ms on 32 cores |
+| The sealer writes segments of 1 MB (was 4 MB) | A transfer of 4 MB takes 40 ms | Saves 30 ms by the store's model; within the noise of `seal` |
+| Waiting requests resume 60 µs apart | One event woke about 3,000 requests at once | Bystander p99 was 64-104 ms before and 78 ms after a kill: no clear gain in a VM without idle cores. Kept because it overlaps with the claim and the first fetches |
+| Repeated requests share reads of their sender's node record | After a pause, every waiting request made one | Not measured by itself |
+| The generator spreads its probes over 400 ms, and does not wait for the killed process to end | 2,000 probes in one burst delayed the bystanders, and the wait made probes up to 0.6 s late | A change to the measurement, which still counts from the fault |
+
+### Planned moves
+
+| Version | Longest commit in a rolling restart | Commit p99 meanwhile |
+|---|---|---|
+| The target starts cold | 1,467 ms | 290 ms |
+| The target fetches the source's cached blocks of active databases before the stop; read-ahead by queue length | 228 ms | 33 ms |
+| Disk writes behind the read | 146 ms | 31 ms |
+| Five later runs | 98-175 ms | 23-37 ms |
+
+The second snapshot before the stop is needed because warming can take 2 s, and all changes of that time would otherwise be
+uploaded during the pause. A drain takes 4-7 s.
+
+Giving a returning node the least busy shards left it idle, and the next victim had up to twice its share of the active
+databases. An even sample of all load levels fixed that (1,800-2,100 of 6,000), and was then replaced by a choice in
+proportion to the load.
+
+## What is left
+
+- **Bystanders.** The best p99 during a takeover was 20.2 ms. Every run shared its cores among the nodes, the store and the
+  generator, so it is not known how much of the excess is the node's own.
+- **A pause costs more than a cut from the store**, although it is detected sooner: on 8 cores, 2.75 against 2.27 s, with
+  three times the bystander p99. All waiting requests then have an unknown outcome and are repeated. It was not profiled.
+- **The 1 s after a kill on 10 nodes.** Detection takes 0.35 s in which the survivors do nothing. They could read manifests,
+  segment indexes and sections as soon as they suspect a node, since all but the last segment exist already. That would hide
+  most of `claim`, `fetch` and `replay`, about 0.27 s, at the cost of wasted reads after a false suspicion.
+- **Shards wait for the slowest of their claim**, usually one with an import or a hot database. `replay` reached 0.3-0.45 s
+  in several 10-node takeovers. Serving each shard as soon as it is loaded would overlap that with the others' first commits.
+- **The 1 MB run** moves 2 GB to commit about 64 MB of pages. See the option of single pages in page-cache.md.
