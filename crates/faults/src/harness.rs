@@ -16,6 +16,9 @@ use crate::load::Load;
 /// Above the default request timeout of a node, so that the node's answer arrives first.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
 const START_ERROR_PREFIX: &str = "error: cannot open the store";
+/// Start errors that no outage explains: they accuse the store's semantics or its content.
+const PERMANENT_START_ERRORS: [&str; 5] =
+    ["conditional writes", "ranged read", "no object", "is missing", "is unreadable"];
 
 /// A cluster, and a workload whose every request is recorded.
 pub struct Harness {
@@ -151,7 +154,8 @@ impl Harness {
         let Err(error) = node.check_process() else { return Ok(false) };
         let log = node.read_log();
         let last_line = log.lines().last().unwrap_or_default();
-        ensure!(last_line.starts_with(START_ERROR_PREFIX), "{error}: {last_line}");
+        let is_permanent = PERMANENT_START_ERRORS.iter().any(|cause| last_line.contains(cause));
+        ensure!(last_line.starts_with(START_ERROR_PREFIX) && !is_permanent, "{error}: {last_line}");
         ensure!(
             self.has_store_fault_since_start(node),
             "{error} without a store fault: {last_line}"
