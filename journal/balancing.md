@@ -23,7 +23,7 @@ back, and is the old rule when the taker is not less loaded.
 Two simulator scenarios check it, each on 40 seeds:
 
 - `joining-node`: a restarted node has 60-140% of its share of the active databases after 10 s.
-- `busy-databases`: four busy databases on one of four nodes end on four nodes within 60 s, after 3.6 load
+- `busy-databases`: four busy databases on one of four nodes end on four nodes within 60 s, after 3.4 load
   moves on average (3 is the minimum), and no shard moves in the next 60 s.
 
 ## What 40 machines showed
@@ -36,6 +36,8 @@ has the runs.
   starts at zero.
 - **Too many moves at once.** 16 concurrent moves are 5% of a node with 341 shards, and 63% of a node with
   25. A node now gives, and accepts from offers, an eighth of its shards at once, and at least 4.
+  That broke `joining-node` on every seed, since a taker accepted the least busy part of each group. A
+  random part failed 4 of 40 seeds, and an even sample none. The second 40-node run preceded this repair.
 - **Drains overfilled the emptiest node.** A drain chose all targets at its start, while offers and other
   drains filled the same node, which reached 42 shards and throttled writes. Each target is now chosen when
   its move starts.

@@ -41,9 +41,7 @@ def main() -> None:
         start_s, end_s = group[0]["time_s"], group[-1]["time_s"] + report["bucket_s"]
         start = datetime.fromtimestamp(report["start_unix_ms"] / 1000 + start_s, UTC)
         longest_ms = max(bucket["surviving_commit_max_ms"] for bucket in group)
-        failure_count = sum(
-            bucket["commit"][field] for bucket in group for field in FAILURE_FIELDS
-        )
+        failure_count = sum(bucket["commit"][field] for bucket in group for field in FAILURE_FIELDS)
         print(
             f"{start:%H:%M:%S}{start_s:17.1f}{end_s - start_s:12.1f}"
             f"{longest_ms:21.0f}{failure_count:16}"

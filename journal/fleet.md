@@ -1,0 +1,74 @@
+# The fleet
+
+The system had run only with a few nodes on one machine. `docs/fleet.md` has the machines and the final
+figures. There was time for two 40-node fault runs, so the changes between them were measured together,
+not one by one.
+
+## Forty processes on one machine
+
+All joined within 6 s and had 25-27 shards each, with 218 descriptors and 300 MB on the one inspected. Three
+logged once that they could not reach most peers, at a load average above 100, and nobody was fenced.
+Creating databases ran at 700 a second on the saturated machine, so it was stopped at 56,000 and left to
+the separate machines. This step found nothing that they did not.
+
+## A mistake in the rig
+
+The first 10-node run had p99 82 ms, and 24% of store responses were late. The store's prefix was named
+`cluster`, which the test store takes for a key class, so it placed every key by hash and forwarded most log
+writes. With another prefix, 1-3% were late.
+
+## What broke at 40 nodes
+
+| Symptom | Cause | Change | Afterwards |
+|---|---|---|---|
+| During the set-up, two nodes made 4,500 and 7,000 hedges (others: about 400), sent twice the bytes, and had log uploads of over 5 s | On a saturated link every request is overdue, and each hedge saturates it more | At most 32 small operations and 8 MiB of large ones are hedged at once | Set-up 54 s to 33 s, together with a back-off for upload hedges |
+| Sealing one node took 0.5-2.5 s, and up to three more nodes repeated it for 4.5 s | About 700 slots were read at once and hedged. After 700 ms the other watchers took the sealer for dead and did the same, from the same store process | 96 slots at once; wait up to 3 s more for a sealer that answers pings; segment period 2 s to 1 s | 0.3-0.6 s, one sealer; 1.3 s once |
+| Fetching inherited segments took up to 1.7 s | All of a node's segments were in one store process, behind one tunnel, which no real store does | The test store places segments by hash. Latency is unchanged, and uploads now take a second hop | No clear gain: 0.01-2.5 s, with more data and among overlapping faults |
+| Commits waited over 10 s in a rolling restart, and nodes were overloaded after a cold start | See [Balancing](balancing.md) | Four changes there | A cold start gives 19-35 shards each, instead of 174 or more on one node. The restart, now 3.7 s apart instead of 5 s, was no better |
+
+Halving the segment period added 0.0003 writes per commit, because segments were already split by size.
+
+The first fault run's final check reported about 50 violations for each generator, and more when repeated.
+All 800 that were inspected were `STATEMENT_TIMEOUT`: the check scans the largest databases first, 1,920 at
+once. So that run is verified only for 99.7% of its databases. The nodes now get a longer timeout for the
+check, and the generator prints each violation at once. The second run's first pass then met the limit on
+SQL memory instead, and its second pass was clean. The check should retry both errors.
+
+## What did not improve
+
+| Longest commit | First run, from 55 GB stored | Second run, from 185 GB |
+|---|---|---|
+| Kill | 8.4 s | 5.3 s |
+| Pause | 5.9 s | 8.9 s |
+| Cut from the store | 5.8 s | 6.6 s |
+| Cut from the peers | 5.4 s | 6.4 s |
+| Power loss | Over 10 s | Over 10 s |
+| 13 killed | Over 10 s | Over 10 s |
+
+A faster seal was not enough. After the power loss the seal took 0.3 s, and then one successor answered so
+slowly for over 10 s that most peers tried relays to it. The likely cause is that cold pages, prefetches and
+the inherited log fill a successor's link, in front of its own log uploads. That is not confirmed. The next
+steps would be a limit on a node's fetched bytes in flight that follows its log latency, and spreading
+orphans evenly instead of by rendezvous hashing, which gives some nodes three of 25 shards and most none or
+one. With 13 dead, one watcher still sealed up to three logs at once.
+
+The rolling restarts were badly designed: they started on a timer, not after the previous node had left.
+Fewer moves at once made drains longer (14-41 s instead of 6-12 s), so up to 11 nodes were out. Drains do
+not pass the taker's limit on concurrent moves, so several can fill one new node at once. That is the likely
+reason why one reported itself unhealthy and was fenced 7 s after joining. Drains should use offers.
+
+Steady p99 at 40 nodes was 105 ms in a 60 s run before these changes and 144 ms in 600 s after them. The
+longer run uploads 4.2 bytes per payload byte instead of 3.2, as layers are merged, and forwards segments.
+
+## Pacing bulk uploads
+
+Guess: segments and packs go out in bursts of megabytes, and log uploads queue behind them in the tunnel.
+
+- A segment period of 250 ms made p99 worse (33 to 44 ms on 3 nodes), but that run also had cold caches.
+- With different rates on different nodes of one 40-node run, the median share of log uploads over 30 ms was
+  12% unpaced, 7% at 100 MB/s and 3% at 50 MB/s, in an 8 s sample. But the two nodes that then throttled
+  writes for a minute were both at 50 MB/s.
+- On 3 nodes, alternately, p99 was 34 and 31 ms unpaced, and 28 ms twice at 100 MB/s.
+
+It is `--bulk-upload-rate`, and off by default: the gain is modest, needs a slow link, and the right rate
+depends on the load.
