@@ -60,3 +60,21 @@ busy loop, 290 µs at 15,000/s and 600 µs at 1,500/s. The cost is cold caches a
 The first before/after run built both commits into one target directory. Cargo saw unchanged modification times
 and reused the first binary, so it compared a binary with itself. The build time of 0.6 s gave it away. Its six
 runs serve as the first measurement above, and as the noise level: the first run on a fresh guest is always worst.
+
+## Against the baseline
+
+Three alternating runs each on 32 cores, with the commands of `docs/performance.md`; latencies in ms. The generator lagged by
+1.1-2.1 ms at p99 in all of the baseline's 3-node runs, against 0.35-0.5 ms in the others, so part of the difference may be the
+machine: on a quieter one, the code just before the baseline had 15.1.
+
+| | `baseline` (`ee51c25`) | `ce3342e` |
+|---|---|---|
+| 3 nodes: commit p99 | 17.47, 18.50, 17.22 | 15.23, 14.27, 14.37 |
+| 3 nodes: p99 / floor | 1.46, 1.55, 1.60 | 1.46, 1.38, 1.38 |
+| 3 nodes: p99.9 | 23.0, 22.3, 23.2 | 19.2, 16.1, 18.05 |
+| 3 nodes: writes per commit; peak memory | 0.232; 1.3 GB | 0.241; 1.1 GB |
+| 15,000/s: commit p99 | 23.8, 22.3, 27.3 | 23.8, 15.0, 25.0 |
+
+The result at 15,000/s has two modes, and is unexplained. Earlier runs with 3,000 databases had 15.5-16.6 ms in five of six. These
+have 10,000, and start with the set-up's data still in the backlog. Reads were slow in the same runs, so the suspect is the
+foreground or log thread, not a write lock. The next step is a 100 ms time series and a scheduler trace of a slow run.

@@ -62,3 +62,10 @@ proportion to the load.
 - **Shards wait for the slowest of their claim**, usually one with an import or a hot database. `replay` reached 0.3-0.45 s
   in several 10-node takeovers. Serving each shard as soon as it is loaded would overlap that with the others' first commits.
 - **The 1 MB run** moves 2 GB to commit about 64 MB of pages. See the option of single pages in page-cache.md.
+
+## Ten nodes without other load
+
+The earlier 10-node runs shared the machine with builds: the worst of five took 2.13 s after a kill, 2.34 s after a pause
+and 6.02 s after a cut from the store. On `ce3342e`, with that work stopped, they took 0.93, 1.50 and 1.43 s, and no commit
+through a survivor failed. The seal and hedging changes of `fleet.md` came in between, so the gain cannot be split. A 3-node
+repetition was cut off by its own time limit before it printed results.

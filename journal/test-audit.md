@@ -59,3 +59,7 @@ this exit is correct.
 | `988bf52`, `ef714da` | A higher descriptor limit; at least 4 concurrent tests, not 2 | No assertion or timeout changed |
 
 The other commits to these directories add tests, rename or refactor.
+
+The harness now also fails a run if a starting node's error accuses the store's semantics or content (`ce3342e`). It still restarts
+a node that exits after a few seconds of injected 503s. This change, and the load's move to the next node after a refused
+connection, have had no second review.
