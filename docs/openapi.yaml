@@ -20,7 +20,16 @@ paths:
     get:
       operationId: listDatabases
       tags: [Admin]
-      summary: List all databases, sorted by name
+      summary: List databases, sorted by name
+      parameters:
+        - name: limit
+          in: query
+          description: The maximum number of databases. Without it, all are returned
+          schema: { type: integer, minimum: 1 }
+        - name: after
+          in: query
+          description: Return only databases with a greater name
+          schema: { type: string }
       responses:
         "200":
           description: The databases
@@ -28,9 +37,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [namespaces]
+                required: [namespaces, next]
                 properties:
                   namespaces: { type: array, items: { $ref: "#/components/schemas/Namespace" } }
+                  next:
+                    type: [string, "null"]
+                    description: The value of `after` for the next page, or null on the last page
         default: &error { $ref: "#/components/responses/Error" }
   /v1/namespaces/{name}:
     parameters: &name [{ $ref: "#/components/parameters/Name" }]

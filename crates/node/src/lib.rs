@@ -15,4 +15,5 @@ mod routing;
 pub use api::*;
 pub use bootstrap::{StartError, open_cluster};
 pub use config::NodeConfig;
+pub use listing::{DatabasePage, ListQuery};
 pub use node::{Node, NodeServices};

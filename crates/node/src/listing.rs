@@ -1,14 +1,16 @@
-//! Lists all databases by asking every member for those of its shards.
+//! Lists databases by asking every member for those of its shards.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::ShardId;
+use flotilla_format::{DatabaseName, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
 use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
 
 use crate::errors::report_unavailability;
 use crate::execution::describe_database;
@@ -17,56 +19,117 @@ use crate::{DatabaseInfo, Node, NodeError};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// What a member lists beyond twice its share of a page, so that short pages are rare.
+const SURPLUS_DATABASE_COUNT: usize = 32;
 
-type Listing = BTreeMap<ShardId, Vec<DatabaseInfo>>;
+/// Selects databases in the order of their names.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    pub after: Option<DatabaseName>,
+    pub limit: Option<NonZeroU32>,
+}
 
-impl Node {
-    /// Returns all databases of the cluster, sorted by name.
-    pub async fn list_databases(self: &Arc<Self>) -> Result<Vec<DatabaseInfo>, NodeError> {
-        let listing =
-            self.runtime.run_until_dropped(Pool::Background, self.clone().list_all_shards());
-        let listing = self.runtime.run_with_timeout(self.config.request_timeout, listing);
-        let databases = self.runtime.run_until_cancelled(listing).await.flatten();
-        databases.ok_or_else(|| report_unavailability("some shards have no reachable owner"))
+pub struct DatabasePage {
+    pub databases: Vec<DatabaseInfo>,
+    /// `ListQuery::after` of the next page, unless this is the last one.
+    pub next: Option<DatabaseName>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Listing {
+    shards: BTreeMap<ShardId, Vec<DatabaseInfo>>,
+    /// Databases with a greater name may be missing from `shards`.
+    last_name: Option<DatabaseName>,
+}
+
+impl Listing {
+    fn merge_listing(&mut self, other: Self) {
+        self.shards.extend(other.shards);
+        self.last_name = self.last_name.take().into_iter().chain(other.last_name).min();
     }
 
-    async fn list_all_shards(self: Arc<Self>) -> Vec<DatabaseInfo> {
-        let mut listing = Listing::new();
+    /// Keeps the first `max_count` databases that are not beyond `last_name`.
+    fn truncate_databases(&mut self, max_count: usize) {
+        let mut names: Vec<_> = self.shards.values().flatten().map(|info| &info.name).collect();
+        if names.len() > max_count {
+            let last_kept = (*names.select_nth_unstable(max_count - 1).1).clone();
+            self.last_name = self.last_name.take().into_iter().chain([last_kept]).min();
+        }
+        if let Some(last_name) = &self.last_name {
+            self.shards.values_mut().for_each(|infos| infos.retain(|info| info.name <= *last_name));
+        }
+    }
+}
+
+impl ListQuery {
+    fn get_max_count(&self) -> usize {
+        self.limit.unwrap_or(NonZeroU32::MAX).get() as usize
+    }
+}
+
+impl Node {
+    /// Returns databases of the whole cluster. A page may be shorter than the limit.
+    pub async fn list_databases(
+        self: &Arc<Self>,
+        query: ListQuery,
+    ) -> Result<DatabasePage, NodeError> {
+        let listing =
+            self.runtime.run_until_dropped(Pool::Background, self.clone().list_all_shards(query));
+        let listing = self.runtime.run_with_timeout(self.config.request_timeout, listing);
+        let page = self.runtime.run_until_cancelled(listing).await.flatten();
+        page.ok_or_else(|| report_unavailability("some shards have no reachable owner"))
+    }
+
+    async fn list_all_shards(self: Arc<Self>, query: ListQuery) -> DatabasePage {
+        let request = PeerRequest::ListDatabases(query.clone());
+        let mut listing = Listing::default();
         loop {
             let peers = self.cluster.get_peers();
             let calls = peers.iter().map(|peer| async {
-                let call = self.cluster.call::<()>(peer, &PeerRequest::ListDatabases, Bytes::new());
+                let call = self.cluster.call::<()>(peer, &request, Bytes::new());
                 let (_, body) = self.runtime.run_with_timeout(MEMBER_TIMEOUT, call).await?.ok()?;
                 postcard::from_bytes::<Listing>(&body).ok()
             });
-            let (own_listing, peer_listings) = join(self.list_own_shards(), join_all(calls)).await;
-            listing.extend(peer_listings.into_iter().flatten().chain([own_listing]).flatten());
-            if listing.len() == self.shard_count as usize {
-                let mut databases: Vec<_> = listing.into_values().flatten().collect();
+            let (own_listing, peer_listings) =
+                join(self.list_own_shards(&query), join_all(calls)).await;
+            for member_listing in peer_listings.into_iter().flatten().chain([own_listing]) {
+                listing.merge_listing(member_listing);
+            }
+            if listing.shards.len() == self.shard_count as usize {
+                listing.truncate_databases(query.get_max_count());
+                let mut databases: Vec<_> = listing.shards.into_values().flatten().collect();
                 databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-                return databases;
+                return DatabasePage { databases, next: listing.last_name };
             }
             self.runtime.sleep(RETRY_DELAY).await;
         }
     }
 
-    pub(crate) async fn encode_own_listing(self: &Arc<Self>) -> Bytes {
+    pub(crate) async fn encode_own_listing(self: &Arc<Self>, query: ListQuery) -> Bytes {
         let node = self.clone();
-        let encoding =
-            async move { postcard::to_vec(&node.list_own_shards().await).unwrap_or_default() };
+        let encoding = async move {
+            postcard::to_vec(&node.list_own_shards(&query).await).unwrap_or_default()
+        };
         self.runtime.run_until_dropped(Pool::Background, encoding).await.into()
     }
 
-    async fn list_own_shards(&self) -> Listing {
+    async fn list_own_shards(&self, query: &ListQuery) -> Listing {
         let (log, owner) = (&self.context.log, &self.config.peer_address);
         let ticket = log.begin_read();
         let list_shard = |shard: Arc<Shard>| {
             let databases = shard.list_databases().into_iter();
-            let infos =
-                databases.map(|(name, view)| describe_database(name, owner, &view)).collect();
+            let infos = databases
+                .filter(|(name, _)| Some(name) > query.after.as_ref())
+                .map(|(name, view)| describe_database(name, owner, &view))
+                .collect();
             shard.is_serving().then_some((shard.id, infos))
         };
-        let listing = self.shards.get_all().into_iter().filter_map(list_shard).collect();
+        let shards = self.shards.get_all().into_iter().filter_map(list_shard).collect();
+        let mut listing = Listing { shards, last_name: None };
+        // Names hash evenly to shards, so a member has a proportional share of any range of names.
+        let share_count = query.get_max_count() * listing.shards.len() / self.shard_count as usize;
+        listing.truncate_databases(2 * share_count + SURPLUS_DATABASE_COUNT);
         join(log.wait_until_durable(log.get_last_lsn()), log.confirm_read(ticket)).await;
         listing
     }

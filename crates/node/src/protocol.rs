@@ -9,7 +9,7 @@ use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
 use serde::{Deserialize, Serialize};
 
-use crate::{Credential, Node, NodeError, Operation, Reply};
+use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
@@ -20,7 +20,7 @@ pub(crate) enum PeerRequest {
     /// Asks the node to claim a released shard. The reply is the shard's route.
     ClaimShard(ShardId),
     /// The reply's body is a `Listing`.
-    ListDatabases,
+    ListDatabases(ListQuery),
     /// The sender no longer waits for the forwarded request with this id, and will not repeat it.
     Abandon(ShardId, u64),
     /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
@@ -98,6 +98,8 @@ async fn dispatch_request(
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())
         }
-        PeerRequest::ListDatabases => encode_reply(&(), node.encode_own_listing().await),
+        PeerRequest::ListDatabases(query) => {
+            encode_reply(&(), node.encode_own_listing(query).await)
+        }
     }
 }

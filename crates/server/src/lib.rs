@@ -12,6 +12,7 @@ mod exporter;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod limits;
+pub mod responses;
 mod routes;
 mod selection;
 mod state;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use flotilla_server::responses::Status;
 use serde_json::{Value, json};
 
 use super::api::{ApiArguments, ApiClient, ConnectError};
@@ -20,20 +20,6 @@ pub struct DrainArguments {
 
     #[command(flatten)]
     api: ApiArguments,
-}
-
-#[derive(Deserialize, Serialize)]
-struct Status {
-    incarnation: String,
-    shard_count: u32,
-    members: Vec<Member>,
-}
-
-#[derive(Deserialize, Serialize)]
-struct Member {
-    incarnation: String,
-    peer_address: String,
-    shard_count: u32,
 }
 
 pub async fn print_status(api: &ApiArguments) -> Result<()> {

@@ -5,8 +5,8 @@ use std::io::{self, IsTerminal};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
+use flotilla_server::responses::{Namespace, NamespaceList};
 use reqwest::Method;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::api::{ApiArguments, ApiClient};
@@ -14,6 +14,8 @@ use super::export::{ExportArguments, export_from_cluster};
 use super::import::{ImportArguments, import_database};
 use super::output::{format_columns, format_size, format_time, print_result, start_spinner};
 use super::run_until_signal;
+
+const LIST_PAGE_SIZE: u32 = 10_000;
 
 #[derive(clap::Subcommand)]
 pub enum DatabaseCommand {
@@ -44,29 +46,10 @@ pub enum DatabaseCommand {
     Fork { source: DatabaseName, target: DatabaseName },
 }
 
-/// A database as the admin API describes it.
-#[derive(Deserialize, Serialize)]
-pub struct Database {
-    name: DatabaseName,
-    id: String,
-    owner: String,
-    created_at_ms: u64,
-    last_commit_at_ms: u64,
-    size_bytes: u64,
-    max_size_bytes: u64,
-    commit_count: u64,
-    written_bytes: u64,
-}
-
-#[derive(Deserialize, Serialize)]
-struct DatabaseList {
-    namespaces: Vec<Database>,
-}
-
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
     let client = &ApiClient::new(api)?;
-    let print_created = |database: Database| {
-        print_result(api.json, &database, |Database { name, size_bytes, .. }| {
+    let print_created = |database: Namespace| {
+        print_result(api.json, &database, |Namespace { name, size_bytes, .. }| {
             let url = client.get_url(&format!("db/{name}/"));
             format!("Created {name} ({}) at {url}", format_size(*size_bytes))
         })
@@ -79,7 +62,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
             )
         }
         DatabaseCommand::List => {
-            print_result(api.json, &client.get_json("v1/namespaces").await?, format_list)
+            print_result(api.json, &list_databases(client).await?, format_list)
         }
         DatabaseCommand::Show { name } => {
             let database = client.get_json(&format!("v1/namespaces/{name}")).await?;
@@ -110,9 +93,23 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
     }
 }
 
+async fn list_databases(client: &ApiClient) -> Result<NamespaceList> {
+    let mut list = NamespaceList::default();
+    loop {
+        let request = client.build_request(Method::GET, "v1/namespaces");
+        let request = request.query(&[("limit", LIST_PAGE_SIZE)]).query(&[("after", &list.next)]);
+        let page: NamespaceList = client.fetch_json(request).await?;
+        list.namespaces.extend(page.namespaces);
+        list.next = page.next;
+        if list.next.is_none() {
+            return Ok(list);
+        }
+    }
+}
+
 async fn confirm_deletion(client: &ApiClient, name: &DatabaseName) -> Result<()> {
     ensure!(io::stdin().is_terminal(), "pass --yes to delete {name} without a confirmation");
-    let database: Database = client.get_json(&format!("v1/namespaces/{name}")).await?;
+    let database: Namespace = client.get_json(&format!("v1/namespaces/{name}")).await?;
     eprint!("Delete {name} ({}) permanently? [y/N] ", format_size(database.size_bytes));
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
@@ -120,7 +117,7 @@ async fn confirm_deletion(client: &ApiClient, name: &DatabaseName) -> Result<()>
     Ok(())
 }
 
-fn format_list(list: &DatabaseList) -> String {
+fn format_list(list: &NamespaceList) -> String {
     let header = ["NAME", "SIZE", "COMMITS", "LAST COMMIT", "OWNER"].map(String::from);
     let rows = list.namespaces.iter().map(|database| {
         [
@@ -134,7 +131,7 @@ fn format_list(list: &DatabaseList) -> String {
     format_columns(std::iter::once(header).chain(rows))
 }
 
-fn format_details(client: &ApiClient, database: &Database) -> String {
+fn format_details(client: &ApiClient, database: &Namespace) -> String {
     format_columns([
         ["Name", database.name.as_str()],
         ["URL", &client.get_url(&format!("db/{}/", database.name))],

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
+use flotilla_server::responses::Namespace;
 use flotilla_transfer::LocalInput;
 use indicatif::ProgressBar;
 use reqwest::{Body, Method};
@@ -16,7 +17,6 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::api::ApiClient;
-use super::database::Database;
 use super::output::{start_progress, start_spinner};
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -59,7 +59,7 @@ fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
     Ok((Box::new(input), Some(length)))
 }
 
-pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> Result<Database> {
+pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> Result<Namespace> {
     let ImportArguments { name, file, max_size, checkpointed } = arguments;
     let input_context = format!("cannot read {}", file.display());
     let (input, length) =

@@ -2,11 +2,10 @@
 
 use anyhow::Result;
 use flotilla_format::DatabaseName;
-use serde::{Deserialize, Serialize};
+use flotilla_server::responses::{IssuedToken, Namespace};
 use serde_json::json;
 
 use super::api::{ApiArguments, ApiClient};
-use super::database::Database;
 use super::output::print_result;
 
 #[derive(clap::Subcommand)]
@@ -25,11 +24,6 @@ pub enum TokenCommand {
     Revoke { name: DatabaseName },
 }
 
-#[derive(Deserialize, Serialize)]
-struct IssuedToken {
-    token: String,
-}
-
 pub async fn run_token_command(command: TokenCommand, api: &ApiArguments) -> Result<()> {
     let client = ApiClient::new(api)?;
     match command {
@@ -44,7 +38,7 @@ pub async fn run_token_command(command: TokenCommand, api: &ApiArguments) -> Res
         }
         TokenCommand::Revoke { name } => {
             let path = format!("v1/namespaces/{name}/tokens/revoke");
-            let database: Database = client.post_json(&path, &json!({})).await?;
+            let database: Namespace = client.post_json(&path, &json!({})).await?;
             print_result(api.json, &database, |_| format!("Revoked all tokens of {name}"))
         }
     }

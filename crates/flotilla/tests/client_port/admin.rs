@@ -1,3 +1,5 @@
+use flotilla_format::{DatabaseName, ShardId};
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::{check_error, configure_cluster, start_cluster};
@@ -29,6 +31,42 @@ async fn databases_are_created_configured_listed_and_deleted() {
     for method in ["GET", "DELETE"] {
         let response = client.send_request(method, "/v1/namespaces/a-1_b", &[], "").await.unwrap();
         check_error(&response, 404, "DATABASE_NOT_FOUND");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_list_each_database_once_even_if_one_member_has_most_of_them() {
+    let (cluster, client) = start_cluster(configure_cluster(4)).await;
+    cluster.wait_until_balanced().await.unwrap();
+    let shard_count = client.get_status().await.unwrap()["shard_count"].as_u64().unwrap() as u32;
+    let is_in_first_shard =
+        |name: &String| name.parse::<DatabaseName>().unwrap().get_shard(shard_count) == ShardId(0);
+    let clustered_names =
+        (0..).map(|index| format!("b{index}")).filter(is_in_first_shard).take(200);
+    let mut expected: Vec<_> =
+        clustered_names.chain((0..60).map(|index| format!("c{index}"))).collect();
+    try_join_all(expected.iter().map(|name| client.create_database(name))).await.unwrap();
+    expected.push("app".to_owned());
+    expected.sort();
+
+    for (limit, expects_short_page) in [(7, false), (100, true), (1000, false)] {
+        let (mut names, mut after, mut has_short_page) = (Vec::new(), String::new(), false);
+        loop {
+            let page =
+                client.get_json(&format!("/v1/namespaces?limit={limit}{after}")).await.unwrap();
+            let databases = page["namespaces"].as_array().unwrap();
+            assert!(databases.len() <= limit);
+            names.extend(databases.iter().map(|database| database["name"].clone()));
+            let Some(next) = page["next"].as_str() else { break };
+            has_short_page |= databases.len() < limit;
+            after = format!("&after={next}");
+        }
+        assert_eq!(names, expected, "limit {limit}");
+        assert_eq!(has_short_page, expects_short_page, "limit {limit}");
+    }
+    for query in ["limit=0", "after=App", "offset=1"] {
+        let path = format!("/v1/namespaces?{query}");
+        check_error(&client.send_request("GET", &path, &[], "").await.unwrap(), 400, "BAD_REQUEST");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The admin API, in which a database is called a namespace, as in sqld.
+//! The admin API.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -11,14 +11,15 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
-use flotilla_node::{DatabaseInfo, Operation, Reply};
-use serde::{Deserialize, Serialize};
+use flotilla_node::{DatabaseInfo, ListQuery, Operation, Reply};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::extract::{Admin, NamePath};
+use super::extract::{Admin, NamePath, QueryOptions};
 use crate::auth::Access;
 use crate::body::read_json_body;
 use crate::error::ApiError;
+use crate::responses::{IssuedToken, Namespace, NamespaceList, Status};
 use crate::state::ServerState;
 
 type SharedState = State<Arc<ServerState>>;
@@ -34,36 +35,6 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .route("/v1/namespaces/{name}/tokens/revoke", post(revoke_tokens))
         .route("/v1/status", get(get_cluster_status))
         .route("/v1/drain", post(request_drain))
-}
-
-/// The JSON form of a `DatabaseInfo`.
-#[derive(Serialize)]
-pub struct Namespace {
-    name: DatabaseName,
-    id: String,
-    owner: String,
-    created_at_ms: u64,
-    last_commit_at_ms: u64,
-    size_bytes: u64,
-    max_size_bytes: u64,
-    commit_count: u64,
-    written_bytes: u64,
-}
-
-impl From<DatabaseInfo> for Namespace {
-    fn from(info: DatabaseInfo) -> Self {
-        Self {
-            name: info.name,
-            id: info.id.to_string(),
-            owner: info.owner,
-            created_at_ms: info.created_at_ms,
-            last_commit_at_ms: info.last_commit_at_ms,
-            size_bytes: info.size_bytes,
-            max_size_bytes: info.max_size_bytes,
-            commit_count: info.commit_count,
-            written_bytes: info.written_bytes,
-        }
-    }
 }
 
 /// Unknown fields are refused: to ignore sqld's `dump_url` or `block_writes` would mislead.
@@ -98,18 +69,14 @@ async fn fetch_info(
     }
 }
 
-async fn list_databases(_: Admin, State(state): SharedState) -> Result<Response, ApiError> {
-    #[derive(Serialize)]
-    struct NamespaceList {
-        namespaces: Vec<Namespace>,
-    }
-
-    let databases = state.node.list_databases().await?;
-    // The list of a large cluster has about 100 MB of JSON.
-    let serialize = move || {
-        let namespaces = databases.into_iter().map(Namespace::from).collect();
-        Json(NamespaceList { namespaces }).into_response()
-    };
+async fn list_databases(
+    _: Admin,
+    State(state): SharedState,
+    QueryOptions(query): QueryOptions<ListQuery>,
+) -> Result<Response, ApiError> {
+    let page = state.node.list_databases(query).await?;
+    // Without a limit, the list of a large cluster has about 100 MB of JSON.
+    let serialize = move || Json(NamespaceList::from(page)).into_response();
     Ok(state.runtime.run_blocking(serialize).await)
 }
 
@@ -156,13 +123,13 @@ async fn create_token(
     State(state): SharedState,
     NamePath(database): NamePath,
     body: Body,
-) -> Result<Json<Value>, ApiError> {
+) -> Result<Json<IssuedToken>, ApiError> {
     let settings: TokenSettings = read_json_body(body).await?;
     let lifetime = settings.expires_in_seconds.map(|count| Duration::from_secs(count.get().into()));
     let info = fetch_info(&state, database, Operation::Describe).await?;
     let unix_time = state.runtime.get_unix_time();
     let token = state.config.authenticator.issue_token(&info, settings.access, unix_time, lifetime);
-    Ok(Json(json!({ "token": token })))
+    Ok(Json(IssuedToken { token }))
 }
 
 async fn revoke_tokens(
@@ -174,21 +141,8 @@ async fn revoke_tokens(
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
 
-async fn get_cluster_status(_: Admin, State(state): SharedState) -> Json<Value> {
-    let status = state.node.get_status();
-    // Incarnations are hexadecimal text, as in logs and keys. JavaScript would round a 64-bit number.
-    let members = status.members.iter().map(|member| {
-        json!({
-            "incarnation": member.incarnation.to_string(),
-            "peer_address": member.peer_address,
-            "shard_count": member.shard_count,
-        })
-    });
-    Json(json!({
-        "incarnation": status.incarnation.to_string(),
-        "shard_count": status.shard_count,
-        "members": members.collect::<Vec<_>>(),
-    }))
+async fn get_cluster_status(_: Admin, State(state): SharedState) -> Json<Status> {
+    Json(state.node.get_status().into())
 }
 
 async fn request_drain(_: Admin, State(state): SharedState) -> Json<Value> {

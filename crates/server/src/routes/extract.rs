@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::{FromRequestParts, Path};
+use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use flotilla_format::DatabaseName;
 use serde::de::DeserializeOwned;
@@ -36,6 +36,20 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for NamePat
         match Path::from_request_parts(parts, state).await {
             Ok(Path(names)) => Ok(Self(names)),
             Err(rejection) => Err(ApiError::new(400, "NAME_INVALID", rejection.body_text())),
+        }
+    }
+}
+
+/// The parameters in the query string.
+pub struct QueryOptions<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for QueryOptions<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        match Query::try_from_uri(&parts.uri) {
+            Ok(Query(options)) => Ok(Self(options)),
+            Err(rejection) => Err(ApiError::from_invalid_request(rejection.body_text())),
         }
     }
 }

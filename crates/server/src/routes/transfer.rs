@@ -4,8 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
@@ -15,10 +14,10 @@ use flotilla_transfer::{ExportFormat, ImportOptions};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 
-use super::admin::Namespace;
-use super::extract::{Admin, NamePath};
+use super::extract::{Admin, NamePath, QueryOptions};
 use crate::auth::get_bearer_token;
 use crate::error::ApiError;
+use crate::responses::Namespace;
 use crate::state::ServerState;
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
@@ -40,21 +39,13 @@ struct ExportOptions {
 #[serde(deny_unknown_fields)]
 struct ForkOptions {}
 
-fn parse_options<T>(query: Result<Query<T>, QueryRejection>) -> Result<T, ApiError> {
-    match query {
-        Ok(Query(options)) => Ok(options),
-        Err(rejection) => Err(ApiError::from_invalid_request(rejection.body_text())),
-    }
-}
-
 async fn import_database(
     _: Admin,
     State(state): State<Arc<ServerState>>,
     NamePath(database): NamePath,
-    query: Result<Query<ImportOptions>, QueryRejection>,
+    QueryOptions(options): QueryOptions<ImportOptions>,
     body: Body,
 ) -> Result<Json<Namespace>, ApiError> {
-    let options = parse_options(query)?;
     let input = body.into_data_stream().map_err(io::Error::other).boxed();
     let import =
         state.config.transfers.import_database(state.node.clone(), database, options, input);
@@ -65,10 +56,9 @@ async fn export_database(
     State(state): State<Arc<ServerState>>,
     NamePath(database): NamePath,
     headers: HeaderMap,
-    query: Result<Query<ExportOptions>, QueryRejection>,
+    QueryOptions(ExportOptions { format }): QueryOptions<ExportOptions>,
 ) -> Result<Response, ApiError> {
     let credential = state.authenticate(get_bearer_token(&headers), &database)?;
-    let format = parse_options(query)?.format;
     let (content_type, file_name) = match format {
         ExportFormat::Sqlite => ("application/vnd.sqlite3", format!("{database}.db")),
         ExportFormat::Sql => ("application/sql", format!("{database}.sql")),
@@ -89,9 +79,8 @@ async fn fork_database(
     _: Admin,
     State(state): State<Arc<ServerState>>,
     NamePath((source, target)): NamePath<(DatabaseName, DatabaseName)>,
-    query: Result<Query<ForkOptions>, QueryRejection>,
+    _: QueryOptions<ForkOptions>,
 ) -> Result<Json<Namespace>, ApiError> {
-    parse_options(query)?;
     let fork = state.config.transfers.fork_database(state.node.clone(), source, target);
     Ok(Json(fork.await?.into()))
 }

@@ -1,0 +1,82 @@
+//! The response bodies of the admin API, in which a database is called a namespace, as in sqld.
+
+use flotilla_format::DatabaseName;
+use flotilla_node::{ClusterStatus, DatabaseInfo, DatabasePage};
+use serde::{Deserialize, Serialize};
+
+#[derive(Deserialize, Serialize)]
+pub struct Namespace {
+    pub name: DatabaseName,
+    pub id: String,
+    pub owner: String,
+    pub created_at_ms: u64,
+    pub last_commit_at_ms: u64,
+    pub size_bytes: u64,
+    pub max_size_bytes: u64,
+    pub commit_count: u64,
+    pub written_bytes: u64,
+}
+
+impl From<DatabaseInfo> for Namespace {
+    fn from(info: DatabaseInfo) -> Self {
+        Self {
+            name: info.name,
+            id: info.id.to_string(),
+            owner: info.owner,
+            created_at_ms: info.created_at_ms,
+            last_commit_at_ms: info.last_commit_at_ms,
+            size_bytes: info.size_bytes,
+            max_size_bytes: info.max_size_bytes,
+            commit_count: info.commit_count,
+            written_bytes: info.written_bytes,
+        }
+    }
+}
+
+#[derive(Default, Deserialize, Serialize)]
+pub struct NamespaceList {
+    pub namespaces: Vec<Namespace>,
+    /// The parameter `after` of the next page, unless this is the last one.
+    pub next: Option<DatabaseName>,
+}
+
+impl From<DatabasePage> for NamespaceList {
+    fn from(DatabasePage { databases, next }: DatabasePage) -> Self {
+        Self { namespaces: databases.into_iter().map(Namespace::from).collect(), next }
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct IssuedToken {
+    pub token: String,
+}
+
+/// Incarnations are hexadecimal text, as in logs and keys. JavaScript would round a 64-bit number.
+#[derive(Deserialize, Serialize)]
+pub struct Status {
+    pub incarnation: String,
+    pub shard_count: u32,
+    pub members: Vec<Member>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Member {
+    pub incarnation: String,
+    pub peer_address: String,
+    pub shard_count: u32,
+}
+
+impl From<ClusterStatus> for Status {
+    fn from(status: ClusterStatus) -> Self {
+        let members = status.members.into_iter().map(|member| Member {
+            incarnation: member.incarnation.to_string(),
+            peer_address: member.peer_address,
+            shard_count: member.shard_count,
+        });
+        Self {
+            incarnation: status.incarnation.to_string(),
+            shard_count: status.shard_count,
+            members: members.collect(),
+        }
+    }
+}
