@@ -1,6 +1,7 @@
 //! Reads a cluster's data from the bucket alone, without a node and without writing.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key, format_node_key};
@@ -32,7 +33,8 @@ pub struct BucketReader {
     pub shard_count: u32,
     store: Store,
     page_store: Arc<PageStore>,
-    logs: Mutex<BTreeMap<IncarnationId, Arc<OwnerLog>>>,
+    /// An error is final, because nothing that an unchanged node record needs is deleted.
+    logs: Mutex<BTreeMap<IncarnationId, Result<Arc<OwnerLog>, ObjectError>>>,
 }
 
 impl BucketReader {
@@ -49,10 +51,8 @@ impl BucketReader {
         shard: ShardId,
     ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
         for _ in 1..MAX_ATTEMPT_COUNT {
-            match self.try_read_shard(shard).await {
-                Ok(Some(databases)) => return Ok(databases),
-                Ok(None) => {}
-                Err(_) => self.logs.lock().await.clear(),
+            if let Ok(Some(databases)) = self.try_read_shard(shard).await {
+                return Ok(databases);
             }
         }
         let key = format_manifest_key(shard);
@@ -72,35 +72,55 @@ impl BucketReader {
     ) -> Result<Option<BTreeMap<DatabaseName, DatabaseView>>, PageError> {
         let key = format_manifest_key(shard);
         let mut manifest = self.store.read_value::<Manifest>(&key).await?.value;
-        let mut entries = Vec::new();
+        let (mut entries, mut used_log) = (Vec::new(), None);
         if let Some(owner) = manifest.owner {
-            let log = self.read_log(owner).await?;
+            let log = used_log.insert(self.get_log(owner).await?);
             inherit_sections(&mut manifest, log.sections.get(&shard));
             entries.extend(log.unsealed_entries.iter().filter(|e| e.shard == shard).cloned());
             if self.store.read_value::<Manifest>(&key).await?.value.version != manifest.version {
                 return Ok(None);
             }
         }
+        let result = self.load_databases(shard, &manifest, entries).await;
+        if let (Err(_), Some(used_log)) = (&result, used_log) {
+            // The log may be stale. The read of another shard may have replaced it already.
+            let mut logs = self.logs.lock().await;
+            logs.retain(|_, log| !log.as_ref().is_ok_and(|log| Arc::ptr_eq(log, &used_log)));
+        }
+        result.map(Some)
+    }
+
+    async fn load_databases(
+        &self,
+        shard: ShardId,
+        manifest: &Manifest,
+        mut entries: Vec<LogEntry>,
+    ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
         let sections = FetchedSections::fetch(&self.store, manifest.inherited.clone()).await;
         entries.extend(sections.decode()?);
         let packs = PackSet::new(shard, self.page_store.clone());
-        let contents = ShardContents::load(&self.store, &packs, &manifest, entries).await?;
+        let contents = ShardContents::load(&self.store, &packs, manifest, entries).await?;
         let databases = contents.databases.into_iter();
-        Ok(Some(databases.map(|(name, database)| (name, database.get_view())).collect()))
+        Ok(databases.map(|(name, database)| (name, database.get_view())).collect())
     }
 
-    async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
-        let mut logs = self.logs.lock().await;
+    async fn get_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
+        match self.logs.lock().await.entry(owner) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(self.read_log(owner).await.map(Arc::new)).clone(),
+        }
+    }
+
+    async fn read_log(&self, owner: IncarnationId) -> Result<OwnerLog, ObjectError> {
         let key = format_node_key(owner);
-        while !logs.contains_key(&owner) {
+        loop {
             let record = self.store.read_value::<NodeRecord>(&key).await?.value;
             let log = self.try_read_log(owner, record.clone()).await;
             // A change of the record lets its owner delete slots, which would look like the log's end.
             if self.store.read_value::<NodeRecord>(&key).await?.value == record {
-                logs.insert(owner, Arc::new(log?));
+                return log;
             }
         }
-        Ok(logs[&owner].clone())
     }
 
     async fn try_read_log(

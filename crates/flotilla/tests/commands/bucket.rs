@@ -1,5 +1,5 @@
 use flotilla_testkit::STORE_PREFIX;
-use flotilla_teststore::{Damage, RequestKind};
+use flotilla_teststore::{Damage, KeyClass, RequestKind};
 
 use crate::fixture::{load_fixture, write_objects};
 use crate::harness::{Harness, STORE_CALLER, format_items_sql, query_file};
@@ -78,4 +78,20 @@ async fn verify_reports_each_deleted_or_damaged_object() {
         }
     }
     harness.run_command("verify --store STORE").await.expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_reads_a_damaged_log_once_and_not_for_each_shard() {
+    let (harness, objects) = load_fixture(flotilla_format::FORMAT_VERSION).await;
+    let (store, bucket) = (harness.cluster.get_store(), harness.get_bucket());
+    for key in objects.keys().filter(|key| key.starts_with("segments/")) {
+        store.delete_object(&bucket, &format!("{STORE_PREFIX}/{key}")).await.unwrap();
+    }
+    harness.run_command("verify --store STORE").await.expect_failure(4, "the bucket is damaged");
+    let counters = store.get_counters().await.unwrap();
+    let reads =
+        counters.sum_requests(|row| row.kind == RequestKind::Get && row.class == KeyClass::Nodes);
+    let record_count = objects.keys().filter(|key| key.starts_with("nodes/")).count() as u64;
+    // Four reads of each record, and their hedges.
+    assert!(reads.request_count <= 12 * record_count, "{reads:?} for {record_count} records");
 }
