@@ -16,12 +16,12 @@ pub struct MemoryStore(Mutex<BTreeMap<String, Bytes>>);
 impl MemoryStore {
     pub fn create_backends(objects: impl IntoIterator<Item = (String, Bytes)>) -> StoreBackends {
         let store = Arc::new(Self(Mutex::new(objects.into_iter().collect())));
-        StoreBackends { foreground: store.clone(), log: store.clone(), background: store }
+        StoreBackends { log: store.clone(), background: store }
     }
 }
 
 fn compute_version(bytes: &Bytes) -> ObjectVersion {
-    ObjectVersion { e_tag: Some(xxh3_64(bytes).to_string()), generation: None }
+    ObjectVersion { e_tag: Some(xxh3_64(bytes).to_string()) }
 }
 
 #[async_trait]

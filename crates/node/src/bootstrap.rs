@@ -1,18 +1,14 @@
 //! Opens a cluster's prefix, and initializes an empty one.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
 use flotilla_format::{ClusterRecord, Manifest, ShardId};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{ObjectError, Store, StoreBackends, StoreError, check_store_semantics};
+use flotilla_store::{ObjectError, Store, StoreBackends, check_store};
 use futures::future::try_join_all;
 
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
-const CONNECT_ATTEMPT_COUNT: u32 = 8;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 const MANIFESTS_PER_STEP: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
@@ -39,30 +35,10 @@ pub async fn open_cluster(
     }
     let store = Store::new(runtime.clone(), backends, Pool::Background);
     let opening = async move {
-        check_connection(&store).await?;
-        let runtime = store.get_runtime();
-        let probe = runtime.run_with_timeout(PROBE_TIMEOUT, check_store_semantics(&store)).await;
-        let timeout = || Err(format!("no write succeeded within {PROBE_TIMEOUT:?}"));
-        probe.unwrap_or_else(timeout).map_err(StartError)?;
+        check_store(&store).await.map_err(StartError)?;
         read_or_initialize(&store, shard_count).await
     };
     runtime.run_until_dropped(Pool::Background, opening).await
-}
-
-/// Other store operations retry forever, which would hide a wrong endpoint, key or bucket.
-async fn check_connection(store: &Store) -> Result<(), StartError> {
-    let runtime = store.get_runtime();
-    let mut cause = String::new();
-    for attempt in 0..CONNECT_ATTEMPT_COUNT {
-        runtime.sleep(Duration::from_millis(100) * attempt).await;
-        let read = store.get_backend().get(CLUSTER_KEY, None);
-        cause = match runtime.run_with_timeout(CONNECT_TIMEOUT, read).await {
-            Some(Ok(_) | Err(StoreError::NotFound)) => return Ok(()),
-            Some(Err(error)) => error.to_string(),
-            None => format!("the endpoint did not answer within {CONNECT_TIMEOUT:?}"),
-        };
-    }
-    Err(StartError(cause))
 }
 
 async fn read_cluster(store: &Store) -> Result<Option<ClusterRecord>, ObjectError> {

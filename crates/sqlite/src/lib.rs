@@ -1,7 +1,7 @@
 //! SQLite connections on snapshots of pages, confined to one database and one memory account.
 //!
-//! This crate holds all unsafe code of the project. Linking it installs its allocator in SQLite
-//! before `main`; plain `rusqlite` connections of the same process keep working, unmetered.
+//! Linking this crate installs its allocator in SQLite before `main`. Plain `rusqlite` connections of
+//! the same process keep working, unmetered.
 
 #[allow(unsafe_code)]
 mod allocator;

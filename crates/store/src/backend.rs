@@ -5,10 +5,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 /// Identifies one content of a key. Opaque; equal bytes may have equal versions.
+///
+/// Two versions must be equal whenever `If-Match` treats them so. That excludes S3's version id, which
+/// a bucket with suspended versioning omits from a PUT's response and reports as `null` in a GET's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ObjectVersion {
     pub e_tag: Option<String>,
-    pub generation: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +43,9 @@ pub enum StoreError {
     /// The outcome is unknown: a write may have taken effect, or may take effect later.
     #[error("the store request failed: {0}")]
     Failed(String),
+    /// Like `Failed`, with a cause that suggests a wrong endpoint, bucket, region or credentials.
+    #[error("the store request failed: {0}")]
+    Misconfigured(String),
 }
 
 /// Sends single requests, without retries. Keys are relative to the cluster's prefix.
@@ -63,10 +68,9 @@ pub trait StoreBackend: Send + Sync + 'static {
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
 }
 
-/// One backend, with its own connections, for each `Pool`. A backend is called from its pool only.
+/// A backend with its own connections for each `Pool` that sends requests. Only that pool calls it.
 #[derive(Clone)]
 pub struct StoreBackends {
-    pub foreground: Arc<dyn StoreBackend>,
     pub log: Arc<dyn StoreBackend>,
     pub background: Arc<dyn StoreBackend>,
 }

@@ -98,7 +98,7 @@ impl Drop for OverdueMarker<'_> {
 impl Store {
     pub fn new(runtime: Runtime, backends: &StoreBackends, pool: Pool) -> Self {
         let backend = match pool {
-            Pool::Foreground => &backends.foreground,
+            Pool::Foreground => panic!("pool must be Log or Background, not Foreground"),
             Pool::Log => &backends.log,
             Pool::Background => &backends.background,
         };

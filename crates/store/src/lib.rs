@@ -14,5 +14,5 @@ pub use backend::{
 pub use client::{PutOutcome, Store, try_put_if};
 use latency::LatencyTracker;
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
-pub use probe::check_store_semantics;
+pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};

@@ -1,21 +1,87 @@
-//! The start-up check that a store has the semantics on which fencing depends.
+//! The start-up check that a store is usable, and has the semantics on which fencing depends.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 
-use crate::{PutCondition, PutOutcome, Store};
+use crate::{PutCondition, PutOutcome, Store, StoreError};
 
+const PROBE_PREFIX: &str = "probes/";
 const RACING_WRITER_COUNT: u8 = 8;
+/// How long each step waits for a store that is overloaded or does not answer.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(400);
+/// A store that is starting or restarting briefly refuses connections, as a wrong endpoint does.
+const MAX_MISCONFIGURED_COUNT: u32 = 8;
+const ATTEMPTS_PER_WARNING: u32 = 16;
 
 /// Returns a description of the first defect found.
-pub async fn check_store_semantics(store: &Store) -> Result<(), String> {
-    let key = format!("probes/{:016x}", store.get_runtime().generate_random_u64());
-    let result = check_key(store, &key).await;
-    store.delete(vec![key]).await;
+pub async fn check_store(store: &Store) -> Result<(), String> {
+    let runtime = store.get_runtime();
+    let generate_key = || format!("{PROBE_PREFIX}{:016x}", runtime.generate_random_u64());
+    check_access(store, generate_key()).await?;
+    let key = generate_key();
+    let probe = async {
+        let result = check_semantics(store, &key).await;
+        store.delete(vec![key.clone()]).await;
+        result
+    };
+    let result = runtime.run_with_timeout(OUTAGE_TIMEOUT, probe).await;
     result
+        .ok_or_else(|| format!("conditional writes did not complete within {OUTAGE_TIMEOUT:?}"))?
 }
 
-async fn check_key(store: &Store, key: &str) -> Result<(), String> {
+/// Sends each kind of request. `Store` retries forever, which would hide a missing permission.
+async fn check_access(store: &Store, key: String) -> Result<(), String> {
+    let (backend, keys) = (store.get_backend(), [key]);
+    let key = &keys[0];
+    let put = |condition| backend.put(key, Bytes::from_static(b"probe"), condition);
+    wait_for_answer(store, "GET", || backend.get(key, None)).await?;
+    let version = wait_for_answer(store, "PUT", || put(PutCondition::Absent)).await?;
+    // There is no version if an attempt was applied and lost its response.
+    if let Some(version) = version {
+        wait_for_answer(store, "PUT", || put(PutCondition::Matches(version.clone()))).await?;
+    }
+    wait_for_answer(store, "DELETE", || backend.delete(&keys)).await?;
+    wait_for_answer(store, "LIST", || backend.list(PROBE_PREFIX)).await.map(drop)
+}
+
+/// Repeats a request until the store handles it. `None` is a missing key or a rejected condition.
+async fn wait_for_answer<T, F: Future<Output = Result<T, StoreError>>>(
+    store: &Store,
+    operation: &str,
+    send_request: impl Fn() -> F,
+) -> Result<Option<T>, String> {
+    let runtime = store.get_runtime();
+    let start_time = runtime.get_monotonic_time();
+    let (mut attempt_count, mut misconfigured_count) = (0, 0);
+    loop {
+        let error = match runtime.run_with_timeout(ATTEMPT_TIMEOUT, send_request()).await {
+            Some(Ok(output)) => return Ok(Some(output)),
+            Some(Err(StoreError::NotFound | StoreError::Rejected)) => return Ok(None),
+            Some(Err(error)) => error,
+            None => StoreError::Failed(format!(
+                "the endpoint did not answer within {ATTEMPT_TIMEOUT:?}"
+            )),
+        };
+        let is_misconfigured = matches!(error, StoreError::Misconfigured(_));
+        misconfigured_count = if is_misconfigured { misconfigured_count + 1 } else { 0 };
+        if misconfigured_count == MAX_MISCONFIGURED_COUNT
+            || runtime.get_elapsed_time(start_time) >= OUTAGE_TIMEOUT
+        {
+            return Err(format!("{operation}: {error}"));
+        }
+        attempt_count += 1;
+        if !is_misconfigured && attempt_count % ATTEMPTS_PER_WARNING == 1 {
+            tracing::warn!(operation, attempt_count, %error, "waiting for the store");
+        }
+        runtime.sleep_with_jitter(RETRY_DELAY).await;
+    }
+}
+
+async fn check_semantics(store: &Store, key: &str) -> Result<(), String> {
     let mut condition = PutCondition::Absent;
     for (round, header) in [(0, "If-None-Match"), (1, "If-Match")] {
         let put_bytes =

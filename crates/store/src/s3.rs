@@ -26,7 +26,8 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// S3 closes connections that are idle for 5 s or more, which would fail the next request.
 pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_IDLE_CONNECTION_COUNT: usize = 256;
-const EXPRESS_BUCKET_SUFFIX: &str = "--x-s3";
+/// Of a directory bucket, and of an access point for one.
+const EXPRESS_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
 
 #[derive(Clone)]
 pub struct S3Settings {
@@ -76,11 +77,7 @@ pub fn create_s3_backends(
                 builder.clone().build().map_err(|error| S3SettingsError(error.to_string()))?;
             Ok(Arc::new(S3Backend { client, prefix: prefix.clone() }))
         };
-    Ok(StoreBackends {
-        foreground: create_backend(&builder)?,
-        log: create_backend(&builder)?,
-        background: create_backend(&bulk_builder)?,
-    })
+    Ok(StoreBackends { log: create_backend(&builder)?, background: create_backend(&bulk_builder)? })
 }
 
 /// Returns the bucket, and the prefix, which is empty or ends in `/`.
@@ -114,14 +111,22 @@ fn configure_client(
         }
         builder = builder.with_region(region);
     }
+    let is_express = EXPRESS_SUFFIXES.iter().any(|suffix| bucket.ends_with(suffix));
     let mut uses_http = false;
     if let Some(endpoint) = &settings.endpoint {
         let endpoint = parse_endpoint(endpoint)?;
+        // With an endpoint the bucket goes in the path, but S3 Express accepts it only in the host.
+        if is_express && endpoint.domain().is_some_and(|host| host.ends_with(".amazonaws.com")) {
+            return Err(S3SettingsError(format!(
+                "the endpoint of the S3 Express bucket {bucket} follows from its name and region: \
+                 unset AWS_ENDPOINT_URL"
+            )));
+        }
         uses_http = endpoint.scheme() == "http";
         builder = builder.with_endpoint(endpoint);
     } else {
         // Express sessions are always requested from AWS, so they do not apply to other endpoints.
-        builder = builder.with_s3_express(bucket.ends_with(EXPRESS_BUCKET_SUFFIX));
+        builder = builder.with_s3_express(is_express);
     }
     // The HTTP client sets TCP_NODELAY, and uses HTTP/1, with a connection for each request in flight.
     let options = ClientOptions::new()
@@ -196,13 +201,13 @@ impl StoreBackend for S3Backend {
         let mode = match condition {
             PutCondition::None => PutMode::Overwrite,
             PutCondition::Absent => PutMode::Create,
-            PutCondition::Matches(ObjectVersion { e_tag, generation }) => {
-                PutMode::Update(UpdateVersion { e_tag, version: generation })
+            PutCondition::Matches(ObjectVersion { e_tag }) => {
+                PutMode::Update(UpdateVersion { e_tag, version: None })
             }
         };
         let is_conditional = mode != PutMode::Overwrite;
         match self.client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await {
-            Ok(result) => Ok(ObjectVersion { e_tag: result.e_tag, generation: result.version }),
+            Ok(result) => Ok(ObjectVersion { e_tag: result.e_tag }),
             Err(error) if is_conditional && is_rejection(&error) => Err(StoreError::Rejected),
             Err(error) => Err(describe_failure(error)),
         }
@@ -214,15 +219,11 @@ impl StoreBackend for S3Backend {
             Ok(result) => result,
             Err(error) if is_missing_key(&error) => return Err(StoreError::NotFound),
             Err(error) if get_status(&error) == Some(416) => {
-                let version = ObjectVersion { e_tag: None, generation: None };
-                return Ok(StoredObject { bytes: Bytes::new(), version });
+                return Ok(StoredObject { bytes: Bytes::new(), version: ObjectVersion::default() });
             }
             Err(error) => return Err(describe_failure(error)),
         };
-        let version = ObjectVersion {
-            e_tag: result.meta.e_tag.clone(),
-            generation: result.meta.version.clone(),
-        };
+        let version = ObjectVersion { e_tag: result.meta.e_tag.clone() };
         Ok(StoredObject { bytes: result.bytes().await.map_err(describe_failure)?, version })
     }
 
@@ -263,7 +264,11 @@ fn is_missing_key(error: &object_store::Error) -> bool {
 fn describe_failure(error: object_store::Error) -> StoreError {
     let Some(status) = find_request_error(&error).and_then(RetryError::status) else {
         let root_cause = list_causes(&error).last().map(ToString::to_string).unwrap_or_default();
-        return StoreError::Failed(format!("{error}: {root_cause}"));
+        let message = format!("{error}: {root_cause}");
+        return match is_interrupted_exchange(&error) {
+            true => StoreError::Failed(message),
+            false => StoreError::Misconfigured(message),
+        };
     };
     let code = get_error_code(&error);
     let advice = match (status.as_u16(), code) {
@@ -280,7 +285,20 @@ fn describe_failure(error: object_store::Error) -> StoreError {
         .flatten()
         .map(|detail| format!(": {detail:.200}"))
         .collect();
-    StoreError::Failed(format!("status {status}{details}{advice}"))
+    let message = format!("status {status}{details}{advice}");
+    match (status.as_u16(), code) {
+        (408 | 409 | 429 | 500 | 502.., _) | (_, Some("RequestTimeout")) => {
+            StoreError::Failed(message)
+        }
+        _ => StoreError::Misconfigured(message),
+    }
+}
+
+/// Returns whether an established connection broke or timed out.
+fn is_interrupted_exchange(error: &object_store::Error) -> bool {
+    let transport_error =
+        list_causes(error).find_map(|cause| cause.downcast_ref::<reqwest::Error>());
+    transport_error.is_some_and(|error| !error.is_connect())
 }
 
 fn get_error_code(error: &object_store::Error) -> Option<&str> {

@@ -1,10 +1,12 @@
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::Router;
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::get;
 use bytes::Bytes;
 use flotilla_store::{
     ObjectVersion, PutCondition, S3Credentials, S3Settings, StoreBackend, StoreError,
-    create_s3_backends,
+    create_s3_backends, try_put_if,
 };
 use flotilla_teststore::{Fault, FaultEffect, LatencyProfile, TestStore, TestStoreArgs};
 use futures::{StreamExt, stream};
@@ -27,7 +29,7 @@ fn create_settings(endpoint: &str) -> S3Settings {
 }
 
 fn create_backend(store_url: &str, endpoint: &str) -> Arc<dyn StoreBackend> {
-    create_s3_backends(store_url, &create_settings(endpoint)).unwrap().foreground
+    create_s3_backends(store_url, &create_settings(endpoint)).unwrap().background
 }
 
 async fn start_store() -> (TestStore, Arc<dyn StoreBackend>) {
@@ -37,18 +39,22 @@ async fn start_store() -> (TestStore, Arc<dyn StoreBackend>) {
     (store, backend)
 }
 
-/// Returns the endpoint of a server that gives the same response to every request.
-async fn start_mock(status: StatusCode, body: String) -> String {
+/// Returns the server's endpoint.
+async fn serve_router(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let router = axum::Router::new().fallback(async move |_: Bytes| (status, body));
     tokio::spawn(axum::serve(listener, router).into_future());
     endpoint
 }
 
-async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str) {
+/// Returns the endpoint of a server that gives the same response to every request.
+async fn start_mock(status: StatusCode, body: String) -> String {
+    serve_router(Router::new().fallback(async move |_: Bytes| (status, body))).await
+}
+
+async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_transient: bool) {
     let backend = create_backend("s3://bucket", endpoint);
-    let version = ObjectVersion { e_tag: Some("\"1\"".into()), generation: None };
+    let version = ObjectVersion { e_tag: Some("\"1\"".into()) };
     let errors = [
         backend.get("key", None).await.unwrap_err(),
         backend.list("log/").await.unwrap_err(),
@@ -58,7 +64,10 @@ async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str) {
         backend.put("key", CONTENT, PutCondition::Matches(version)).await.unwrap_err(),
     ];
     for error in errors {
-        let StoreError::Failed(cause) = error else { panic!("expected Failed, got {error:?}") };
+        let cause = match (error, is_transient) {
+            (StoreError::Failed(cause), true) | (StoreError::Misconfigured(cause), false) => cause,
+            (error, _) => panic!("is_transient is {is_transient}, but got {error:?}"),
+        };
         assert!(cause.contains(expected_cause) && !cause.contains("secret"), "{cause}");
     }
 }
@@ -128,26 +137,44 @@ async fn write_with_an_unknown_outcome_is_not_retried() {
 }
 
 #[tokio::test]
+async fn conflict_on_a_bucket_with_suspended_versioning_leaves_the_outcome_unknown() {
+    const E_TAG: (&str, &str) = ("etag", "\"1\"");
+    let read = async || ([E_TAG, ("x-amz-version-id", "null")], CONTENT);
+    let write = async |headers: HeaderMap, _: Bytes| match headers.contains_key("if-match") {
+        true => (StatusCode::CONFLICT, [E_TAG]),
+        false => (StatusCode::OK, [E_TAG]),
+    };
+    let endpoint = serve_router(Router::new().route("/bucket/key", get(read).put(write))).await;
+    let backend = create_backend("s3://bucket", &endpoint);
+    let version = backend.put("key", CONTENT, PutCondition::Absent).await.unwrap();
+    let result = try_put_if(&*backend, "key", "next".into(), PutCondition::Matches(version)).await;
+    assert!(matches!(result, Err(StoreError::Rejected)));
+}
+
+#[tokio::test]
 async fn failures_name_their_cause_without_secrets() {
     for (status, code, expected_cause) in [
         (StatusCode::NOT_FOUND, "NoSuchBucket", "the bucket does not exist"),
         (StatusCode::FORBIDDEN, "SignatureDoesNotMatch", "check the credentials"),
+        (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect", "region"),
+        (StatusCode::NOT_IMPLEMENTED, "NotImplemented", "NotImplemented: text"),
         (StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "SlowDown: text"),
     ] {
         let body = format!(
             "<Error><Code>{code}</Code><Message>text</Message>\
              <CanonicalRequest>x-amz-security-token:{SESSION_TOKEN}</CanonicalRequest></Error>"
         );
-        assert_all_requests_fail(&start_mock(status, body).await, expected_cause).await;
+        let endpoint = start_mock(status, body).await;
+        assert_all_requests_fail(&endpoint, expected_cause, code == "SlowDown").await;
     }
     let web_server = start_mock(StatusCode::NOT_FOUND, "<html>Not found</html>".into()).await;
-    assert_all_requests_fail(&web_server, "check that the endpoint is an S3 service").await;
+    assert_all_requests_fail(&web_server, "check that the endpoint is an S3 service", false).await;
 
     // A bound socket that does not listen refuses connections, and reserves its port.
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
-    assert_all_requests_fail(&endpoint, "Connection refused").await;
+    assert_all_requests_fail(&endpoint, "Connection refused", false).await;
 }
 
 #[test]
@@ -158,6 +185,7 @@ fn invalid_settings_are_rejected() {
         ("s3:///prefix", valid_endpoint, "BUCKET must"),
         ("s3://a?b/prefix", valid_endpoint, "BUCKET must"),
         ("s3://bucket/a/../b", valid_endpoint, "\"..\""),
+        ("s3://a--use1-az4--x-s3", "https://s3.us-east-1.amazonaws.com", "unset AWS_ENDPOINT_URL"),
         ("s3://bucket", "localhost:1", "endpoint"),
         ("s3://bucket", "http://user:secret@127.0.0.1:1", "endpoint"),
     ] {

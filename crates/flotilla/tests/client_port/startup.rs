@@ -2,8 +2,10 @@
 
 use std::net::TcpListener;
 
+use axum::http::{Method, StatusCode};
 use flotilla_format::{ClusterRecord, FORMAT_VERSION, StoredFormat};
 use flotilla_testkit::{ADMIN_TOKEN, Cluster, WAIT_TIMEOUT};
+use flotilla_teststore::{Fault, FaultEffect};
 use tokio::process::Command;
 
 use crate::{BINARY, configure_cluster};
@@ -92,12 +94,16 @@ async fn newer_format_is_refused_and_left_unchanged() {
     assert_eq!(cluster.get_store().list_keys("bucket", "").await.unwrap(), ["prefix/cluster"]);
 }
 
-/// Starts an S3 server that answers every request with the error `code`, and returns its URL.
-async fn start_refusing_store(status: u16, code: &'static str) -> String {
+/// Starts an S3 server that answers `refused_method` with the error `code`, and has no objects.
+/// Returns its URL.
+async fn start_refusing_store(refused_method: Method, status: u16, code: &'static str) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let status = axum::http::StatusCode::from_u16(status).unwrap();
-    let refuse = async move || (status, format!("<Error><Code>{code}</Code></Error>"));
+    let refuse = async move |method: Method, _body: String| {
+        let (status, code) =
+            if method == refused_method { (status, code) } else { (404, "NoSuchKey") };
+        (StatusCode::from_u16(status).unwrap(), format!("<Error><Code>{code}</Code></Error>"))
+    };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse)).into_future());
     url
 }
@@ -110,12 +116,32 @@ async fn store_errors_name_the_endpoint_and_the_cause() {
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let cases = [
         (format!("http://{}", socket.local_addr().unwrap()), "Connection refused"),
-        (start_refusing_store(403, "InvalidAccessKeyId").await, "InvalidAccessKeyId"),
-        (start_refusing_store(404, "NoSuchBucket").await, "NoSuchBucket"),
+        (start_refusing_store(Method::GET, 403, "InvalidAccessKeyId").await, "InvalidAccessKeyId"),
+        (start_refusing_store(Method::GET, 404, "NoSuchBucket").await, "NoSuchBucket"),
+        (start_refusing_store(Method::POST, 403, "AccessDenied").await, "DELETE: "),
+        (start_refusing_store(Method::PUT, 403, "AccessDenied").await, "AccessDenied"),
     ];
     let check_case = async |(endpoint, cause): (String, &str)| {
         let error = run_failing_node(&cluster, &[("AWS_ENDPOINT_URL", &endpoint)]).await;
         assert!(error.contains(&endpoint) && error.contains(cause), "{error}");
     };
     futures::future::join_all(cases.map(check_case)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_waits_for_a_store_that_is_overloaded_or_drops_requests() {
+    // Twice the attempts after which a node gives up on a wrong setting.
+    const FAILED_REQUEST_COUNT: u64 = 16;
+    let start_during_outage = async |effect| {
+        let cluster = Cluster::start_store(configure_cluster(0)).await?;
+        let fault = Fault::new(effect).with_max_count(FAILED_REQUEST_COUNT);
+        let id = cluster.get_store().add_fault(fault).await?;
+        let node = cluster.add_node().await?;
+        node.wait_until_healthy().await?;
+        assert_eq!(cluster.get_store().get_trigger_count(id).await?, FAILED_REQUEST_COUNT);
+        assert!(node.read_log().contains("waiting for the store"), "{}", node.read_log());
+        anyhow::Ok(())
+    };
+    let effects = [FaultEffect::SlowDown, FaultEffect::InternalError, FaultEffect::Refuse];
+    futures::future::try_join_all(effects.map(start_during_outage)).await.unwrap();
 }

@@ -59,7 +59,7 @@ pub async fn write_objects(
     harness: &Harness,
     objects: impl IntoIterator<Item = (&String, &Bytes)>,
 ) {
-    let backend = connect_bucket(harness).foreground;
+    let backend = connect_bucket(harness).background;
     let writes =
         objects.into_iter().map(|(key, bytes)| backend.put(key, bytes.clone(), PutCondition::None));
     futures::future::try_join_all(writes).await.unwrap();
@@ -135,7 +135,7 @@ async fn write_fixture() {
     assert!(!path.exists(), "{} exists; delete it only if it was never released", path.display());
     let config = ClusterConfig::new_small(BINARY, 1).with_node_flag("--shard-count", "4");
     let harness = Harness::new(Cluster::start(config).await.unwrap());
-    let (cluster, backend) = (&harness.cluster, connect_bucket(&harness).foreground);
+    let (cluster, backend) = (&harness.cluster, connect_bucket(&harness).background);
 
     harness.create_file("imported.db", &format!("PRAGMA page_size = 512; {SCHEMA_SQL}"));
     for command in ["db create created", "db create deleted", "db import imported imported.db"] {

@@ -58,7 +58,7 @@ pub struct Store {
 impl Store {
     pub fn connect(self: &Arc<Self>, machine: usize, process: ProcessId) -> StoreBackends {
         let client = Arc::new(Client { store: self.clone(), machine, process });
-        StoreBackends { foreground: client.clone(), log: client.clone(), background: client }
+        StoreBackends { log: client.clone(), background: client }
     }
 
     /// Reads an object at once, for checks and scripts.
@@ -115,7 +115,7 @@ impl Store {
 }
 
 fn get_version(metadata: &Metadata) -> ObjectVersion {
-    ObjectVersion { e_tag: Some(metadata.e_tag.to_string()), generation: None }
+    ObjectVersion { e_tag: Some(metadata.e_tag.to_string()) }
 }
 
 fn create_error(message: &str) -> StoreError {
