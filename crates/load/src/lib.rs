@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::client::Client;
 use crate::data::dataset::{Dataset, GroupSpec, LARGE_GROUP, WORKLOAD_GROUP};
@@ -83,8 +82,7 @@ pub async fn execute_command_line(
 
 async fn execute_scenario(scenario: &Scenario, options: &Options) -> Result<Report> {
     options.validate()?;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    flotilla_system::reserve_descriptors();
     let environment = Environment::start(&options.cluster, scenario.needs_peer_proxies()).await?;
     let result = execute_phases(scenario, options, &environment).await;
     let is_clean = result.as_ref().is_ok_and(|report| report.violations.count == 0);

@@ -2,9 +2,11 @@
 
 mod blocking;
 mod clock;
+mod descriptors;
 mod platform;
 mod priority;
 
+pub use descriptors::reserve_descriptors;
 pub use platform::SystemPlatform;
 
 /// Makes a panic on any thread end the process. A node whose task has died may hold inconsistent

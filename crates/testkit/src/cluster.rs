@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use flotilla_teststore::ControlClient;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 
@@ -51,8 +51,7 @@ impl Cluster {
     /// Starts only the store. `add_node` starts nodes.
     pub async fn start_store(config: ClusterConfig) -> Result<Self> {
         // The usual soft limit of 1,024 descriptors is too low for the clients of parallel tests.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        flotilla_system::reserve_descriptors();
         let (directory, temporary_directory) = match &config.output_directory {
             Some(directory) => (directory.clone(), None),
             None => {

@@ -14,7 +14,6 @@ use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
@@ -37,9 +36,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Prints `listening on http://ADDRESS` to standard output, then serves until SIGINT or SIGTERM.
 pub async fn run(args: TestStoreArgs) -> anyhow::Result<()> {
-    // Each concurrent request needs a connection. Some systems reject their own hard limit.
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    // Each concurrent request needs a connection.
+    flotilla_system::reserve_descriptors();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let store = TestStore::start(args).await?;

@@ -16,9 +16,8 @@ use flotilla_server::{
     AdminToken, Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener,
     load_tls_acceptor,
 };
-use flotilla_system::{SystemPlatform, abort_on_panic};
+use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
 use flotilla_transfer::{TransferConfig, Transfers, prepare_directory};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -75,7 +74,7 @@ async fn serve_node(
         arguments.peer_listen
     );
 
-    let descriptor_limit = raise_descriptor_limit();
+    let descriptor_limit = reserve_descriptors();
     let exporter = MetricsExporter::install(runtime)?;
     let store = connect_store(
         &arguments.store,
@@ -151,13 +150,4 @@ fn read_admin_token() -> Result<AdminToken> {
 
 fn bind_port(flag: &str, address: SocketAddr) -> Result<TcpListener> {
     bind_listener(address).with_context(|| format!("cannot listen on {flag} {address}"))
-}
-
-/// Raises the limit on open descriptors as far as allowed, and returns it.
-fn raise_descriptor_limit() -> u64 {
-    let limit = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
-        tracing::warn!(%error, "cannot raise the limit on open descriptors");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
