@@ -1,7 +1,5 @@
 //! Configures the object store from the command line and the `AWS_*` environment variables.
 
-use std::num::NonZeroU64;
-
 use anyhow::{Context, Result};
 use flotilla_store::{S3Credentials, S3Settings, StoreBackends, create_s3_backends};
 
@@ -10,11 +8,7 @@ pub fn read_variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
-pub fn connect_store(
-    store_url: &str,
-    uses_instance_credentials: bool,
-    bulk_upload_rate: Option<NonZeroU64>,
-) -> Result<StoreBackends> {
+pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result<StoreBackends> {
     let require_variable = |name| {
         read_variable(name).with_context(|| {
             format!(
@@ -32,10 +26,7 @@ pub fn connect_store(
         }
     };
     let (endpoint, region) = (read_variable("AWS_ENDPOINT_URL"), read_variable("AWS_REGION"));
-    Ok(create_s3_backends(
-        store_url,
-        &S3Settings { endpoint, region, credentials, bulk_upload_rate },
-    )?)
+    Ok(create_s3_backends(store_url, &S3Settings { endpoint, region, credentials })?)
 }
 
 /// Names the store in an error message.

@@ -48,8 +48,10 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
     match payload {
         Payload::Inline(bytes) => Ok(bytes.clone()),
         Payload::Blob(blob) => {
+            // The size of a single part is unknown.
+            let part_size = if blob.part_count > 1 { PART_BYTES } else { PART_BYTES / 4 } as u64;
             let parts = format_blob_keys(*blob).map(|key| async move {
-                store.read_value::<BlobPart>(&key).await.map(|part| part.value.0)
+                store.read_large_value::<BlobPart>(&key, part_size).await.map(|part| part.0)
             });
             Ok(try_join_all(parts).await?.concat().into())
         }

@@ -50,7 +50,7 @@ pub async fn read_unsealed_entries(
 pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) {
     let slots = list_slots(store, incarnation).await.into_iter();
     let mut keys: Vec<_> = slots
-        .filter(|(_, is_batch)| *is_batch || is_mutated(Mutation::DeleteSeals))
+        .filter(|(_, size)| is_batch_size(*size) || is_mutated(Mutation::DeleteSeals))
         .map(|(slot, _)| format_slot_key(incarnation, slot))
         .collect();
     for prefix in [format_segment_prefix(incarnation), format_blob_prefix(incarnation)] {
@@ -59,11 +59,14 @@ pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) {
     store.delete(keys).await;
 }
 
-/// Returns the listed slots, each with whether it holds a batch.
-pub(crate) async fn list_slots(store: &Store, incarnation: IncarnationId) -> BTreeMap<Slot, bool> {
-    let seal_size = SlotContent::Seal.encode().len() as u64;
+/// Returns the listed slots, each with its size.
+pub(crate) async fn list_slots(store: &Store, incarnation: IncarnationId) -> BTreeMap<Slot, u64> {
     let entries = store.list(&format_log_prefix(incarnation)).await.into_iter();
-    entries.filter_map(|entry| Some((parse_key_id(&entry.key)?, entry.size > seal_size))).collect()
+    entries.filter_map(|entry| Some((parse_key_id(&entry.key)?, entry.size))).collect()
+}
+
+pub(crate) fn is_batch_size(slot_size: u64) -> bool {
+    slot_size > SlotContent::Seal.encode().len() as u64
 }
 
 /// Returns the entries after `segmented_lsn` up to the first gap. Those behind a gap were never

@@ -13,7 +13,7 @@ use flotilla_store::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::sealed::{list_slots, take_gap_free_entries};
+use crate::sealed::{is_batch_size, list_slots, take_gap_free_entries};
 use crate::segments::write_segments;
 
 /// Smaller than other segments, because a takeover waits for their upload.
@@ -91,8 +91,9 @@ async fn resolve_slots(
     record: &NodeRecord,
 ) -> Result<Vec<SlotContent>, ObjectError> {
     // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
-    let listed_slots: BTreeMap<Slot, bool> = list_slots(store, target).await;
-    let mut last_batch_slot = listed_slots.iter().rfind(|(_, is_batch)| **is_batch).map(|s| *s.0);
+    let listed_slots: BTreeMap<Slot, u64> = list_slots(store, target).await;
+    let mut last_batch_slot =
+        listed_slots.iter().rfind(|(_, size)| is_batch_size(**size)).map(|s| *s.0);
     let mut contents = Vec::new();
     loop {
         let next_slot = record.first_slot + contents.len() as u64;
@@ -104,10 +105,12 @@ async fn resolve_slots(
         }
         // The seals come first, so that an owner that still writes is stopped.
         let resolutions = stream::iter(slots.rev()).map(|slot| {
-            let is_listed = listed_slots.contains_key(&slot);
-            let resolution = resolve_slot(store.clone(), format_slot_key(target, slot), is_listed);
-            let is_skipped =
-                is_mutated(Mutation::SkipUnresolvedSlots) && !is_listed && slot < first_seal_slot;
+            let listed_size = listed_slots.get(&slot).copied();
+            let resolution =
+                resolve_slot(store.clone(), format_slot_key(target, slot), listed_size);
+            let is_skipped = is_mutated(Mutation::SkipUnresolvedSlots)
+                && listed_size.is_none()
+                && slot < first_seal_slot;
             store.get_runtime().run_on(Pool::Background, async move {
                 let content = if is_skipped { SlotContent::Seal } else { resolution.await? };
                 Ok::<_, ObjectError>((slot, content))
@@ -127,9 +130,11 @@ async fn resolve_slots(
 async fn resolve_slot(
     store: Store,
     key: String,
-    is_listed: bool,
+    listed_size: Option<u64>,
 ) -> Result<SlotContent, ObjectError> {
-    if is_listed && let Some(object) = store.get(&key, None).await {
+    if let Some(size) = listed_size
+        && let Some(object) = store.get_sized(&key, None, size).await
+    {
         return decode_object(&key, &object.bytes);
     }
     match store.put_if(&key, SlotContent::Seal.encode(), PutCondition::Absent).await {

@@ -56,7 +56,7 @@ impl Node {
     pub async fn start(services: NodeServices, config: NodeConfig) -> Arc<Self> {
         let runtime = services.runtime.create_child();
         let log_store = Store::new(runtime.clone(), &services.store, Pool::Log);
-        let bulk_store = Store::new(runtime.clone(), &services.store, Pool::Background);
+        let bulk_store = log_store.create_bulk_client(&services.store);
         let log_config = LogConfig {
             peer_address: config.peer_address.clone(),
             batch_interval: config.batch_interval,

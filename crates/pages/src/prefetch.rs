@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 
 use crate::blocks::DiskWrite::{self, Awaited, Deferred};
-use crate::blocks::get_block_count;
+use crate::blocks::{BLOCK_BYTES, get_block_count};
 use crate::layer::get_region_layers;
 use crate::{Layer, PageStore, Version};
 
@@ -170,7 +170,10 @@ impl PageStore {
     /// A block's fetch starts only once it has a permit, so a read never waits in this queue.
     async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
         let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
-            let _permit = self.prefetch_permits.acquire().await;
+            // Fetches beyond the store's window would queue there, ahead of reads.
+            let window_block_count = self.store.get_download_window() / BLOCK_BYTES;
+            let permit_count = MAX_CONCURRENT_PREFETCHES.div_ceil(window_block_count);
+            let _permits = self.prefetch_permits.acquire_many(permit_count as u32).await;
             self.start_fetches(&layer, block..block + 1, Awaited).await;
         };
         stream::iter(blocks).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;

@@ -58,6 +58,11 @@ pub trait StoreBackend: Send + Sync + 'static {
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError>;
 
+    /// An unconditional `put` that avoids a burst on the network, if the backend can.
+    async fn put_paced(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
+        self.put(key, bytes, PutCondition::None).await
+    }
+
     /// Returns the part of `range` that the object has, which may be empty.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError>;
 

@@ -16,6 +16,8 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::pacing::{UploadSchedule, compute_paced_duration};
+use crate::window::{CompletedTransfer, TransferWindow};
 use crate::{
     LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
     StoreError, StoredObject,
@@ -33,6 +35,12 @@ const MAX_HEDGED_SMALL_OPERATIONS: usize = 32;
 const MAX_HEDGED_BYTES: usize = 8 << 20;
 /// A transfer is expected to take at most this long for each byte (50 MB/s).
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
+/// Smaller downloads bypass the window.
+const MIN_BULK_DOWNLOAD_BYTES: u64 = 32 << 10;
+/// A transfer leaves its window after this time, so that unanswered requests do not block others.
+const WINDOW_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A hedge waits this many times the queueing delay longer, since it would join the same queue.
+const HEDGE_QUEUEING_FACTOR: u32 = 4;
 
 /// The result of a conditional write.
 pub enum PutOutcome {
@@ -53,6 +61,17 @@ pub struct Store {
     hedge_budget: Arc<HedgeBudget>,
     min_hedge_delay: Duration,
     overdue_count: Arc<AtomicUsize>,
+    /// The latency of the requests that bulk transfers must not delay.
+    log_latency: Arc<Mutex<LatencyTracker>>,
+    download_window: Arc<TransferWindow>,
+    /// Only in a low-priority client.
+    upload_pacing: Option<Arc<UploadPacing>>,
+}
+
+#[derive(Default)]
+struct UploadPacing {
+    schedule: Mutex<UploadSchedule>,
+    window: TransferWindow,
 }
 
 struct HedgeBudget {
@@ -102,25 +121,37 @@ impl Store {
             Pool::Log => &backends.log,
             Pool::Background => &backends.background,
         };
+        let latency: Arc<Mutex<LatencyTracker>> = Arc::default();
         Self {
             runtime,
             pool,
             backend: backend.clone(),
-            latency: Arc::default(),
+            latency: latency.clone(),
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_millis(5),
             overdue_count: Arc::default(),
+            log_latency: latency,
+            download_window: Arc::default(),
+            upload_pacing: None,
         }
     }
 
-    /// Returns a client for work that nobody waits for: it hedges late, and has its own concurrency limit.
+    /// Returns a client on `Pool::Background` whose transfers slow down when they delay this client.
+    pub fn create_bulk_client(&self, backends: &StoreBackends) -> Self {
+        let client = Self::new(self.runtime.clone(), backends, Pool::Background);
+        Self { log_latency: self.latency.clone(), ..client }
+    }
+
+    /// Returns a client for work that nobody waits for: it hedges late, paces its uploads, and has its
+    /// own concurrency limit.
     pub fn create_low_priority_client(&self) -> Self {
         Self {
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_secs(2),
             overdue_count: Arc::default(),
+            upload_pacing: Some(Arc::default()),
             ..self.clone()
         }
     }
@@ -150,26 +181,55 @@ impl Store {
     }
 
     pub fn record_latency(&self, latency: Duration) {
-        self.latency.lock().record_latency(latency);
+        self.latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
+    }
+
+    /// Returns how many bytes may be downloaded at once. Further downloads wait in order.
+    pub fn get_download_window(&self) -> usize {
+        self.download_window.get_size()
     }
 
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str, range: Option<Range<u64>>) -> Option<StoredObject> {
         let size = range.as_ref().map_or(0, |range| range.end - range.start);
-        self.run_hedged("get", key, size, |backend, key| {
+        self.get_sized(key, range, size).await
+    }
+
+    /// Like `get`, for a response of about `size` bytes.
+    pub async fn get_sized(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        size: u64,
+    ) -> Option<StoredObject> {
+        let download = pin!(self.run_hedged("get", key, size, |backend, key| {
             let range = range.clone();
             async move { get_if_present(&*backend, &key, range).await }
-        })
-        .await
+        }));
+        if size < MIN_BULK_DOWNLOAD_BYTES {
+            return download.await;
+        }
+        self.run_in_window(&self.download_window, size, compute_transfer_time(size), download).await
     }
 
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
-        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
+        let size = bytes.len() as u64;
+        let pacing = self.upload_pacing.as_deref().filter(|_| size > MAX_SAMPLED_BYTES);
+        let is_paced = pacing.is_some();
+        let upload = pin!(self.run_hedged("put", key, size, |backend, key| {
             let bytes = bytes.clone();
-            async move { backend.put(&key, bytes, PutCondition::None).await }
-        })
-        .await;
+            async move {
+                match is_paced {
+                    true => backend.put_paced(&key, bytes).await.map(drop),
+                    false => backend.put(&key, bytes, PutCondition::None).await.map(drop),
+                }
+            }
+        }));
+        let Some(UploadPacing { schedule, window }) = pacing else { return upload.await };
+        let delay = schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
+        self.runtime.sleep(delay).await;
+        self.run_in_window(window, size, compute_paced_duration(size) * 3 / 2, upload).await;
     }
 
     pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {
@@ -202,6 +262,45 @@ impl Store {
         .await;
     }
 
+    async fn run_in_window<T>(
+        &self,
+        window: &TransferWindow,
+        size: u64,
+        transfer_time: Duration,
+        mut transfer: impl Future<Output = T> + Unpin,
+    ) -> T {
+        let permit = window.acquire_permit(size).await;
+        let start_time = self.runtime.get_monotonic_time();
+        let output = self.runtime.run_with_timeout(WINDOW_PERMIT_TIMEOUT, &mut transfer).await;
+        let end_time = self.runtime.get_monotonic_time();
+        let (base_latency, is_log_delayed) = {
+            let latency = self.log_latency.lock();
+            (latency.get_base_latency(), latency.is_delayed())
+        };
+        permit.record_transfer(CompletedTransfer {
+            end_time,
+            duration: end_time.saturating_sub(start_time),
+            expected_duration: base_latency * 3 / 2 + transfer_time,
+            is_log_delayed,
+        });
+        match output {
+            Some(output) => output,
+            None => transfer.await,
+        }
+    }
+
+    /// Waits for `delay`, and longer while downloads are queueing.
+    async fn wait_until_overdue(&self, delay: Duration) {
+        self.runtime.sleep(delay).await;
+        let mut extension = Duration::ZERO;
+        let get_queueing_delay =
+            || self.download_window.get_queueing_delay(self.runtime.get_monotonic_time());
+        while extension + delay / 2 < HEDGE_QUEUEING_FACTOR * get_queueing_delay() {
+            self.runtime.sleep(delay).await;
+            extension += delay;
+        }
+    }
+
     /// Starts attempts at growing intervals until one succeeds.
     async fn run_hedged<T, F>(
         &self,
@@ -215,7 +314,7 @@ impl Store {
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
         let _permit = self.permits.acquire().await;
-        let transfer_time = Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE);
+        let transfer_time = compute_transfer_time(size);
         let latency = self.get_typical_latency();
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
@@ -239,7 +338,7 @@ impl Store {
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
                 let hedge_turn = pin!(async {
-                    self.runtime.sleep(hedge_delay).await;
+                    self.wait_until_overdue(hedge_delay).await;
                     if hedge_permit.is_none() {
                         hedge_permit = self.hedge_budget.acquire_permit(size).await;
                     }
@@ -283,6 +382,10 @@ impl Store {
         }
         result
     }
+}
+
+fn compute_transfer_time(size: u64) -> Duration {
+    Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE)
 }
 
 async fn take_first_result<T>(attempts: &mut VecDeque<BoxFuture<'_, T>>) -> T {

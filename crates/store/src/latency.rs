@@ -4,6 +4,10 @@ const SAMPLE_COUNT: usize = 256;
 const SAMPLES_PER_UPDATE: usize = 16;
 /// A longer request has met an outage or a pause, and is no measure of the store's speed.
 const MAX_SAMPLE: Duration = Duration::from_secs(1);
+/// The base latency is the lowest percentile of the current and the previous period.
+const BASE_LATENCY_PERIOD: Duration = Duration::from_secs(30);
+const MEAN_SAMPLE_COUNT: u32 = 8;
+const INITIAL_PERCENTILE: Duration = Duration::from_millis(50);
 
 /// The 90th percentile of recent request latencies. Hedging and failure detection derive their
 /// delays from it, so that they need no tuning for a faster or slower store.
@@ -15,6 +19,9 @@ pub struct LatencyTracker {
     recorded_count: usize,
     max_since_update: Duration,
     percentile: Duration,
+    recent_mean: Duration,
+    period_start_time: Duration,
+    min_percentiles: [Duration; 2],
 }
 
 impl Default for LatencyTracker {
@@ -23,14 +30,21 @@ impl Default for LatencyTracker {
             samples: Vec::new(),
             recorded_count: 0,
             max_since_update: Duration::ZERO,
-            percentile: Duration::from_millis(50),
+            percentile: INITIAL_PERCENTILE,
+            recent_mean: Duration::ZERO,
+            period_start_time: Duration::ZERO,
+            min_percentiles: [Duration::MAX; 2],
         }
     }
 }
 
 impl LatencyTracker {
-    pub fn record_latency(&mut self, latency: Duration) {
+    pub fn record_latency(&mut self, latency: Duration, now: Duration) {
         let latency = latency.min(MAX_SAMPLE);
+        // The limit keeps a single stall from looking like a queue.
+        self.recent_mean = (self.recent_mean * (MEAN_SAMPLE_COUNT - 1)
+            + latency.min(3 * self.get_base_latency()))
+            / MEAN_SAMPLE_COUNT;
         self.max_since_update = self.max_since_update.max(latency);
         match self.samples.get_mut(self.recorded_count % SAMPLE_COUNT) {
             Some(sample) => *sample = latency,
@@ -41,11 +55,26 @@ impl LatencyTracker {
             let mut samples = self.samples.clone();
             let percentile = *samples.select_nth_unstable(self.samples.len() * 9 / 10).1;
             self.percentile = percentile.min(2 * std::mem::take(&mut self.max_since_update));
+            if now > self.period_start_time + BASE_LATENCY_PERIOD {
+                self.period_start_time = now;
+                self.min_percentiles = [Duration::MAX, self.min_percentiles[0]];
+            }
+            self.min_percentiles[0] = self.min_percentiles[0].min(self.percentile);
         }
     }
 
     pub fn get_percentile(&self) -> Duration {
         self.percentile
+    }
+
+    /// Returns the percentile as it is without queues.
+    pub fn get_base_latency(&self) -> Duration {
+        self.min_percentiles.into_iter().fold(self.percentile, Duration::min)
+    }
+
+    /// Returns whether the latest requests have waited in a queue.
+    pub fn is_delayed(&self) -> bool {
+        self.recent_mean > self.get_base_latency() * 5 / 4
     }
 }
 
@@ -53,12 +82,30 @@ impl LatencyTracker {
 mod tests {
     use super::*;
 
+    fn record_samples(tracker: &mut LatencyTracker, count: usize, latency_ms: u64, time_s: u64) {
+        for _ in 0..count {
+            tracker.record_latency(Duration::from_millis(latency_ms), Duration::from_secs(time_s));
+        }
+    }
+
     #[test]
     fn percentile_recovers_soon_after_an_outage() {
         let mut tracker = LatencyTracker::default();
-        (0..SAMPLE_COUNT).for_each(|_| tracker.record_latency(Duration::from_secs(30)));
+        record_samples(&mut tracker, SAMPLE_COUNT, 30_000, 0);
         assert_eq!(tracker.get_percentile(), MAX_SAMPLE);
-        (0..SAMPLES_PER_UPDATE).for_each(|_| tracker.record_latency(Duration::from_millis(10)));
+        record_samples(&mut tracker, SAMPLES_PER_UPDATE, 10, 0);
         assert_eq!(tracker.get_percentile(), Duration::from_millis(20));
+    }
+
+    #[test]
+    fn neither_a_stall_nor_a_permanently_slower_store_is_a_delay() {
+        let mut tracker = LatencyTracker::default();
+        record_samples(&mut tracker, SAMPLE_COUNT, 10, 0);
+        record_samples(&mut tracker, 1, 300, 0);
+        assert!(!tracker.is_delayed());
+        for (time_s, is_delayed) in [(1, true), (31, true), (62, false)] {
+            record_samples(&mut tracker, SAMPLE_COUNT, 50, time_s);
+            assert_eq!(tracker.is_delayed(), is_delayed, "after {time_s} s");
+        }
     }
 }

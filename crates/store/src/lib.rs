@@ -4,9 +4,11 @@ mod backend;
 mod client;
 mod latency;
 mod objects;
+mod paced_http;
 mod pacing;
 mod probe;
 mod s3;
+mod window;
 
 pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,

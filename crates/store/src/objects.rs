@@ -55,6 +55,15 @@ impl Store {
         decode_versioned(key, self.get(key, None).await)
     }
 
+    /// Like `read_value`, for an object of about `expected_size` bytes.
+    pub async fn read_large_value<T: StoredFormat>(
+        &self,
+        key: &str,
+        expected_size: u64,
+    ) -> Result<T, ObjectError> {
+        Ok(decode_versioned(key, self.get_sized(key, None, expected_size).await)?.value)
+    }
+
     /// Returns exactly the bytes `range` of the object.
     pub async fn read_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, ObjectError> {
         let object = self.get(key, Some(range.clone())).await;

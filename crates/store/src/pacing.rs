@@ -1,84 +1,44 @@
-//! Spreads the bytes of bulk uploads over time, so that they build no queue in front of log uploads.
+//! Spreads checkpoint uploads over time. They come in bursts of tens of MB, behind which log uploads
+//! would queue: see `journal/congestion.md`.
 
-use std::convert::Infallible;
-use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use futures::{StreamExt, stream};
-use http_body_util::BodyExt;
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService, ReqwestConnector,
-};
-use parking_lot::Mutex;
-use tokio::time::Instant;
+/// The rate of one paced upload: 40 MB/s.
+const PACED_NANOSECONDS_PER_BYTE: u64 = 25;
+const MAX_START_DELAY: Duration = Duration::from_millis(500);
 
-use crate::s3::{CONNECT_TIMEOUT, IDLE_CONNECTION_TIMEOUT, REQUEST_TIMEOUT};
-
-const CHUNK_BYTES: usize = 56 << 10;
-
-#[derive(Debug)]
-pub(crate) struct PacingConnector {
-    pub bytes_per_second: NonZeroU64,
+pub(crate) fn compute_paced_duration(size: u64) -> Duration {
+    Duration::from_nanos(size * PACED_NANOSECONDS_PER_BYTE)
 }
 
-impl HttpConnector for PacingConnector {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let paced_client = reqwest::Client::builder()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(REQUEST_TIMEOUT)
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .http1_only()
-            .build()
-            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(PacingService {
-            plain_client: ReqwestConnector::default().connect(options)?,
-            paced_client,
-            bytes_per_second: self.bytes_per_second,
-            next_send_time: Arc::new(Mutex::new(Instant::now())),
-        }))
+/// Uploads run one after another while few wait, and overlap more as their delay nears
+/// `MAX_START_DELAY`. So the total rate follows the demand, and needs no setting.
+#[derive(Default)]
+pub(crate) struct UploadSchedule {
+    next_start_time: Duration,
+}
+
+impl UploadSchedule {
+    /// Returns how long the upload must wait.
+    pub fn schedule_upload(&mut self, size: u64, now: Duration) -> Duration {
+        let delay = self.next_start_time.saturating_sub(now).min(MAX_START_DELAY);
+        let share = compute_paced_duration(size).div_duration_f64(MAX_START_DELAY).min(1.0);
+        self.next_start_time = now + delay + (MAX_START_DELAY - delay).mul_f64(share);
+        delay
     }
 }
 
-#[derive(Debug)]
-struct PacingService {
-    plain_client: HttpClient,
-    paced_client: reqwest::Client,
-    bytes_per_second: NonZeroU64,
-    /// Shared by all uploads.
-    next_send_time: Arc<Mutex<Instant>>,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-#[async_trait]
-impl HttpService for PacingService {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.body().content_length() <= CHUNK_BYTES {
-            return self.plain_client.execute(request).await;
-        }
-        let (parts, body) = request.into_parts();
-        let bytes: Bytes = body.collect().await?.to_bytes();
-        let (next_send_time, rate) =
-            (self.next_send_time.clone(), self.bytes_per_second.get() as f64);
-        let chunks = stream::iter((0..bytes.len()).step_by(CHUNK_BYTES)).then(move |start| {
-            let chunk = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
-            let mut next_send_time = next_send_time.lock();
-            // Timers are late by up to 2 ms, which must not lower the rate.
-            let send_time = (*next_send_time).max(Instant::now() - Duration::from_millis(2));
-            *next_send_time = send_time + Duration::from_secs_f64(chunk.len() as f64 / rate);
-            async move {
-                tokio::time::sleep_until(send_time).await;
-                Ok::<_, Infallible>(chunk)
-            }
-        });
-        let request = self.paced_client.request(parts.method, parts.uri.to_string());
-        let request = request.headers(parts.headers).body(reqwest::Body::wrap_stream(chunks));
-        let convert_error =
-            |error: reqwest::Error| HttpError::new(HttpErrorKind::Unknown, error.without_url());
-        let response: http::Response<_> = request.send().await.map_err(convert_error)?.into();
-        Ok(response.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
+    #[test]
+    fn burst_is_spread_within_the_maximum_delay() {
+        let mut schedule = UploadSchedule::default();
+        let delays_ms =
+            [(); 100].map(|()| schedule.schedule_upload(4_000_000, Duration::ZERO).as_millis());
+        assert_eq!(delays_ms[..4], [0, 100, 180, 244]);
+        assert!(delays_ms[99] <= 500);
+        assert_eq!(schedule.schedule_upload(4_000_000, MAX_START_DELAY), Duration::ZERO);
     }
 }

@@ -1,7 +1,6 @@
 //! `StoreBackend` for S3 and compatible stores.
 
 use std::error::Error;
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError, UpdateVersion,
+    ClientOptions, GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, RetryError,
+    UpdateVersion,
 };
 use url::Url;
 
-use crate::pacing::PacingConnector;
+use crate::paced_http::{PacedBody, PacingConnector};
 use crate::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
@@ -36,10 +36,6 @@ pub struct S3Settings {
     /// `None` selects us-east-1.
     pub region: Option<String>,
     pub credentials: S3Credentials,
-    /// The limit, in bytes per second, on large uploads other than the log's. On a link of a few Gbit/s,
-    /// it shortens the tail of commit latency. It is off by default, because it slows imports and
-    /// limits a node's write rate: see `journal/fleet.md`.
-    pub bulk_upload_rate: Option<NonZeroU64>,
 }
 
 #[derive(Clone)]
@@ -65,12 +61,7 @@ pub fn create_s3_backends(
 ) -> Result<StoreBackends, S3SettingsError> {
     let (bucket, prefix) = parse_store_url(store_url)?;
     let builder = configure_client(bucket, settings)?;
-    let bulk_builder = match settings.bulk_upload_rate {
-        Some(bytes_per_second) => {
-            builder.clone().with_http_connector(PacingConnector { bytes_per_second })
-        }
-        None => builder.clone(),
-    };
+    let bulk_builder = builder.clone().with_http_connector(PacingConnector);
     let create_backend =
         |builder: &AmazonS3Builder| -> Result<Arc<dyn StoreBackend>, S3SettingsError> {
             let client =
@@ -211,6 +202,13 @@ impl StoreBackend for S3Backend {
             Err(error) if is_conditional && is_rejection(&error) => Err(StoreError::Rejected),
             Err(error) => Err(describe_failure(error)),
         }
+    }
+
+    async fn put_paced(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
+        let mut options = PutOptions::default();
+        options.extensions.insert(PacedBody);
+        let result = self.client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
+        Ok(ObjectVersion { e_tag: result.map_err(describe_failure)?.e_tag })
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {

@@ -27,8 +27,6 @@ pub(crate) struct TransferWindow {
 #[derive(Default)]
 struct WindowState {
     size: usize,
-    /// The bytes in flight beyond `size`, which do not become free when their transfers end.
-    excess_bytes: usize,
     queueing_delay: Duration,
     last_transfer_time: Duration,
 }
@@ -36,6 +34,8 @@ struct WindowState {
 pub(crate) struct WindowPermit<'a> {
     window: &'a TransferWindow,
     byte_count: usize,
+    /// A window that is mostly unused has not been tested, and must not grow.
+    was_window_busy: bool,
 }
 
 pub(crate) struct CompletedTransfer {
@@ -71,12 +71,13 @@ impl TransferWindow {
         let byte_count = size.min(MIN_WINDOW_BYTES as u64) as usize;
         let permit = self.free_bytes.acquire_many(byte_count as u32).await;
         permit.expect("the semaphore is never closed").forget();
-        WindowPermit { window: self, byte_count }
+        let was_window_busy = self.free_bytes.available_permits() <= self.get_size() / 2;
+        WindowPermit { window: self, byte_count, was_window_busy }
     }
 }
 
 impl WindowPermit<'_> {
-    pub fn record_transfer(self, transfer: CompletedTransfer) {
+    pub fn record_transfer(mut self, transfer: CompletedTransfer) {
         let CompletedTransfer { end_time, duration, expected_duration, is_log_delayed } = transfer;
         let previous_delay = self.window.get_queueing_delay(end_time);
         let mut state = self.window.state.lock();
@@ -88,8 +89,8 @@ impl WindowPermit<'_> {
         if duration > expected_duration * factor {
             let decrease = self.byte_count.min(state.size - MIN_WINDOW_BYTES);
             state.size -= decrease;
-            state.excess_bytes += decrease;
-        } else if self.window.free_bytes.available_permits() < state.size / 2 {
+            self.byte_count -= decrease;
+        } else if self.was_window_busy {
             let increase = self.byte_count.min(MAX_WINDOW_BYTES - state.size);
             state.size += increase;
             self.window.free_bytes.add_permits(increase);
@@ -128,7 +129,8 @@ mod tests {
     #[test]
     fn late_transfers_shrink_the_window_only_if_the_log_is_delayed() {
         let window = TransferWindow::default();
-        assert_eq!([(); 6].map(|()| run_round_trip(&window, 60, false)), [6, 12, 24, 48, 96, 96]);
+        let counts = [(); 8].map(|()| run_round_trip(&window, 60, false));
+        assert_eq!(counts, [6, 10, 16, 25, 38, 58, 88, 96]);
         assert_eq!([(); 2].map(|()| run_round_trip(&window, 60, true)), [96, 2]);
     }
 

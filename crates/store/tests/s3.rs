@@ -17,7 +17,6 @@ const CONTENT: Bytes = Bytes::from_static(b"0123456789");
 
 fn create_settings(endpoint: &str) -> S3Settings {
     S3Settings {
-        bulk_upload_rate: None,
         endpoint: Some(endpoint.into()),
         region: None,
         credentials: S3Credentials::Static {
@@ -196,16 +195,11 @@ fn invalid_settings_are_rejected() {
 }
 
 #[tokio::test]
-async fn paced_upload_is_intact_conditional_and_not_faster_than_its_rate() {
-    let (store, _) = start_store().await;
-    let bulk_upload_rate = std::num::NonZeroU64::new(10_000_000);
-    let settings = S3Settings { bulk_upload_rate, ..create_settings(&store.get_endpoint()) };
-    let backend = create_s3_backends("s3://bucket", &settings).unwrap().background;
-    let content: Bytes = (0..1_000_000u32).map(|index| (index % 251) as u8).collect();
+async fn paced_upload_is_intact_and_not_faster_than_40_mb_per_second() {
+    let (_store, backend) = start_store().await;
+    let content: Bytes = (0..4_000_000u32).map(|index| (index % 251) as u8).collect();
     let start_time = std::time::Instant::now();
-    backend.put("key", content.clone(), PutCondition::Absent).await.unwrap();
+    backend.put_paced("key", content.clone()).await.unwrap();
     assert!(start_time.elapsed().as_millis() >= 90);
     assert_eq!(backend.get("key", None).await.unwrap().bytes, content);
-    let result = backend.put("key", content, PutCondition::Absent).await;
-    assert!(matches!(result, Err(StoreError::Rejected)), "{result:?}");
 }

@@ -1,5 +1,4 @@
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -147,11 +146,6 @@ pub struct TuningArguments {
     /// Size of the page cache in --cache-dir
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().disk_cache_bytes))]
     disk_cache: ByteSize,
-
-    /// Limit on the bytes per second of checkpoints and large commits, which otherwise delay small
-    /// commits on a slow link [default: none]
-    #[arg(long, value_name = "SIZE", value_parser = parse_upload_rate)]
-    pub bulk_upload_rate: Option<NonZeroU64>,
 }
 
 impl TuningArguments {
@@ -178,12 +172,6 @@ impl TuningArguments {
 
 fn get_defaults() -> NodeConfig {
     NodeConfig::new(String::new())
-}
-
-fn parse_upload_rate(text: &str) -> Result<NonZeroU64> {
-    let rate: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
-    ensure!(rate >= ByteSize::mb(10), "expected at least 10MB, or uploads would time out");
-    Ok(rate.as_u64().try_into()?)
 }
 
 fn parse_duration(text: &str) -> Result<DurationText> {

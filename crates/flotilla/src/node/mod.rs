@@ -76,11 +76,7 @@ async fn serve_node(
 
     let descriptor_limit = reserve_descriptors();
     let exporter = MetricsExporter::install(runtime)?;
-    let store = connect_store(
-        &arguments.store,
-        arguments.instance_credentials,
-        arguments.tuning.bulk_upload_rate,
-    )?;
+    let store = connect_store(&arguments.store, arguments.instance_credentials)?;
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
         cache_file::open_cache_file(&arguments.cache_dir).with_context(cache_context)?;

@@ -84,7 +84,7 @@ fn run_on_bucket(
     let platform = SystemPlatform::new().context("cannot start threads")?;
     let runtime = Runtime::new(platform.clone());
     platform.run_main(run_until_signal(async {
-        let backends = connect_store(&arguments.store, arguments.instance_credentials, None)?;
+        let backends = connect_store(&arguments.store, arguments.instance_credentials)?;
         let store = Store::new(runtime.clone(), &backends, Pool::Background);
         let reader = runtime.run_on(Pool::Background, open_reader(store.clone())).await;
         let reader =
