@@ -39,6 +39,8 @@ pub struct Cluster {
     pub(crate) pending_announcement: Mutex<PendingAnnouncement>,
     pub(crate) announcement_signal: Notify,
     pub(crate) isolation_signal: Notify,
+    /// Each seal in progress holds a reference.
+    pub(crate) seal_marker: Arc<()>,
     change_signal: Notify,
 }
 
@@ -61,6 +63,7 @@ impl Cluster {
             pending_announcement: Mutex::default(),
             announcement_signal: Notify::new(),
             isolation_signal: Notify::new(),
+            seal_marker: Arc::default(),
             change_signal: Notify::new(),
         });
         runtime.spawn(Pool::Log, cluster.clone().write_heartbeats());

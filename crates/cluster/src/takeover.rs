@@ -20,6 +20,9 @@ const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
 /// further sealers would only delay it.
 const RESPONSIVE_SEALER_TIMEOUT: Duration = Duration::from_secs(3);
 const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// For each seal that it has in progress, up to the limit, a node lets other watchers go first.
+const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
+const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Cluster {
@@ -61,9 +64,15 @@ impl Cluster {
     async fn seal_member(&self, target: IncarnationId) -> Result<(), ObjectError> {
         let (store, own) = (&self.services.sealing_store, self.own.incarnation);
         let start_time = self.runtime.get_monotonic_time();
+        let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
+        if seal_count > 0 {
+            self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
+        }
+        let seal_marker = self.seal_marker.clone();
         let record = match freeze_log(store, own, target).await? {
             FreezeOutcome::Frozen(record) => record,
             FreezeOutcome::AlreadyFrozen(record) => {
+                drop(seal_marker);
                 let lease = Duration::from_millis(record.value.read_lease_ms);
                 let timeout = SEALER_TIMEOUT + lease + self.scale_store_latency(10);
                 let wait_for_sealer = async {

@@ -72,6 +72,8 @@ pub struct View {
     owned_shards: BTreeMap<IncarnationId, BTreeSet<ShardId>>,
     /// The shards without a known live owner, and since when.
     orphans: BTreeMap<ShardId, Duration>,
+    /// Who should claim the orphans of sealed members.
+    assignments: BTreeMap<ShardId, IncarnationId>,
 }
 
 impl View {
@@ -82,6 +84,7 @@ impl View {
             routes: vec![Route::default(); shard_count as usize],
             owned_shards: BTreeMap::new(),
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
+            assignments: BTreeMap::new(),
         }
     }
 
@@ -119,10 +122,41 @@ impl View {
         &self.orphans
     }
 
-    /// Returns the accepting member that ranks first for `key`, by rendezvous hashing.
-    pub fn find_preferred_member(&self, key: u64) -> Option<&Arc<Member>> {
-        let members = self.get_members().filter(|member| member.is_accepting());
-        members.max_by_key(|member| compute_score(member.incarnation, key))
+    /// Returns the accepting member that should claim `shard`: the assigned one, or else the first by
+    /// rendezvous hashing. Nodes that disagree only compete for the manifest.
+    pub fn find_preferred_member(&self, shard: ShardId) -> Option<&Arc<Member>> {
+        self.find_assigned_member(shard).or_else(|| {
+            let members = self.get_members().filter(|member| member.is_accepting());
+            members.max_by_key(|member| compute_score(member.incarnation, shard.0.into()))
+        })
+    }
+
+    /// Returns whether `incarnation` may claim the orphan `shard` once `rank` members have failed to.
+    pub fn is_claim_due(&self, incarnation: IncarnationId, shard: ShardId, rank: usize) -> bool {
+        match self.find_assigned_member(shard) {
+            Some(member) if member.incarnation == incarnation => true,
+            Some(_) if rank == 0 => false,
+            _ => self.is_within_rank(incarnation, shard.0.into(), rank),
+        }
+    }
+
+    fn find_assigned_member(&self, shard: ShardId) -> Option<&Arc<Member>> {
+        self.get_member(*self.assignments.get(&shard)?).filter(|member| member.is_accepting())
+    }
+
+    /// Rendezvous hashing in rounds, in each of which a member gets one shard. Without the rounds, one
+    /// member gets several times its share of a few dozen shards, and the takeover waits for it.
+    fn assign_orphans(&mut self, shards: BTreeSet<ShardId>) {
+        let mut candidates = Vec::new();
+        for shard in shards {
+            if candidates.is_empty() {
+                let members = self.get_members().filter(|member| member.is_accepting());
+                candidates.extend(members.map(|member| member.incarnation));
+            }
+            let get_score = |&index: &usize| compute_score(candidates[index], shard.0.into());
+            let Some(index) = (0..candidates.len()).max_by_key(get_score) else { return };
+            self.assignments.insert(shard, candidates.swap_remove(index));
+        }
     }
 
     /// Returns whether at most `rank` accepting members rank before `incarnation` for `key`.
@@ -155,12 +189,18 @@ impl View {
 
     /// Returns whether this is new.
     pub(crate) fn record_seal(&mut self, incarnation: IncarnationId, now: Duration) -> bool {
+        if !self.sealed.insert(incarnation) {
+            return false;
+        }
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
         }
-        let shards = self.owned_shards.remove(&incarnation).unwrap_or_default();
-        self.orphans.extend(shards.into_iter().map(|shard| (shard, now)));
-        self.sealed.insert(incarnation)
+        let mut shards = self.owned_shards.remove(&incarnation).unwrap_or_default();
+        self.orphans.extend(shards.iter().map(|&shard| (shard, now)));
+        let unclaimed = self.assignments.extract_if(.., |_, member| *member == incarnation);
+        shards.extend(unclaimed.map(|(shard, _)| shard));
+        self.assign_orphans(shards);
+        true
     }
 
     /// Returns whether `route` is new.
@@ -177,6 +217,7 @@ impl View {
             Some(owner) => {
                 self.owned_shards.entry(owner).or_default().insert(shard);
                 self.orphans.remove(&shard);
+                self.assignments.remove(&shard);
             }
             None => drop(self.orphans.insert(shard, now)),
         }
@@ -191,4 +232,43 @@ impl View {
 
 fn compute_score(incarnation: IncarnationId, key: u64) -> u64 {
     xxh3_64_with_seed(&key.to_le_bytes(), incarnation.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARDS_PER_MEMBER: u32 = 25;
+
+    /// Seals the first `sealed_count` members, and returns the most orphans that one member gets.
+    fn count_max_orphans(member_count: u32, sealed_count: u64) -> usize {
+        let mut view = View::new(member_count * SHARDS_PER_MEMBER, Duration::ZERO);
+        for shard in 0..member_count * SHARDS_PER_MEMBER {
+            let owner = IncarnationId((shard % member_count).into());
+            view.add_member(owner, "").unwrap().state.lock().is_accepting = true;
+            view.record_route(
+                ShardId(shard),
+                Route { epoch: 1, owner: Some(owner) },
+                Duration::ZERO,
+            );
+        }
+        for index in 0..sealed_count {
+            view.record_seal(IncarnationId(index), Duration::ZERO);
+        }
+        let mut counts = BTreeMap::new();
+        for &shard in view.get_orphans().keys() {
+            let preferred = view.find_preferred_member(shard).unwrap().incarnation;
+            let members = view.members.keys().filter(|id| view.is_claim_due(**id, shard, 0));
+            assert!(members.eq([&preferred]));
+            *counts.entry(preferred).or_default() += 1;
+        }
+        counts.into_values().max().unwrap()
+    }
+
+    #[test]
+    fn orphans_are_spread_evenly() {
+        assert_eq!(count_max_orphans(6, 1), 5);
+        assert_eq!(count_max_orphans(40, 1), 1);
+        assert!(count_max_orphans(40, 13) <= 15, "the mean is 12");
+    }
 }

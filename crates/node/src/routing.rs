@@ -193,7 +193,7 @@ impl Node {
         let route = view.get_route(shard);
         let member = match route.owner.filter(|owner| !view.is_sealed(*owner)) {
             Some(owner) => view.get_member(owner).ok_or(Destination::Unknown(owner)),
-            None => view.find_preferred_member(shard.0.into()).ok_or(Destination::None),
+            None => view.find_preferred_member(shard).ok_or(Destination::None),
         };
         let destination = match member {
             Ok(member) if member.incarnation == self.incarnation => Destination::Local,

@@ -130,7 +130,7 @@ impl Node {
                 let delay = self.runtime.get_elapsed_time(*since.max(start_time));
                 let rank = delay.div_duration_f32(CLAIM_DELAY_PER_RANK);
                 !transitions.contains(shard)
-                    && view.is_within_rank(self.incarnation, shard.0.into(), rank as usize)
+                    && view.is_claim_due(self.incarnation, *shard, rank as usize)
             });
             due_orphans.map(|(shard, _)| *shard).chain(requested_shard).collect()
         };
