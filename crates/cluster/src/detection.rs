@@ -159,7 +159,9 @@ impl Cluster {
             };
             required_silence += self.scale_store_latency(2);
             match &last_change {
-                Some((previous, change_time)) if *previous == heartbeat && self.is_healthy() => {
+                Some((previous, change_time))
+                    if *previous == heartbeat && self.has_recent_heartbeat() =>
+                {
                     if send_time >= *change_time + required_silence {
                         return;
                     }

@@ -20,11 +20,13 @@ const OUTAGE_MEMORY: Duration = Duration::from_secs(5);
 pub(crate) struct StoreHealth {
     last_success_time: Duration,
     last_recovery_time: Option<Duration>,
+    /// The log has stored a record after this time.
+    log_progress_time: Duration,
 }
 
 impl StoreHealth {
     pub fn new(now: Duration) -> Self {
-        Self { last_success_time: now, last_recovery_time: None }
+        Self { last_success_time: now, last_recovery_time: None, log_progress_time: now }
     }
 }
 
@@ -34,7 +36,12 @@ impl Cluster {
             if self.services.log.get_stalled_time() < MAX_LOG_STALL + self.scale_store_latency(8) {
                 self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));
             }
+            let start_time = self.runtime.get_monotonic_time();
+            let durable_lsn = self.services.log.get_durable_lsn();
             self.runtime.sleep(HEARTBEAT_INTERVAL).await;
+            if self.services.log.get_durable_lsn() > durable_lsn {
+                self.health.lock().log_progress_time = start_time;
+            }
         }
     }
 
@@ -44,7 +51,8 @@ impl Cluster {
         let start_time = self.runtime.get_monotonic_time();
         let put = store.get_backend().put(&key, Heartbeat(counter).encode(), PutCondition::None);
         if put.await.is_ok() {
-            let (was_healthy, now) = (self.is_healthy(), self.runtime.get_monotonic_time());
+            let (was_healthy, now) =
+                (self.has_recent_heartbeat(), self.runtime.get_monotonic_time());
             store.record_latency(now.saturating_sub(start_time));
             let mut health = self.health.lock();
             health.last_success_time = now;
@@ -54,10 +62,19 @@ impl Cluster {
         }
     }
 
-    /// Returns whether this node's heartbeats reach the store.
+    /// Returns whether this node's writes reach the store. On a link that loses packets, two heartbeats
+    /// in a row can be late while hundreds of log uploads succeed.
     pub fn is_healthy(&self) -> bool {
-        let silence = self.runtime.get_elapsed_time(self.health.lock().last_success_time);
-        silence < 2 * HEARTBEAT_INTERVAL + self.scale_store_latency(5)
+        self.has_recent_heartbeat() || self.is_recent(self.health.lock().log_progress_time)
+    }
+
+    pub(crate) fn has_recent_heartbeat(&self) -> bool {
+        self.is_recent(self.health.lock().last_success_time)
+    }
+
+    fn is_recent(&self, write_time: Duration) -> bool {
+        self.runtime.get_elapsed_time(write_time)
+            < 2 * HEARTBEAT_INTERVAL + self.scale_store_latency(5)
     }
 
     pub(crate) fn has_recent_outage(&self) -> bool {

@@ -25,6 +25,8 @@ pub(crate) enum PeerRequest {
     Abandon(ShardId, u64),
     /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
     WarmCache(ShardId),
+    /// Announces a shard of a draining node. The reply is whether the node has capacity for the move.
+    ReserveMove,
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -95,6 +97,7 @@ async fn dispatch_request(
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::OfferShards(count) => encode_reply(&node.accept_offer(count), Bytes::new()),
+        PeerRequest::ReserveMove => encode_reply(&node.accept_drained_shard(), Bytes::new()),
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())
         }

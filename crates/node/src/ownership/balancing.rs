@@ -15,8 +15,8 @@ use flotilla_cluster::Member;
 use flotilla_format::ShardId;
 use flotilla_shard::Shard;
 use futures::future::join_all;
+use futures::stream;
 
-use super::moves::compute_move_limit;
 use crate::Node;
 use crate::protocol::PeerRequest;
 
@@ -26,8 +26,7 @@ const COUNT_TOLERANCE: f64 = 0.06;
 /// A round moves a quarter of the surplus, within this range. The first node of a cluster has all shards.
 const MOVES_PER_ROUND: RangeInclusive<u32> = 64..=2048;
 const MAX_OFFERS_PER_ROUND: usize = 16;
-const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time constant of the moving average of load.
 const LOAD_AVERAGING_TIME: Duration = Duration::from_secs(5);
 /// A node moves load only while it has more than this many times the mean.
@@ -78,7 +77,7 @@ impl Node {
         shards
     }
 
-    fn get_mean_shard_count(&self) -> f64 {
+    pub(super) fn get_mean_shard_count(&self) -> f64 {
         f64::from(self.shard_count) / (self.list_accepting_peers().len() + 1) as f64
     }
 
@@ -135,26 +134,8 @@ impl Node {
             let count = shards.len().min(count as usize);
             let accepted = (1..=count).map(|index| &shards[index * shards.len() / count - 1]);
             let moves = accepted.map(|shard| (shard.clone(), Some(peer.clone())));
-            self.move_shards(moves.collect::<Vec<_>>()).await;
+            self.move_shards(stream::iter(moves.collect::<Vec<_>>())).await;
         }
-    }
-
-    /// Returns how many of `offered_count` shards this node takes. Reservations keep several giving
-    /// nodes from filling the same gap.
-    pub(crate) fn accept_offer(&self, offered_count: u32) -> u32 {
-        if !self.cluster.own.is_accepting() {
-            return 0;
-        }
-        let (now, limit) = (self.runtime.get_monotonic_time(), self.get_mean_shard_count().ceil());
-        let mut reservations = self.ownership.reservations.lock();
-        reservations.retain(|time| now < *time + RESERVATION_TIMEOUT);
-        let free_count =
-            (limit as usize).saturating_sub(self.shards.get_count() + reservations.len());
-        let count = free_count
-            .min(offered_count as usize)
-            .min(compute_move_limit(limit as usize).saturating_sub(reservations.len()));
-        reservations.extend(std::iter::repeat_n(now, count));
-        count as u32
     }
 
     /// Returns whether a shard was moved.
@@ -183,7 +164,7 @@ impl Node {
         };
         tracing::info!(shard = %shard.id, target = peer.address, "moving a busy shard");
         metrics::counter!("flotilla_load_moves_total").increment(1);
-        self.move_shards(vec![(shard.clone(), Some(peer))]).await;
+        self.move_shards(stream::iter([(shard.clone(), Some(peer))])).await;
         true
     }
 }

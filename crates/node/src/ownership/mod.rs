@@ -2,7 +2,9 @@
 
 mod balancing;
 mod claims;
+mod drain;
 mod moves;
+mod reservations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
 use flotilla_engine::VolumeId;
-use flotilla_format::ShardId;
+use flotilla_format::{LayerRef, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt};
 
 use crate::Node;
 use crate::execution::create_volume_id;
@@ -20,45 +20,12 @@ const MAX_CONCURRENT_MOVES: usize = 16;
 /// How long a move waits for a moment without open transactions, which it would abort.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const WARMING_TIMEOUT: Duration = Duration::from_secs(2);
+const WARMING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A shard with more cached blocks (16 MiB) is warmed twice, since it changes much during the first time.
+const MAX_SINGLE_WARMING_BLOCK_COUNT: usize = 64;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
-const DRAIN_ROUND_DELAY: Duration = Duration::from_millis(50);
 
 impl Node {
-    /// Moves all shards to other nodes. The node still forwards requests afterwards.
-    pub async fn drain(self: &Arc<Self>) {
-        self.cluster.begin_drain();
-        let node = self.clone();
-        let drain = self.runtime.run_on(Pool::Background, async move {
-            // A claim inserts its shards before it ends their transitions.
-            while !node.ownership.transitions.lock().is_empty() || node.shards.get_count() > 0 {
-                node.move_shards(node.plan_drain()).await;
-                node.runtime.sleep(DRAIN_ROUND_DELAY).await;
-            }
-        });
-        self.runtime.run_until_cancelled(drain).await;
-    }
-
-    /// Gives each shard to the accepting member that would have the fewest, if there is one. It does so
-    /// when the move starts, because other nodes give shards to the same members meanwhile.
-    fn plan_drain(&self) -> impl Iterator<Item = (Arc<Shard>, Option<Arc<Member>>)> + Send {
-        let mut targets = self.list_accepting_peers();
-        let assign_target = move |shard| {
-            let view = self.cluster.get_view();
-            targets.retain_mut(|(member, shard_count)| {
-                *shard_count = view.get_shard_count(member.incarnation).max(*shard_count);
-                member.is_accepting()
-            });
-            let target = targets.iter_mut().min_by_key(|(_, shard_count)| *shard_count);
-            let member = target.map(|(member, shard_count)| {
-                *shard_count += 1;
-                member.clone()
-            });
-            (shard, member)
-        };
-        self.shards.get_all().into_iter().map(assign_target)
-    }
-
     /// Returns each with its number of shards.
     pub(super) fn list_accepting_peers(&self) -> Vec<(Arc<Member>, u32)> {
         let view = self.cluster.get_view();
@@ -69,13 +36,13 @@ impl Node {
 
     pub(super) async fn move_shards(
         self: &Arc<Self>,
-        moves: impl IntoIterator<Item = (Arc<Shard>, Option<Arc<Member>>)>,
+        moves: impl Stream<Item = (Arc<Shard>, Option<Arc<Member>>)>,
     ) {
         let start_move = |(shard, target)| {
             self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
         };
         let limit = compute_move_limit(self.shards.get_count()).min(MAX_CONCURRENT_MOVES);
-        stream::iter(moves).for_each_concurrent(limit, start_move).await;
+        moves.for_each_concurrent(limit, start_move).await;
     }
 
     async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
@@ -83,6 +50,7 @@ impl Node {
             return;
         }
         if shard.is_serving() {
+            self.warm_target_early(&shard, target.as_deref()).await;
             let warming = self.warm_target(&shard, target.as_deref());
             match shard.release(warming, self.wait_for_transactions(&shard)).await {
                 Ok(true) => self.hand_over(&shard, target).await,
@@ -102,12 +70,24 @@ impl Node {
         self.end_transitions(&[shard.id]);
     }
 
+    fn list_active_blocks(&self, shard: &Shard) -> Vec<(LayerRef, Vec<u32>)> {
+        let page_store = &self.context.page_store;
+        (self.list_active_databases(shard))
+            .flat_map(|(_, database)| page_store.list_cached_blocks(&database.version))
+            .collect()
+    }
+
+    async fn warm_target_early(&self, shard: &Shard, target: Option<&Member>) {
+        let block_count: usize =
+            self.list_active_blocks(shard).iter().map(|(_, blocks)| blocks.len()).sum();
+        if block_count > MAX_SINGLE_WARMING_BLOCK_COUNT {
+            self.warm_target(shard, target).await;
+        }
+    }
+
     /// Has `target` fetch the blocks of the active databases that this node has cached.
     async fn warm_target(&self, shard: &Shard, target: Option<&Member>) {
-        let page_store = &self.context.page_store;
-        let layers: Vec<_> = (self.list_active_databases(shard))
-            .flat_map(|(_, database)| page_store.list_cached_blocks(&database.version))
-            .collect();
+        let layers = self.list_active_blocks(shard);
         let Some(target) = target.filter(|_| !layers.is_empty()) else { return };
         let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
         let request = PeerRequest::WarmCache(shard.id);
