@@ -122,3 +122,13 @@ fn busy_databases_spread_over_the_nodes_and_then_stay() {
 fn joining_node_gets_its_share_of_the_active_databases() {
     assert_seeds_pass(Scenario::JoiningNode, 4);
 }
+
+#[test]
+fn late_heartbeats_do_not_fence_a_node_that_commits() {
+    assert_seeds_pass(Scenario::LateHeartbeats, 10);
+}
+
+#[test]
+fn concurrent_drains_keep_to_the_move_limit_of_the_receiver() {
+    assert_seeds_pass(Scenario::ConcurrentDrains, 4);
+}

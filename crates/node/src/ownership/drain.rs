@@ -36,6 +36,10 @@ impl Node {
     async fn move_owned_shards(self: &Arc<Self>) {
         let state = (self.shards.get_all(), self.list_accepting_peers());
         let moves = stream::unfold(state, |(mut shards, mut targets)| async move {
+            // The move of such a shard would do nothing, and leave its reservation unused.
+            shards.retain(|shard| {
+                shard.is_serving() && !self.ownership.transitions.lock().contains(&shard.id)
+            });
             let next_move = (shards.pop()?, self.reserve_target(&mut targets).await);
             Some((next_move, (shards, targets)))
         });

@@ -1,6 +1,7 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
 mod balancing;
+mod congestion;
 mod fencing;
 mod forwarding;
 mod hazards;
@@ -50,6 +51,10 @@ pub enum Scenario {
     BusyDatabases,
     /// A node joins while most shards are idle.
     JoiningNode,
+    /// A node's heartbeats are late while its log advances.
+    LateHeartbeats,
+    /// Three nodes drain into one at once.
+    ConcurrentDrains,
 }
 
 impl Scenario {
@@ -73,6 +78,8 @@ impl Scenario {
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::JoiningNode => balancing::run_joining_node().await,
+            Self::LateHeartbeats => congestion::run_late_heartbeats().await,
+            Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
         }
     }
 }

@@ -1,0 +1,62 @@
+//! Nodes whose link to the store is slow or busy.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_checker::OperationKind;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+
+use super::script::{require_success, run_script};
+use crate::client::Target;
+use crate::cluster::ClusterConfig;
+use crate::environment::{Effect, Method, Phase};
+use crate::executor::sleep;
+use crate::failure::{Failure, require};
+
+/// A node's heartbeats are late for 3 s while it commits. It must keep its incarnation.
+pub async fn run_late_heartbeats() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let _held_heartbeats = cluster.hold_requests(owner.index, Method::Put, "heartbeats/");
+        for _ in 0..100 {
+            let write = cluster.run_operation(Target::Any, OperationKind::Write, 0);
+            require_success("a write", [write.await])?;
+            sleep(Duration::from_millis(20)).await;
+        }
+        require(owner.machine.get_incarnation() == Some(owner.incarnation), || {
+            "the node was fenced while its log advanced".to_owned()
+        })
+    })
+    .await
+}
+
+/// Three nodes drain into the fourth, whose fetches do not complete for a while. Together they must
+/// keep to its limit on concurrent moves.
+pub async fn run_concurrent_drains() -> Result<(), Failure> {
+    const MOVE_LIMIT: usize = 4;
+    run_script(ClusterConfig::new(4, 24, 96), async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        let shard_prefixes = Arc::new(Mutex::new(BTreeSet::new()));
+        let prefixes = shard_prefixes.clone();
+        let held_fetches = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            let is_fetch = request.machine == 0 && request.is_request_for(Method::Get, "layers/");
+            let parts = request.key.rsplit_once('/').filter(|_| is_fetch);
+            prefixes.lock().extend(parts.map(|(prefix, _)| prefix.to_owned()));
+            is_fetch
+        });
+        let drains = join_all(cluster.machines[1..].iter().map(|machine| machine.shut_down()));
+        let count_moves = async {
+            sleep(Duration::from_secs(1)).await;
+            drop(held_fetches);
+            shard_prefixes.lock().len()
+        };
+        let (_, move_count) = join(drains, count_moves).await;
+        require((1..=MOVE_LIMIT).contains(&move_count), || {
+            format!("{move_count} shards moved at once, expected 1 to {MOVE_LIMIT}")
+        })?;
+        cluster.write_all_databases(Target::Any).await
+    })
+    .await
+}
