@@ -23,6 +23,8 @@ const READ_AHEAD_BLOCK_COUNT: usize = 8;
 const BLOCKS_PER_WAITING_REQUEST: usize = 2;
 /// The limit on fetches that no request waits for: up to 1 GB/s.
 pub(crate) const MAX_CONCURRENT_PREFETCHES: usize = 48;
+/// Unless requests are queued for their database, they use this part of the store's download window.
+const IDLE_WINDOW_DIVISOR: usize = 2;
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
@@ -85,7 +87,7 @@ impl PageStore {
     /// Fetches the blocks of `load_initial_blocks` at a low priority. Call it on `Pool::Background`.
     pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
         let blocks = list_initial_blocks(version).map(|(layer, block)| (layer.clone(), block));
-        self.prefetch_blocks(blocks.collect()).await;
+        self.prefetch_blocks(blocks.collect(), IDLE_WINDOW_DIVISOR).await;
     }
 
     /// Call it when a read of `version` misses while `waiting_count` other requests wait for the
@@ -104,7 +106,7 @@ impl PageStore {
             // A layer's index is in its first block, and every read of its region needs it.
             blocks.sort_by_key(|(_, block)| *block > 0);
             blocks.truncate(waiting_count * BLOCKS_PER_WAITING_REQUEST);
-            page_store.prefetch_blocks(blocks).await;
+            page_store.prefetch_blocks(blocks, 1).await;
             page_store.prefetching_databases.lock().remove(&id);
         });
     }
@@ -126,7 +128,7 @@ impl PageStore {
             let layer = Layer::open_unowned(shard, reference);
             blocks.into_iter().map(move |block| (layer.clone(), block as usize))
         });
-        self.prefetch_blocks(blocks.collect()).await;
+        self.prefetch_blocks(blocks.collect(), IDLE_WINDOW_DIVISOR).await;
     }
 
     /// Starts the fetches that go with a miss of `block` in `layer`, one of `region_layers`.
@@ -168,10 +170,15 @@ impl PageStore {
     }
 
     /// A block's fetch starts only once it has a permit, so a read never waits in this queue.
-    async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
+    async fn prefetch_blocks(
+        self: &Arc<Self>,
+        blocks: Vec<(Arc<Layer>, usize)>,
+        window_divisor: usize,
+    ) {
         let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
             // Fetches beyond the store's window would queue there, ahead of reads.
-            let window_block_count = self.store.get_download_window() / BLOCK_BYTES;
+            let window_block_count =
+                self.store.get_download_window() / window_divisor / BLOCK_BYTES;
             let permit_count = MAX_CONCURRENT_PREFETCHES.div_ceil(window_block_count);
             let _permits = self.prefetch_permits.acquire_many(permit_count as u32).await;
             self.start_fetches(&layer, block..block + 1, Awaited).await;

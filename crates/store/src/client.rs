@@ -64,14 +64,9 @@ pub struct Store {
     /// The latency of the requests that bulk transfers must not delay.
     log_latency: Arc<Mutex<LatencyTracker>>,
     download_window: Arc<TransferWindow>,
+    upload_window: Arc<TransferWindow>,
     /// Only in a low-priority client.
-    upload_pacing: Option<Arc<UploadPacing>>,
-}
-
-#[derive(Default)]
-struct UploadPacing {
-    schedule: Mutex<UploadSchedule>,
-    window: TransferWindow,
+    upload_schedule: Option<Arc<Mutex<UploadSchedule>>>,
 }
 
 struct HedgeBudget {
@@ -133,7 +128,8 @@ impl Store {
             overdue_count: Arc::default(),
             log_latency: latency,
             download_window: Arc::default(),
-            upload_pacing: None,
+            upload_window: Arc::default(),
+            upload_schedule: None,
         }
     }
 
@@ -151,7 +147,8 @@ impl Store {
             hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_secs(2),
             overdue_count: Arc::default(),
-            upload_pacing: Some(Arc::default()),
+            upload_window: Arc::default(),
+            upload_schedule: Some(Arc::default()),
             ..self.clone()
         }
     }
@@ -215,21 +212,33 @@ impl Store {
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let pacing = self.upload_pacing.as_deref().filter(|_| size > MAX_SAMPLED_BYTES);
-        let is_paced = pacing.is_some();
-        let upload = pin!(self.run_hedged("put", key, size, |backend, key| {
+        let schedule = self.upload_schedule.as_deref().filter(|_| size > MAX_SAMPLED_BYTES);
+        let upload = pin!(self.upload_object(key, bytes, schedule.is_some()));
+        let Some(schedule) = schedule else { return upload.await };
+        let delay = schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
+        self.runtime.sleep(delay).await;
+        let transfer_time = compute_paced_duration(size) * 3 / 2;
+        self.run_in_window(&self.upload_window, size, transfer_time, upload).await;
+    }
+
+    /// Like `put`, for uploads of which clients can start any number at once. It is never paced.
+    pub async fn put_in_window(&self, key: &str, bytes: Bytes) {
+        let size = bytes.len() as u64;
+        let upload = pin!(self.upload_object(key, bytes, false));
+        self.run_in_window(&self.upload_window, size, compute_transfer_time(size), upload).await;
+    }
+
+    async fn upload_object(&self, key: &str, bytes: Bytes, is_paced: bool) {
+        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
             let bytes = bytes.clone();
             async move {
                 match is_paced {
-                    true => backend.put_paced(&key, bytes).await.map(drop),
-                    false => backend.put(&key, bytes, PutCondition::None).await.map(drop),
+                    true => backend.put_paced(&key, bytes).await,
+                    false => backend.put(&key, bytes, PutCondition::None).await,
                 }
             }
-        }));
-        let Some(UploadPacing { schedule, window }) = pacing else { return upload.await };
-        let delay = schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
-        self.runtime.sleep(delay).await;
-        self.run_in_window(window, size, compute_paced_duration(size) * 3 / 2, upload).await;
+        })
+        .await;
     }
 
     pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {

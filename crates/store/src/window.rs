@@ -8,8 +8,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-const MIN_WINDOW_BYTES: usize = 2 << 20;
-const INITIAL_WINDOW_BYTES: usize = 6 << 20;
+const MIN_WINDOW_BYTES: usize = 4 << 20;
+/// A larger transfer counts as this much, so that one stall cannot block the window.
+const MAX_PERMIT_BYTES: usize = MIN_WINDOW_BYTES / 2;
+const INITIAL_WINDOW_BYTES: usize = 8 << 20;
 const MAX_WINDOW_BYTES: usize = 96 << 20;
 /// A transfer that takes this many times its expected time shows congestion even if the log is not delayed.
 const REMOTE_CONGESTION_FACTOR: u32 = 3;
@@ -17,8 +19,8 @@ const REMOTE_CONGESTION_FACTOR: u32 = 3;
 const DELAY_AVERAGING_COUNT: u32 = 8;
 const DELAY_RETENTION: Duration = Duration::from_secs(1);
 
-/// A limit on the bytes in flight. It doubles in each round trip without congestion, and settles where
-/// half of the transfers meet congestion, so single stalls do not lower it.
+/// A limit on the bytes in flight. It grows by half in each round trip without congestion, and settles
+/// where half of the transfers meet congestion, so single stalls do not lower it.
 pub(crate) struct TransferWindow {
     free_bytes: Semaphore,
     state: Mutex<WindowState>,
@@ -68,7 +70,7 @@ impl TransferWindow {
     }
 
     pub async fn acquire_permit(&self, size: u64) -> WindowPermit<'_> {
-        let byte_count = size.min(MIN_WINDOW_BYTES as u64) as usize;
+        let byte_count = size.min(MAX_PERMIT_BYTES as u64) as usize;
         let permit = self.free_bytes.acquire_many(byte_count as u32).await;
         permit.expect("the semaphore is never closed").forget();
         let was_window_busy = self.free_bytes.available_permits() <= self.get_size() / 2;
@@ -130,14 +132,14 @@ mod tests {
     fn late_transfers_shrink_the_window_only_if_the_log_is_delayed() {
         let window = TransferWindow::default();
         let counts = [(); 8].map(|()| run_round_trip(&window, 60, false));
-        assert_eq!(counts, [6, 10, 16, 25, 38, 58, 88, 96]);
-        assert_eq!([(); 2].map(|()| run_round_trip(&window, 60, true)), [96, 2]);
+        assert_eq!(counts, [8, 13, 20, 31, 47, 71, 96, 96]);
+        assert_eq!([(); 2].map(|()| run_round_trip(&window, 60, true)), [96, 4]);
     }
 
     #[test]
     fn very_late_transfers_shrink_the_window_and_delay_hedges_for_a_second() {
         let window = TransferWindow::default();
-        assert_eq!([(); 2].map(|()| run_round_trip(&window, 200, false)), [6, 2]);
+        assert_eq!([(); 2].map(|()| run_round_trip(&window, 200, false)), [8, 4]);
         assert!(window.get_queueing_delay(Duration::ZERO) > Duration::from_millis(100));
         assert_eq!(window.get_queueing_delay(DELAY_RETENTION), Duration::ZERO);
     }
