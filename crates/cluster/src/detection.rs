@@ -27,6 +27,10 @@ const SUSPICION_DELAY: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After an outage of the store, nodes recover at different times.
 const SILENCE_AFTER_OUTAGE: Duration = Duration::from_secs(3);
+/// An overloaded process can stall like a paused one, and its takeover would overload the next node.
+const SILENCE_AFTER_LATE_REPLY: Duration = Duration::from_millis(2500);
+/// How long a member counts as overloaded after it has answered a ping late.
+const LATE_REPLY_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum PingResult {
@@ -88,15 +92,19 @@ impl Cluster {
     }
 
     async fn watch_member(self: Arc<Self>, member: Arc<Member>, is_suspected: Arc<AtomicBool>) {
+        let mut overload_end_time = Duration::ZERO;
         loop {
             let ping = self.runtime.run_with_timeout(SUSPICION_DELAY, self.ping(&member));
             let first_result = ping.await.unwrap_or(PingResult::Unreachable);
             is_suspected.store(first_result != PingResult::Healthy, Ordering::Relaxed);
+            let was_overloaded = self.runtime.get_monotonic_time() < overload_end_time;
             if first_result != PingResult::Healthy
-                && self.confirm_failure(&member, first_result).await
+                && self.confirm_failure(&member, first_result, was_overloaded).await
             {
                 tracing::warn!(address = member.address, symptom = ?first_result, "a member has failed");
-                self.take_over(member.incarnation).await;
+                self.take_over(&member).await;
+            } else if first_result == PingResult::Unreachable {
+                overload_end_time = self.runtime.get_monotonic_time() + LATE_REPLY_MEMORY;
             }
             self.runtime.sleep(PING_INTERVAL).await;
         }
@@ -114,7 +122,12 @@ impl Cluster {
     }
 
     /// Returns whether the member has failed, or else has answered a ping in good health.
-    async fn confirm_failure(&self, member: &Member, first_result: PingResult) -> bool {
+    async fn confirm_failure(
+        &self,
+        member: &Member,
+        first_result: PingResult,
+        was_overloaded: bool,
+    ) -> bool {
         let symptom = Mutex::new(first_result);
         let keep_pinging = async {
             let mut result = first_result;
@@ -128,7 +141,8 @@ impl Cluster {
             }
             result == PingResult::Gone
         };
-        match select(pin!(keep_pinging), pin!(self.wait_for_silence(member, &symptom))).await {
+        let silence = self.wait_for_silence(member, &symptom, was_overloaded);
+        match select(pin!(keep_pinging), pin!(silence)).await {
             Either::Left((has_failed, _)) => has_failed,
             Either::Right(_) => true,
         }
@@ -138,7 +152,15 @@ impl Cluster {
     ///
     /// Only time counts in which this node's own requests are answered promptly. So an outage of the
     /// store, or a pause of this node, fences nobody.
-    async fn wait_for_silence(&self, member: &Member, symptom: &Mutex<PingResult>) {
+    async fn wait_for_silence(
+        &self,
+        member: &Member,
+        symptom: &Mutex<PingResult>,
+        was_overloaded: bool,
+    ) {
+        // A member whose pings all time out may still be answering forwarded requests.
+        let late_reply_time = self.runtime.get_monotonic_time() + SUSPICION_DELAY;
+        let mut is_overloaded = was_overloaded;
         let mut last_change = None;
         loop {
             let send_time = self.runtime.get_monotonic_time();
@@ -150,9 +172,13 @@ impl Cluster {
             }
             let receive_time = self.runtime.get_monotonic_time();
             let symptom = *symptom.lock();
+            is_overloaded |= symptom == PingResult::Unreachable
+                && member.contact_times.lock().last_reply > late_reply_time;
             let mut required_silence = match symptom {
                 PingResult::Refused => HEARTBEAT_INTERVAL * 5 / 4,
                 _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
+                // After its stall, such a member is unhealthy until its next heartbeat is stored.
+                _ if is_overloaded => SILENCE_AFTER_LATE_REPLY,
                 // The member has missed two heartbeats already.
                 PingResult::Unhealthy => 2 * HEARTBEAT_INTERVAL,
                 _ => 3 * HEARTBEAT_INTERVAL,

@@ -10,9 +10,9 @@ use flotilla_runtime::Pool;
 use flotilla_store::ObjectError;
 use futures::future::{Either, select};
 
-use crate::Cluster;
 use crate::detection::PingResult;
 use crate::protocol::ControlRequest;
+use crate::{Cluster, Member};
 
 /// How long a node leaves the sealing to the node that froze the log, which may have died since.
 const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
@@ -26,10 +26,12 @@ const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    pub(crate) async fn take_over(self: &Arc<Self>, target: IncarnationId) {
-        let cluster = self.clone();
+    pub(crate) async fn take_over(self: &Arc<Self>, member: &Member) {
+        let (cluster, target, sealed) = (self.clone(), member.incarnation, member.sealed.clone());
         let takeover = async move {
-            if let Err(error) = cluster.seal_member(target).await {
+            // Once another sealer has finished, this one's reads would only delay the claims.
+            if let Some(Err(error)) = sealed.run_until_cancelled(cluster.seal_member(target)).await
+            {
                 tracing::error!(%target, %error, "cannot seal a failed member");
                 return cluster.runtime.sleep(RETRY_DELAY).await;
             }

@@ -132,3 +132,8 @@ fn late_heartbeats_do_not_fence_a_node_that_commits() {
 fn concurrent_drains_keep_to_the_move_limit_of_the_receiver() {
     assert_seeds_pass(Scenario::ConcurrentDrains, 4);
 }
+
+#[test]
+fn stall_of_an_overloaded_node_does_not_fence_it() {
+    assert_seeds_pass(Scenario::OverloadedNode, 10);
+}

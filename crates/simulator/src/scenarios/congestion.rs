@@ -1,4 +1,4 @@
-//! Nodes whose link to the store is slow or busy.
+//! Nodes that are overloaded, or whose link to the store is.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use flotilla_checker::OperationKind;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
-use super::script::{require_success, run_script};
+use super::script::{Owner, require_success, run_script};
 use crate::client::Target;
 use crate::cluster::ClusterConfig;
 use crate::environment::{Effect, Method, Phase};
@@ -27,6 +27,30 @@ pub async fn run_late_heartbeats() -> Result<(), Failure> {
         }
         require(owner.machine.get_incarnation() == Some(owner.incarnation), || {
             "the node was fenced while its log advanced".to_owned()
+        })
+    })
+    .await
+}
+
+/// A node answers its peers late, and then stalls for 1.5 s. It must keep its incarnation.
+pub async fn run_overloaded_node() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let Owner { machine, index, incarnation } = cluster.find_owner(0)?;
+        let delay = Effect::Delay(Duration::from_millis(150));
+        let late_replies =
+            cluster
+                .network
+                .interceptor
+                .add_rule(Phase::Response, delay, move |call| call.target == index);
+        sleep(Duration::from_secs(1)).await;
+        drop(late_replies);
+        let process = machine.get_process().ok_or("the node has no process".to_owned())?;
+        process.id.pause_after(0);
+        sleep(Duration::from_millis(1500)).await;
+        process.id.resume();
+        sleep(Duration::from_secs(3)).await;
+        require(machine.get_incarnation() == Some(incarnation), || {
+            "the overloaded node was fenced".to_owned()
         })
     })
     .await

@@ -53,6 +53,8 @@ pub enum Scenario {
     JoiningNode,
     /// A node's heartbeats are late while its log advances.
     LateHeartbeats,
+    /// A node answers late, and then stalls.
+    OverloadedNode,
     /// Three nodes drain into one at once.
     ConcurrentDrains,
 }
@@ -79,6 +81,7 @@ impl Scenario {
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
+            Self::OverloadedNode => congestion::run_overloaded_node().await,
             Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
         }
     }
