@@ -103,7 +103,7 @@ async fn execute_phases(
     let mut report = Report::default();
     if options.run.phases.contains(&Phase::Run) {
         let run = Run::new(options, scenario, &environment.balancer, &dataset)?;
-        scenario.prepare_cluster(options, environment).await?;
+        scenario.prepare_cluster(options, environment, &create_client(), &dataset).await?;
         report = run.execute(environment, scenario).await?;
         environment
             .list_crashes()

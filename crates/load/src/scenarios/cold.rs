@@ -8,9 +8,12 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
 use flotilla_teststore::{KeyClass, RequestKind};
+use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::client::Client;
+use crate::client::hrana::encode_sql;
 use crate::data::content::SeededRng;
-use crate::data::dataset::GroupSpec;
+use crate::data::dataset::{Dataset, GroupSpec, WORKLOAD_GROUP};
 use crate::report::Report;
 use crate::run::Run;
 use crate::run::recorder::Class;
@@ -19,6 +22,7 @@ use crate::run::workload::{SCENARIO_STREAM, send_standard_commit};
 
 const COLD_LARGE_GROUP: &str = "cold-large";
 const LARGE_QUERY_RATE: f64 = 5.0;
+const WARMING_CONCURRENCY: usize = 64;
 
 #[derive(Args)]
 pub struct ColdDatabases {
@@ -106,6 +110,17 @@ impl ColdBurst {
         start_accesses(&worker, SCENARIO_STREAM, self.rate.into(), window, accesses, send_commit);
         Ok(())
     }
+}
+
+/// Reads every page of the workload's databases, so that they are cached as in the other scenarios.
+/// Otherwise their own first accesses would count as the effect of the cold databases.
+pub async fn warm_workload_databases(client: &Client, dataset: &Dataset) -> Result<()> {
+    let read_all_pages = |index| async move {
+        let body = encode_sql(&["PRAGMA quick_check"]);
+        client.execute_with_retries(dataset.get_database(index), body, true).await.map(drop)
+    };
+    let indexes = stream::iter(dataset.get_group(WORKLOAD_GROUP)).map(Ok);
+    Ok(indexes.try_for_each_concurrent(WARMING_CONCURRENCY, read_all_pages).await?)
 }
 
 /// A ratio below 1 shows that the databases were not cold.

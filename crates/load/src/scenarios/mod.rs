@@ -14,7 +14,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 
-use crate::data::dataset::GroupSpec;
+use crate::client::Client;
+use crate::data::dataset::{Dataset, GroupSpec};
 use crate::environment::Environment;
 use crate::options::Options;
 use crate::report::Report;
@@ -125,6 +126,8 @@ impl Scenario {
         &self,
         options: &Options,
         environment: &Environment,
+        client: &Client,
+        dataset: &Dataset,
     ) -> Result<()> {
         let needs_empty_caches = matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_));
         let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
@@ -135,6 +138,7 @@ impl Scenario {
         }
         if let Some(cluster) = restarted_cluster {
             environment.restart_with_empty_caches(cluster).await?;
+            cold::warm_workload_databases(client, dataset).await?;
         } else if needs_empty_caches {
             eprintln!("Databases are cold only if the nodes have restarted since the set-up");
         }
