@@ -82,6 +82,10 @@ def accept_revoked_token(history: History) -> None:
     step.outcome, step.code = Outcome.SUCCEEDED, ""
 
 
+def report_missing_object(history: History) -> None:
+    history.operations.append(Operation("read", DATABASE, 0, code="STORAGE_ERROR"))
+
+
 CHANGES: dict[str, Callable[[History], None]] = {
     "durability": drop_commit,
     "atomicity": drop_row,
@@ -95,6 +99,7 @@ CHANGES: dict[str, Callable[[History], None]] = {
     "isolation": lose_transfer,
     "idempotency": change_repeated_response,
     "lifecycle": accept_revoked_token,
+    "faults": report_missing_object,
 }
 
 

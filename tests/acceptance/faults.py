@@ -17,6 +17,7 @@ from history import Failover, History, Interval, Operation, Report
 
 FENCED = "flotilla_fenced_total"
 TAKEOVERS = "flotilla_takeovers_total"
+SERVER_ERROR_CODES = {"STORAGE_ERROR", "INTERNAL_ERROR", "SQLITE_IOERR", "SQLITE_CORRUPT"}
 
 
 @contextlib.contextmanager
@@ -263,6 +264,9 @@ class FaultInjector:
 
 def check_history(history: History, report: Report) -> None:
     single_request_kinds = ("read", *appends.WRITE_KINDS)
+    # None of these faults damages the store.
+    errors = [item for item in history.operations if item.code in SERVER_ERROR_CODES]
+    report.check_condition("faults", not errors, "server errors:", errors[:3])
     for item in history.operations:
         for outage in history.store_outages:
             # A repeated Idempotency-Key may get the response of an earlier commit.

@@ -23,7 +23,8 @@ pub enum Rule {
     ExactlyOnce,
     /// A request that failed with a known outcome has no effect.
     DefiniteFailure,
-    /// Responses are well formed, payloads are intact, and `PRAGMA integrity_check` passes.
+    /// Responses are well formed and report no damage, payloads are intact, and `PRAGMA integrity_check`
+    /// passes.
     Integrity,
     /// Every database can be read back after the last operation.
     Availability,

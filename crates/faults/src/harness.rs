@@ -1,4 +1,3 @@
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,10 +14,6 @@ use crate::load::Load;
 
 /// Above the default request timeout of a node, so that the node's answer arrives first.
 pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
-const START_ERROR_PREFIX: &str = "error: cannot open the store";
-/// Start errors that no outage explains: they accuse the store's semantics or its content.
-const PERMANENT_START_ERRORS: [&str; 5] =
-    ["conditional writes", "ranged read", "no object", "is missing", "is unreadable"];
 
 /// A cluster, and a workload whose every request is recorded.
 pub struct Harness {
@@ -28,8 +23,6 @@ pub struct Harness {
     pub client: Arc<ClusterClient>,
     load: Mutex<Option<Load>>,
     success_count: Arc<AtomicU64>,
-    /// For each node index, the latest end of a store fault that applies to the node.
-    store_fault_end_times: Mutex<BTreeMap<usize, Instant>>,
     start_time: Instant,
 }
 
@@ -43,16 +36,8 @@ impl Harness {
             cluster.print_logs();
             return Err(anyhow!(message));
         }
-        let (load, success_count, store_fault_end_times) = Default::default();
-        Ok(Self {
-            cluster,
-            workload,
-            client,
-            load,
-            success_count,
-            store_fault_end_times,
-            start_time,
-        })
+        let (load, success_count) = Default::default();
+        Ok(Self { cluster, workload, client, load, success_count, start_time })
     }
 
     pub fn get_elapsed_time(&self) -> Duration {
@@ -128,41 +113,8 @@ impl Harness {
     }
 
     /// Fails if a started node has exited.
-    fn check_processes(&self) -> Result<()> {
+    pub(crate) fn check_processes(&self) -> Result<()> {
         self.cluster.get_nodes().iter().try_for_each(|node| node.check_process())
-    }
-
-    /// Records that a store fault for `caller`, or for all nodes, lasts at least until `end_time`.
-    pub(crate) fn record_store_fault(&self, caller: Option<&str>, end_time: Instant) {
-        let mut end_times = self.store_fault_end_times.lock();
-        for node in self.cluster.get_nodes() {
-            if caller.is_none_or(|caller| caller == node.access_key_id) {
-                let latest = end_times.entry(node.index).or_insert(end_time);
-                *latest = end_time.max(*latest);
-            }
-        }
-    }
-
-    fn has_store_fault_since_start(&self, node: &Node) -> bool {
-        let end_time = self.store_fault_end_times.lock().get(&node.index).copied();
-        end_time.zip(node.get_start_time()).is_some_and(|(end, start)| end.into_std() > start)
-    }
-
-    /// A node that cannot reach the store when it starts exits with an error. If a store fault explains
-    /// that, this starts it again, as a service manager would, and returns true. Any other exit is an error.
-    pub async fn supervise_node(&self, node: &Node) -> Result<bool> {
-        let Err(error) = node.check_process() else { return Ok(false) };
-        let log = node.read_log();
-        let last_line = log.lines().last().unwrap_or_default();
-        let is_permanent = PERMANENT_START_ERRORS.iter().any(|cause| last_line.contains(cause));
-        ensure!(last_line.starts_with(START_ERROR_PREFIX) && !is_permanent, "{error}: {last_line}");
-        ensure!(
-            self.has_store_fault_since_start(node),
-            "{error} without a store fault: {last_line}"
-        );
-        eprintln!("restarting node {} after {last_line}", node.index);
-        node.kill();
-        node.start(CacheState::Kept).await.map(|()| true)
     }
 
     /// Ends all faults and the load, kills every node, deletes the caches, reads everything back

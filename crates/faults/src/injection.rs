@@ -10,7 +10,7 @@ use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Harness;
 
@@ -186,14 +186,8 @@ impl Injection<'_> {
         let (store, workload) = (self.harness.cluster.get_store(), &self.harness.workload);
         let is_outage = self.kind == FaultKind::StoreOutage;
         let mut ids = Vec::new();
-        let record_faults = |end_time| {
-            for fault in &faults {
-                self.harness.record_store_fault(fault.caller.as_deref(), end_time);
-            }
-        };
-        record_faults(Instant::now() + self.duration);
-        for fault in &faults {
-            ids.push(store.add_fault(fault.clone()).await?);
+        for fault in faults {
+            ids.push(store.add_fault(fault).await?);
         }
         if is_outage {
             workload.record_store_outage_start();
@@ -207,19 +201,16 @@ impl Injection<'_> {
             trigger_count += store.get_trigger_count(id).await?;
             store.remove_fault(id).await?;
         }
-        record_faults(Instant::now());
         Ok(trigger_count > 0)
     }
 
     async fn restart_nodes(&mut self) -> Result<bool> {
         let cluster = &self.harness.cluster;
         let cache_state = self.choose(&[CacheState::Kept, CacheState::Deleted]);
-        self.harness.supervise_node(&self.node).await?;
+        self.node.check_process()?;
         match self.kind {
             FaultKind::KillAll => {
-                for node in cluster.get_nodes() {
-                    self.harness.supervise_node(&node).await?;
-                }
+                self.harness.check_processes()?;
                 cluster.kill_all_nodes();
                 sleep(self.duration / 4).await;
                 cluster.start_stopped_nodes(cache_state).await?;
@@ -228,8 +219,8 @@ impl Injection<'_> {
             FaultKind::Terminate => {
                 // SIGTERM itself ends a process that has not installed its handler yet.
                 let status = self.node.terminate().await?;
-                let has_crashed = status.signal().is_some_and(|signal| signal != SIGTERM);
-                ensure!(!has_crashed, "node {} ended its drain with {status}", self.node.index);
+                let is_expected = status.success() || status.signal() == Some(SIGTERM);
+                ensure!(is_expected, "node {} ended its drain with {status}", self.node.index);
             }
             _ => self.node.kill(),
         }

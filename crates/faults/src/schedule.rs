@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -63,9 +63,7 @@ impl Schedule {
         for kind in try_join_all(injections).await?.into_iter().flatten() {
             *self.summary.fault_counts.entry(kind).or_default() += 1;
         }
-        for node in &nodes {
-            harness.supervise_node(node).await?;
-        }
+        harness.check_processes()?;
         if self.random.random_bool(RECOVERY_PROBABILITY) {
             self.wait_for_recovery(harness).await?;
         }
@@ -75,13 +73,7 @@ impl Schedule {
     /// Waits until all nodes are healthy and all databases commit, without any restart.
     pub async fn wait_for_recovery(&mut self, harness: &Harness) -> Result<()> {
         let start_time = harness.get_elapsed_time();
-        for node in harness.cluster.get_nodes() {
-            // A start that began during a fault can still fail just after it.
-            if let Err(error) = node.wait_until_healthy().await {
-                ensure!(harness.supervise_node(&node).await?, error);
-                node.wait_until_healthy().await?;
-            }
-        }
+        harness.cluster.wait_until_healthy().await?;
         harness.commit_to_all_databases(&harness.cluster.get_nodes()).await?;
         let recovery_time = harness.get_elapsed_time() - start_time;
         eprintln!("{} recovered after {recovery_time:.1?}", format_time(harness));

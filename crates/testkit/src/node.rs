@@ -1,7 +1,6 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
-use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
@@ -39,7 +38,6 @@ pub struct Node {
     cpu_list: Option<String>,
     network: Option<PeerNetwork>,
     process: Mutex<Option<ChildProcess>>,
-    start_time: Mutex<Option<Instant>>,
     proxy: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
@@ -90,7 +88,6 @@ impl Node {
             cpu_list: config.node_cpu_lists.get(index).cloned(),
             network,
             process: Mutex::default(),
-            start_time: Mutex::default(),
             proxy: Mutex::default(),
         }
     }
@@ -106,7 +103,6 @@ impl Node {
             let start_proxy = || async { Ok(network.start_proxy(self.ip).await?) };
             *self.proxy.lock() = Some(wait_until("the proxy port is free", start_proxy).await?);
         }
-        *self.start_time.lock() = Some(Instant::now());
         let process = ChildProcess::spawn(&self.command, &self.log_path, self.cpu_list.as_deref())?;
         *self.process.lock() = Some(process);
         Ok(())
@@ -115,11 +111,6 @@ impl Node {
     /// Returns whether the node was started and has not been stopped through this value.
     pub fn is_started(&self) -> bool {
         self.process.lock().is_some()
-    }
-
-    /// Returns when the newest process was started.
-    pub fn get_start_time(&self) -> Option<Instant> {
-        *self.start_time.lock()
     }
 
     pub fn get_pid(&self) -> Option<u32> {

@@ -7,6 +7,15 @@ use crate::client::OUTCOME_UNKNOWN_CODE;
 use crate::{Outcome, Response};
 
 const MALFORMED_CODE: &str = "MALFORMED_RESPONSE";
+const CORRUPTION_MARKERS: [&str; 7] = [
+    MALFORMED_CODE,
+    "STORAGE_ERROR",
+    "SQLITE_IOERR",
+    "SQLITE_CORRUPT",
+    "SQLITE_NOTADB",
+    "is malformed",
+    "malformed database",
+];
 
 pub(super) type Row = Vec<Value>;
 pub(super) type StatementResult = Result<Vec<Row>, Failure>;
@@ -36,10 +45,9 @@ impl Failure {
         Self { outcome, status: 200, text: format!("{code}: {message}") }
     }
 
+    /// No fault damages the store, so status 500 or an I/O error means that a node has lost an object.
     pub fn indicates_corruption(&self) -> bool {
-        [MALFORMED_CODE, "SQLITE_CORRUPT", "SQLITE_NOTADB", "is malformed", "malformed database"]
-            .iter()
-            .any(|marker| self.text.contains(marker))
+        self.status == 500 || CORRUPTION_MARKERS.iter().any(|marker| self.text.contains(marker))
     }
 }
 
