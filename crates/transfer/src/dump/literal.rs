@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use flotilla_sqlite::MAX_VALUE_BYTES;
 use rusqlite::types::ValueRef;
 
 pub(crate) fn quote_identifier(name: &str) -> String {
@@ -17,7 +18,10 @@ pub(crate) fn write_literal(output: &mut impl Write, value: ValueRef<'_>) -> io:
         ValueRef::Real(real) => write!(output, "{real:?}"),
         ValueRef::Blob(bytes) => write_blob(output, bytes),
         ValueRef::Text(bytes) => match str::from_utf8(bytes) {
-            Ok(text) if !text.contains('\0') => write_text(output, text),
+            // Escaping can double a text, whose literal must stay within the limit on a value.
+            Ok(text) if !text.contains('\0') && text.len() <= MAX_VALUE_BYTES / 2 => {
+                write_text(output, text)
+            }
             _ => {
                 output.write_all(b"CAST(")?;
                 write_blob(output, bytes)?;

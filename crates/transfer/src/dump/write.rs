@@ -24,6 +24,8 @@ pub fn write_dump(
 ) -> Result<(), TransferError> {
     run_supervised(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
         output.write_all(b"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n")?;
+        // Rows may have been written with this pragma on, and violate their constraints.
+        output.write_all(b"PRAGMA ignore_check_constraints=ON;\n")?;
         for pragma in ["user_version", "application_id"] {
             let value: i32 = connection.pragma_query_value(None, pragma, |row| row.get(0))?;
             if value != 0 {
@@ -31,7 +33,6 @@ pub fn write_dump(
             }
         }
         write_tables(connection, output)?;
-        write_internal_tables(connection, output)?;
         write_virtual_tables(connection, output)?;
         // Triggers follow the rows, so that they do not fire. A trigger may belong to a view.
         for kind in ["index", "view", "trigger"] {
@@ -39,7 +40,7 @@ pub fn write_dump(
                 write_definition(output, &entry.sql)?;
             }
         }
-        output.write_all(b"COMMIT;\n")?;
+        output.write_all(b"PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n")?;
         Ok(output.flush()?)
     })
 }
@@ -66,30 +67,30 @@ fn write_definition(output: &mut impl Write, sql: &str) -> Result<(), TransferEr
 
 fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), TransferError> {
     let condition = r"type = 'table' AND rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
+    let mut has_sequence_table = false;
     for table in read_schema(connection, condition)? {
         write_definition(output, &table.sql)?;
         write_rows(connection, output, &table.name)?;
+        has_sequence_table |= has_autoincrement(connection, &table.name)?;
+    }
+    // `sqlite_sequence` outlives the last AUTOINCREMENT table, but only such a table creates it.
+    if has_sequence_table {
+        output.write_all(b"DELETE FROM sqlite_sequence;\n")?;
+        write_rows(connection, output, "sqlite_sequence")?;
+    }
+    if connection.table_exists(None, "sqlite_stat1")? {
+        output.write_all(b"ANALYZE sqlite_schema;\n")?;
+        write_rows(connection, output, "sqlite_stat1")?;
     }
     Ok(())
 }
 
-fn write_internal_tables(
-    connection: &Connection,
-    output: &mut impl Write,
-) -> Result<(), TransferError> {
-    // `sqlite_sequence` outlives the last AUTOINCREMENT table, but only such a table creates it.
-    let sequence_condition = "name = 'sqlite_sequence' AND EXISTS (SELECT 1 FROM sqlite_schema \
-                              WHERE type = 'table' AND sql LIKE '%autoincrement%')";
-    for (condition, preparation) in [
-        (sequence_condition, "DELETE FROM sqlite_sequence;"),
-        ("name = 'sqlite_stat1'", "ANALYZE sqlite_schema;"),
-    ] {
-        for table in read_schema(connection, condition)? {
-            writeln!(output, "{preparation}")?;
-            write_rows(connection, output, &table.name)?;
-        }
-    }
-    Ok(())
+fn has_autoincrement(connection: &Connection, table_name: &str) -> rusqlite::Result<bool> {
+    let query = "SELECT min(name) FROM pragma_table_info(?1) WHERE pk";
+    let column: Option<String> = connection.query_row(query, [table_name], |row| row.get(0))?;
+    let Some(column) = column else { return Ok(false) };
+    let (.., is_autoincrement) = connection.column_metadata(None, table_name, &column)?;
+    Ok(is_autoincrement)
 }
 
 /// The content of a virtual table is in its shadow tables, which `CREATE VIRTUAL TABLE` would

@@ -75,6 +75,23 @@ fn largest_blob_and_functions_of_the_engine_restore() {
 }
 
 #[test]
+fn dump_restores_whatever_sql_has_stored() {
+    for sql in [
+        "CREATE TABLE dropped(id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE dropped;
+         CREATE TABLE t(is_autoincrement); INSERT INTO t VALUES (1);",
+        "CREATE TABLE t(a CHECK (a > 0)); PRAGMA ignore_check_constraints = ON;
+         INSERT INTO t VALUES (-1);",
+        "CREATE TABLE t(a); INSERT INTO t VALUES (printf('%.*c', 17000000, char(10)));",
+    ] {
+        let original = create_database(sql);
+        let restored = restore_database(dump_database(original.path()).as_bytes()).expect(sql);
+        let [expected, actual] =
+            [original, restored].map(|file| query_rows(file.path(), "SELECT * FROM t"));
+        assert!(actual == expected, "{sql}");
+    }
+}
+
+#[test]
 fn every_truncation_of_a_dump_is_refused() {
     let original =
         create_database("CREATE TABLE t(a); INSERT INTO t VALUES (12), ('é;'), (x'00');");
