@@ -126,7 +126,7 @@ fn explain_vacuum_failure(kind: StatementKind, failure: Failure) -> Failure {
             if kind == StatementKind::Vacuum && error.get_code_name() == "SQLITE_NOMEM" =>
         {
             let message = format!(
-                "{error}. VACUUM needs about three times the database's size; to compact a larger \
+                "{error}. VACUUM needs about three times the compacted size; to compact a larger \
                  database, export it as SQL and import the dump"
             );
             Error::new("SQLITE_NOMEM", message).into()
