@@ -18,7 +18,14 @@ const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
 const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 /// Such a job is demoted after this long. It is elapsed time, which includes waits for a core.
 const DEMOTION_TIMEOUT: Duration = Duration::from_millis(50);
+/// From this many jobs a second on, a job may wait for a busy thread instead of waking an idle one. A
+/// wake-up costs a third as much CPU time as a typical job: see `journal/commit-path.md`.
+const MIN_BUSY_JOB_RATE: f64 = 5000.0;
+const RATE_WINDOW: Duration = Duration::from_millis(20);
+/// A job that started less than this long ago is expected to end soon.
+const TYPICAL_JOB_TIME: Duration = Duration::from_micros(300);
 
+static DEFER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::knob("DEFER", 0));
 pub struct Scheduler {
     state: Mutex<State>,
     supervisor_signal: Condvar,
@@ -39,10 +46,20 @@ struct State {
     starting_thread_count: usize,
     /// Whether the supervisor will wake within `SUPERVISOR_PERIOD` without a signal.
     is_supervisor_polling: bool,
+    /// The jobs submitted in the current `RATE_WINDOW`.
+    submitted_count: u32,
+    /// Whether the last window reached `MIN_BUSY_JOB_RATE`. The supervisor then polls.
+    is_busy: bool,
     is_stopped: bool,
 }
 
 impl State {
+    /// Returns whether each queued job can follow a running one that is about to end.
+    fn can_defer_wake_up(&self) -> bool {
+        let recent_jobs = self.running_jobs.iter().filter(|job| job.1.elapsed() < TYPICAL_JOB_TIME);
+        self.is_busy && self.queued_jobs.len() <= *DEFER * recent_jobs.count()
+    }
+
     fn remove_running_job(&mut self, worker: &Arc<Worker>) {
         self.running_jobs.retain(|(other, _)| !Arc::ptr_eq(other, worker));
     }
@@ -62,6 +79,7 @@ impl Scheduler {
     pub fn submit_job(&self, job: Job) {
         let mut state = self.state.lock();
         state.queued_jobs.push_back(job);
+        state.submitted_count += 1;
         self.dispatch_jobs(state);
     }
 
@@ -92,6 +110,13 @@ impl Scheduler {
             self.dispatch_jobs(state);
             return None;
         }
+        if self.count_free_slots(&state) > 0
+            && let Some(job) = state.queued_jobs.pop_front()
+        {
+            state.running_jobs.push((worker.clone(), Instant::now()));
+            self.dispatch_jobs(state);
+            return Some(job);
+        }
         state.idle_workers.push(worker.clone());
         self.dispatch_jobs(state);
         loop {
@@ -119,6 +144,7 @@ impl Scheduler {
     /// Starts threads, and dispatches jobs when slots time out. Only the supervisor starts threads,
     /// since they would inherit the low priority of a background task or a long job.
     pub fn run_supervisor(self: &Arc<Self>) {
+        let mut window_start_time = Instant::now();
         loop {
             self.dispatch_jobs(self.state.lock());
             let mut state = self.state.lock();
@@ -140,7 +166,13 @@ impl Scheduler {
                 self.start_thread();
                 continue;
             }
-            state.is_supervisor_polling = !state.queued_jobs.is_empty();
+            let window = window_start_time.elapsed();
+            if window >= RATE_WINDOW {
+                let job_count = std::mem::take(&mut state.submitted_count);
+                state.is_busy = *DEFER > 0 && f64::from(job_count) >= MIN_BUSY_JOB_RATE * window.as_secs_f64();
+                window_start_time += window;
+            }
+            state.is_supervisor_polling = state.is_busy || !state.queued_jobs.is_empty();
             let period =
                 if state.is_supervisor_polling { SUPERVISOR_PERIOD } else { DEMOTION_TIMEOUT };
             self.supervisor_signal.wait_for(&mut state, period);
@@ -160,6 +192,7 @@ impl Scheduler {
     /// Assigns queued jobs to idle threads. The system calls that wake them are made without the lock.
     fn dispatch_jobs<'a>(&'a self, mut state: MutexGuard<'a, State>) {
         while !state.queued_jobs.is_empty()
+            && !state.can_defer_wake_up()
             && self.count_free_slots(&state) > 0
             && let Some(worker) = state.idle_workers.pop()
             && let Some(job) = state.queued_jobs.pop_front()
