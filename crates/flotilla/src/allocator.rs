@@ -5,10 +5,6 @@ use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_set_default,
 };
 
-#[cfg(feature = "tikv-jemallocator")]
-#[global_allocator]
-static JEMALLOC: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-#[cfg(not(feature = "tikv-jemallocator"))]
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 

@@ -18,4 +18,3 @@ pub fn abort_on_panic() {
         std::process::abort();
     }));
 }
-pub fn knob(n: &str, d: usize) -> usize { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

@@ -32,7 +32,7 @@ impl SystemPlatform {
         let background_thread_count = (core_count / 2).clamp(2, 16);
         // Each further thread of a pool adds wake-ups to every request: see journal/commit-path.md.
         let log_thread_count = 1 + core_count / 32;
-        let foreground_thread_count = crate::knob("FG", (core_count * 3 / 8).clamp(2, 12));
+        let foreground_thread_count = (core_count * 3 / 8).clamp(2, 12);
         let foreground = TaskPool::start("foreground", foreground_thread_count, 0)?;
         Ok(Arc::new(Self {
             log: TaskPool::start("log", log_thread_count, 0)?,
@@ -114,11 +114,11 @@ struct TaskPool {
 
 impl TaskPool {
     fn start(name: &str, thread_count: usize, nice_increment: i32) -> io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        if name == "foreground" && crate::knob("GQI", 0) > 0 { builder.global_queue_interval(crate::knob("GQI", 0) as u32); }
-        let runtime = builder
+        let runtime = Builder::new_multi_thread()
             .thread_name(name)
             .worker_threads(thread_count)
+            // Wake-ups from other pools continue requests that have begun, so they precede new ones.
+            .global_queue_interval(1)
             .on_thread_start(move || set_priority(gettid(), nice_increment))
             .enable_all()
             .build()?;

@@ -24,8 +24,8 @@ const MIN_BUSY_JOB_RATE: f64 = 5000.0;
 const RATE_WINDOW: Duration = Duration::from_millis(20);
 /// A job that started less than this long ago is expected to end soon.
 const TYPICAL_JOB_TIME: Duration = Duration::from_micros(300);
+const DEFERRED_JOBS_PER_THREAD: usize = 2;
 
-static DEFER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::knob("DEFER", 0));
 pub struct Scheduler {
     state: Mutex<State>,
     supervisor_signal: Condvar,
@@ -54,10 +54,10 @@ struct State {
 }
 
 impl State {
-    /// Returns whether each queued job can follow a running one that is about to end.
+    /// Returns whether the queued jobs can follow running ones that are about to end.
     fn can_defer_wake_up(&self) -> bool {
         let recent_jobs = self.running_jobs.iter().filter(|job| job.1.elapsed() < TYPICAL_JOB_TIME);
-        self.is_busy && self.queued_jobs.len() <= *DEFER * recent_jobs.count()
+        self.is_busy && self.queued_jobs.len() <= DEFERRED_JOBS_PER_THREAD * recent_jobs.count()
     }
 
     fn remove_running_job(&mut self, worker: &Arc<Worker>) {
@@ -169,7 +169,7 @@ impl Scheduler {
             let window = window_start_time.elapsed();
             if window >= RATE_WINDOW {
                 let job_count = std::mem::take(&mut state.submitted_count);
-                state.is_busy = *DEFER > 0 && f64::from(job_count) >= MIN_BUSY_JOB_RATE * window.as_secs_f64();
+                state.is_busy = f64::from(job_count) >= MIN_BUSY_JOB_RATE * window.as_secs_f64();
                 window_start_time += window;
             }
             state.is_supervisor_polling = state.is_busy || !state.queued_jobs.is_empty();
