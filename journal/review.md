@@ -85,6 +85,75 @@ fits the stack.
 - A node remembers each sealed incarnation and each sender for as long as its own incarnation lasts, at
   tens of bytes each.
 - A revoked token passes the receiving node, so it can occupy the request buffers of its database's name.
-- The duplicate code of six or more lines is trait and callback signatures, test set-up, and the fields of
-  the admin API's database in the server and in the command line. The engine's lexer and the dump splitter
-  both split statements: one works on a whole text, and the other on chunks.
+- The duplicate code of six or more lines is trait and callback signatures, and test set-up.
+  The engine's lexer and the dump splitter both split statements: one works on a whole text, and the other on chunks.
+
+## Assumptions, checked against their sources
+
+Read: the source of `object_store` 0.14.3 and of SQLite 3.55, the Hrana 3 specification, AWS's page on directory
+buckets, and issue threads of S3-compatible servers. No cloud store was reachable, so none of this ran on S3.
+
+| Assumption | Finding |
+|---|---|
+| A PUT and a GET report the same version of an object | **Wrong.** With suspended versioning, a PUT has no version id and a GET has `null` (versity/versitygw 2164, 2165). After a 409, the unchanged object then looked like a competitor's write, and the outcome like a final one, although a hedge could still succeed. `If-Match` uses only the ETag, so a version is now the ETag |
+| Any `AWS_ENDPOINT_URL` works with any bucket | **Wrong** for S3 Express: the library then puts the bucket in the path, and Flotilla opened no session. It is now an error that says so. The suffix of access points, `--xa-s3`, was not recognized |
+| Express listings are unsorted, and need a prefix that ends in `/` | The library appends the slash, and `Store::list` sorts. Sealing does not depend on a listing |
+| Express accepts CRC64NVME | nidor1998/s3sync 45 reports that it does. The test store does not check the header |
+| Sessions renew by themselves | Yes, 60 s before their 5 minutes end, but under a lock that all requests of that client wait for. A hedge cannot pass a stalled renewal, which can last up to the request timeout of 30 s. Left: the library's session provider is private |
+| A wrong region is reported | Yes: the library turns the 301 into a message that names the region |
+| `SQLITE_FCNTL_COMMIT_PHASETWO` follows a commit's truncation, and never a rollback | Yes, in `pager_end_transaction` |
+| `log(B, X)` is NULL only for a base of 1 or a non-positive argument | Yes in 3.55. The guess that it is also NULL for a base below 1 was wrong |
+| Hrana's messages, conditions, cursors and stored SQL | As specified. Departures: no Protobuf, and batons are random but unsigned. The specification ends a stream at an HTTP error, while ours keeps the baton valid |
+
+## Starting during a store outage
+
+The start-up check sent one GET eight times, whatever its error. So a node exited after 3 s of status 503, while
+read-only credentials passed, and then failed after 30 s with no cause in the message.
+
+Errors now have two classes. A status such as 500, 503 or 429, a timeout or a broken connection is waited out
+for 5 minutes. Any other status, or a failure to connect, ends the start after 8 in a row. The check sends GET,
+both conditional PUTs, DELETE and LIST, so each missing permission is named. A refused connection could be either
+class. It counts as a wrong endpoint, which is the likelier cause at a first start.
+
+## Dumps that did not restore
+
+Thirteen unusual databases went through import, fork, both exports and a second import. 400,000 random floats,
+UTF-16, NUL characters, virtual tables and the extreme page sizes came back exactly. An index whose text ends in a
+comment gains a newline. Three SQL exports succeeded, and could not be imported:
+
+| Database | Fix |
+|---|---|
+| A row written under `ignore_check_constraints` | The dump sets that pragma |
+| A text of 20 MB of newlines, whose escaped literal exceeds 32 MiB | Texts above 16 MiB are hexadecimal |
+| A leftover `sqlite_sequence`, and a column named `is_autoincrement` | SQLite's column metadata replaces a `LIKE` on the table's text |
+
+## Slow or large operations
+
+Release builds, on shared cores, with the test store's standard latency. One run each, unless a range is given.
+
+| Operation | Before | After | Cause |
+|---|---|---|---|
+| `flotilla verify`, 1,024 shards, all segments deleted | 141.5 s | 1.5 s | Each failed shard discarded all logs and read its own again, five times, under one lock. An error under an unchanged node record is final, so it is now cached |
+| Listing 400,000 databases on 4 nodes | 92 MB in 1.3-2.1 s | 40 pages of 2.3 MB, 0.17 s each | |
+
+All pages together take longer than one response, since each member scans its databases for each page. Pages by
+shard would be linear, but not sorted by name. A member returns only twice its share of a page and the name at which
+it stopped, so the traffic does not grow with the number of members. Without `limit` the list is still complete,
+because a caller that knows nothing of pages would silently miss databases.
+
+**The serverless client's 10 MB value.** A mock server sent the same cursor body in four ways. Three runs each, on
+busy cores, so only the ratios count:
+
+| Framing | Chunks that the client sees | Time |
+|---|---|---|
+| `Content-Length`, as Flotilla does | 210 | 2.5-3.4 s |
+| One HTTP chunk | 204 | 2.1-2.3 s |
+| Delimited by the close | 204 | 2.1-2.7 s |
+| gzip | 962 | 8.8-9.2 s |
+
+Node.js delivers at most 64 KiB at a time, or 16 KiB after decompression, and a row must be one line. Nothing changed.
+
+**VACUUM** holds the compacted copy, the new pages and the journal of the old ones. Its limit is on what remains: a
+file of 392 MiB with 68 MiB of rows took 0.24 s. Without the journal the limit would be about 125 MB, and with shared
+pages 250 MB, but a commit is one record in memory. Bounded memory needs a record that replaces a database's layers,
+which is a new stored format. The limit stays.

@@ -19,7 +19,7 @@ No change was found to hide a product bug. The checker's rules have not changed 
 
 ## What was restored
 
-All but one half of one item, without a change to the product. These changes were not reviewed by a second person.
+All but one half of one item, without a change to the product.
 
 | Item | Now | Result |
 |---|---|---|
@@ -60,6 +60,29 @@ this exit is correct.
 
 The other commits to these directories add tests, rename or refactor.
 
-The harness now also fails a run if a starting node's error accuses the store's semantics or content (`ce3342e`). It still restarts
-a node that exits after a few seconds of injected 503s. This change, and the load's move to the next node after a refused
-connection, have had no second review.
+`ce3342e` then made the harness fail a run if a starting node's error accuses the store's semantics or content.
+
+## Second review
+
+By a model that wrote none of these changes, from their diffs and the current code.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `0a83bb2` | Long clock jumps; 1 s timeouts without a cache | As strict as the documented guarantees allow. The timer is extended only after the last fault, and the 45 s limit stays. It is recognized by an extra nanosecond, which is fragile, but a miss would fail the check and not pass it |
+| `8f8f948` | `key-expiry` | Stricter. It also lowered the required seeds with a long jump from 10 to 1, without saying so. That bound was one commit old, and measures coverage only |
+| `19a9895` | An undamaged database beside damaged layers | Restores both assertions, for all three kinds of damage |
+| `d93086e` | Unanswered requests counted separately; both hold faults | Stricter: P4 now fails if no old owner's request had a result or an effect |
+| `0523538` | The load tries the next node | As strict. Only an error from connecting leads to another node, and any later one is an unknown outcome. A node that refuses connections still fails the health check of the recovery |
+| `a7c2f0d`, `ce3342e` | Conditions on the restart by the harness | Stricter than `0fc53c4`, but **looser than no restart**: they list forbidden messages, so any new one passed |
+| `dce101b`, `7e439a3` | A distributed store places segments by hash | Latency, stalls, consistency and faults are unchanged, and one process behaves as before. It is **more favourable to takeovers on several machines**, whose reads now use every store process's link, and less so to uploads, which are forwarded. The standard conditions limit no total bandwidth, so it stays. Fleet figures from before it are not comparable |
+
+A starting node now waits for the store, so the restart is removed, and any exit fails a run. The command above passes
+with `--duration 150s`, in which starting nodes logged 18 waits.
+
+The review found three more gaps, which are older than these changes:
+
+| Gap | Now |
+|---|---|
+| The random schedule accepted any exit code after SIGTERM, so a drain that timed out passed | It requires status 0. 16 drains under other faults pass |
+| On real processes, `STORAGE_ERROR` was an ordinary refusal, so an object that was collected too early passed if a later read succeeded. Only the simulator refused status 500 | A violation in the checker and in the acceptance check |
+| The checker accepts a prefix of the commits of one unanswered request | Left: a statement may have failed alone. The acceptance check does require both rows of a pipeline |
