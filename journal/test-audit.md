@@ -75,6 +75,7 @@ By a model that wrote none of these changes, from their diffs and the current co
 | `0523538` | The load tries the next node | As strict. Only an error from connecting leads to another node, and any later one is an unknown outcome. A node that refuses connections still fails the health check of the recovery |
 | `a7c2f0d`, `ce3342e` | Conditions on the restart by the harness | Stricter than `0fc53c4`, but **looser than no restart**: they list forbidden messages, so any new one passed |
 | `dce101b`, `7e439a3` | A distributed store places segments by hash | Latency, stalls, consistency and faults are unchanged, and one process behaves as before. It is **more favourable to takeovers on several machines**, whose reads now use every store process's link, and less so to uploads, which are forwarded. The standard conditions limit no total bandwidth, so it stays. Fleet figures from before it are not comparable |
+| `189e432` | The load generator's final check repeats a query after `SQLITE_NOMEM` or `STATEMENT_TIMEOUT` | As strict about data: every row is still compared, and a lasting failure is a violation. It no longer shows that such errors occurred, since the repeats are not counted |
 
 A starting node now waits for the store, so the restart is removed, and any exit fails a run. The command above passes
 with `--duration 150s`, in which starting nodes logged 18 waits.
