@@ -23,7 +23,9 @@ use crate::{Node, NodeError, Reply, Request};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One event wakes all requests that wait for a takeover. They resume at this spacing, so that requests
 /// for other shards do not queue behind them.
-const RETRY_SPACING: Duration = Duration::from_micros(60);
+const RETRY_SPACING: Duration = Duration::from_micros(300);
+/// The spacing shrinks as the wait nears this, so that a takeover at a high load is not prolonged.
+const MAX_RETRY_TURN_DELAY: Duration = Duration::from_secs(2);
 const MIN_RETRY_TURN_DELAY: Duration = Duration::from_millis(1);
 /// After this many failed attempts, the request checks in the store who owns the shard.
 const ATTEMPTS_PER_LOOKUP: u32 = 4;
@@ -180,8 +182,10 @@ impl Node {
         let now = self.runtime.get_monotonic_time();
         let delay = {
             let mut next_time = self.next_retry_time.lock();
-            *next_time = now.max(*next_time) + RETRY_SPACING;
-            *next_time - now
+            let delay = next_time.saturating_sub(now).min(MAX_RETRY_TURN_DELAY);
+            let spacing = RETRY_SPACING.mul_f64(1.0 - delay.div_duration_f64(MAX_RETRY_TURN_DELAY));
+            *next_time = now + delay + spacing;
+            delay
         };
         if delay > MIN_RETRY_TURN_DELAY {
             self.runtime.sleep(delay).await;
