@@ -11,7 +11,7 @@ use flotilla_sqlite::MemoryAccount;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::admission::Queue;
+use crate::admission::{Queue, RateState};
 use crate::connection_pool::PoolKey;
 use crate::dispatch::WaitingWriters;
 use crate::stream_table::StreamTable;
@@ -58,6 +58,7 @@ pub(crate) struct Database {
     pub waiting_writers: Mutex<WaitingWriters>,
     pub writer_queue: Queue,
     pub reader_queue: Queue,
+    pub rate_state: RateState,
     // Tokio's semaphores are first in, first out.
     write_lock: Arc<Semaphore>,
     pub reader_permits: Arc<Semaphore>,
@@ -87,6 +88,7 @@ impl Database {
             waiting_writers: Mutex::default(),
             writer_queue: Queue::default(),
             reader_queue: Queue::default(),
+            rate_state: RateState::default(),
             write_lock: create_semaphore(1),
             reader_permits: create_semaphore(config.max_readers_per_database),
             transaction_permits: create_semaphore(config.max_readers_per_database),

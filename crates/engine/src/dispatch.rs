@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::{Admission, wait_unless_abandoned};
-use crate::database::{CounterGuard, Database, WriteLock};
+use crate::database::{Counter, CounterGuard, Database, WriteLock};
 use crate::job::Job;
 use crate::stream::Stream;
 use crate::{Committer, Engine, SqlError, SqlOutcome, VolumeError, execution};
@@ -25,8 +25,8 @@ pub(crate) struct AdmittedRequest {
     pub reservation: Reservation,
 }
 
-/// A job's result. The guard counts the request as runnable until its task resumes.
-type Completion = (Result<SqlOutcome, SqlError>, CounterGuard);
+/// A job's result. The guards count the request as in progress and runnable until its task resumes.
+type Completion = (Result<SqlOutcome, SqlError>, [CounterGuard; 2]);
 
 struct PendingJob {
     request: AdmittedRequest,
@@ -65,7 +65,8 @@ impl Engine {
         let (sender, mut receiver) = oneshot::channel();
         let job = Box::new(PendingJob { request, sender });
         if job.request.admission.needs_write_lock {
-            let is_new_work = !job.request.stream.has_open_transaction();
+            let may_be_shed =
+                !job.request.stream.has_open_transaction() && !job.request.job.volume.is_warming();
             let key = database.waiting_writers.lock().insert(job);
             // The semaphore serves this request if the lock is free, or is released outside a job.
             let turn = async {
@@ -76,7 +77,7 @@ impl Engine {
                 }
             };
             let turn = wait_unless_abandoned(abandonment, async {
-                match is_new_work {
+                match may_be_shed {
                     true => database.writer_queue.wait(&database.runtime, turn).await,
                     false => turn.await,
                 }
@@ -134,7 +135,8 @@ impl Engine {
             let (_, job) = database.waiting_writers.lock().jobs.pop_first()?;
             Some((job, write_lock))
         });
-        drop(sender.send((result, self.monitor.runnable_count.increment())));
+        let counters = [&self.monitor.request_count, &self.monitor.runnable_count];
+        drop(sender.send((result, counters.map(Counter::increment))));
         if let Some((job, write_lock)) = successor {
             self.start_job(database, job, Some(write_lock));
         }

@@ -20,6 +20,12 @@ pub trait Volume: Send + Sync {
     /// Returns the page size, which never changes.
     fn get_page_size(&self) -> u32;
 
+    /// Returns whether the volume has just come from another node. Its queue may then grow until its
+    /// pages are cached, which is no overload.
+    fn is_warming(&self) -> bool {
+        false
+    }
+
     /// Returns the state that a writer starts from. It may not be durable yet.
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot>;
 

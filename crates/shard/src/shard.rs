@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
@@ -54,6 +55,8 @@ pub(crate) struct ShardState {
 pub struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
+    /// The monotonic time at which this node loaded the shard.
+    pub claim_time: Duration,
     pub(crate) context: Arc<ShardContext>,
     pub(crate) packs: PackSet,
     /// Records enter the log under this lock, so their sequence numbers and LSNs have one order.
@@ -90,6 +93,7 @@ impl Shard {
         Arc::new(Self {
             id,
             epoch,
+            claim_time: context.runtime.get_monotonic_time(),
             context,
             packs,
             state: Mutex::new(state),

@@ -9,7 +9,7 @@ use flotilla_sqlite::Reservation;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::node_monitor::NodeMonitor;
+pub(crate) use self::node_monitor::{NodeMonitor, RateState};
 pub(crate) use self::queue::Queue;
 use crate::database::{Counter, CounterGuard, Database};
 use crate::job::Job;
@@ -35,10 +35,17 @@ impl Engine {
     /// Refuses an excess request before anything is spent on decoding it. Call it if `is_overloaded`.
     /// A request with a baton passes, because it may belong to an open transaction.
     pub fn check_overload(&self, id: VolumeId, body: &[u8]) -> Result<(), SqlError> {
-        let is_refused = self.monitor.get_load_multiple(self.get_request_count(id)) >= 1
-            && body.len() <= MAX_SEARCHED_BODY_BYTES
-            && !contains_baton(body);
-        if is_refused { Err(report_overload()) } else { Ok(()) }
+        let now = self.runtime.get_monotonic_time();
+        let database = self.databases.read().get(&id).cloned();
+        let request_count = database.as_ref().map_or(0, |found| found.request_count.get_value());
+        let is_excess = self.monitor.get_load_multiple(request_count) >= 1
+            || database
+                .is_some_and(|found| !self.monitor.try_count_request(&found.rate_state, now));
+        if !is_excess || body.len() > MAX_SEARCHED_BODY_BYTES || contains_baton(body) {
+            return Ok(());
+        }
+        self.monitor.record_arrival(now);
+        Err(report_overload())
     }
 
     /// Waits until `job` lacks at most the write lock. An open transaction is not refused for load: it
@@ -79,7 +86,7 @@ impl Engine {
             database.wait_for_write_capacity(&*job.volume, deadline).await?;
         } else if stream.write_lock.is_none() {
             let acquire = |permits| database.acquire_permit(permits, deadline, "a thread");
-            thread_permit = Some(match is_new_work {
+            thread_permit = Some(match is_new_work && !job.volume.is_warming() {
                 true => {
                     database
                         .reader_queue

@@ -1,6 +1,7 @@
 //! Presents a database of a shard to the SQL engine.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
@@ -9,6 +10,8 @@ use flotilla_pages::{PageError, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
 use crate::Node;
+
+const WARMING_PERIOD: Duration = Duration::from_secs(10);
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
     VolumeId { database_id: database_id.0, epoch: shard.epoch }
@@ -59,6 +62,11 @@ impl Volume for ShardVolume {
 
     fn get_page_size(&self) -> u32 {
         self.page_size
+    }
+
+    fn is_warming(&self) -> bool {
+        self.shard.epoch > 1
+            && self.context.runtime.get_elapsed_time(self.shard.claim_time) < WARMING_PERIOD
     }
 
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {
