@@ -47,13 +47,11 @@ fn waiting_writers_run_in_order() {
     assert_eq!(client.execute("SELECT count(*) FROM items WHERE value = rowid"), "200");
 }
 
-#[test]
-fn growing_queue_is_refused() {
-    let mut client = Client::with_table();
+/// In each 50 ms, three transactions arrive and one ends. Returns the first refusal, or `None` once 200 wait.
+fn grow_queue(client: &mut Client) -> Option<(u16, &'static str)> {
     let mut writers = VecDeque::new();
     client.execute("BEGIN IMMEDIATE");
-    // In each 50 ms, three transactions arrive and one ends.
-    let refusal = loop {
+    while writers.len() < 200 {
         writers.extend(
             (0..3).map(|_| client.open_stream().start(build_requests(&["BEGIN IMMEDIATE"]))),
         );
@@ -61,13 +59,25 @@ fn growing_queue_is_refused() {
         client.execute("COMMIT");
         match wait_for(writers.pop_front().unwrap()) {
             Ok(response) => client.baton = response.baton,
-            refusal => break refusal,
+            refusal => return Some(get_refusal(refusal)),
         }
-        assert!(writers.len() < 200, "no request was refused");
-    };
-    assert_eq!(get_refusal(refusal), (429, "OVERLOADED"));
+    }
+    None
+}
+
+#[test]
+fn growing_queue_is_refused() {
+    let mut client = Client::with_table();
+    assert_eq!(grow_queue(&mut client), Some((429, "OVERLOADED")));
     client.open_database(2).create_table();
     assert_eq!(client.open_stream().execute(COUNT), "0");
+}
+
+#[test]
+fn growing_queue_is_not_refused_just_after_a_takeover() {
+    let mut client = Client::with_table();
+    client.volume = client.volume.create_successor();
+    assert_eq!(grow_queue(&mut client), None);
 }
 
 #[test]

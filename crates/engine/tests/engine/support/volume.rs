@@ -150,6 +150,10 @@ impl Volume for MemoryVolume {
         self.page_size
     }
 
+    fn is_warming(&self) -> bool {
+        self.id.epoch > 1
+    }
+
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {
         self.state.lock().latest.clone()
     }
