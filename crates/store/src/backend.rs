@@ -1,5 +1,6 @@
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -58,8 +59,13 @@ pub trait StoreBackend: Send + Sync + 'static {
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError>;
 
-    /// An unconditional `put` that avoids a burst on the network, if the backend can.
-    async fn put_paced(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
+    /// An unconditional `put` that spreads its bytes over `duration`, if the backend can.
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        _duration: Duration,
+    ) -> Result<ObjectVersion, StoreError> {
         self.put(key, bytes, PutCondition::None).await
     }
 

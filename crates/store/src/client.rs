@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::pacing::{UploadSchedule, compute_paced_duration};
+use crate::pacing::{ScheduledUpload, UploadSchedule};
 use crate::window::{CompletedTransfer, TransferWindow};
 use crate::{
     LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
@@ -213,28 +213,30 @@ impl Store {
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
         let schedule = self.upload_schedule.as_deref().filter(|_| size > MAX_SAMPLED_BYTES);
-        let upload = pin!(self.upload_object(key, bytes, schedule.is_some()));
-        let Some(schedule) = schedule else { return upload.await };
-        let delay = schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
-        self.runtime.sleep(delay).await;
-        let transfer_time = compute_paced_duration(size) * 3 / 2;
-        self.run_in_window(&self.upload_window, size, transfer_time, upload).await;
+        let Some(schedule) = schedule else { return self.upload_object(key, bytes, None).await };
+        let ScheduledUpload { start_delay, duration } =
+            schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
+        self.runtime.sleep(start_delay).await;
+        let upload = pin!(self.upload_object(key, bytes, Some(duration)));
+        self.run_in_window(&self.upload_window, size, duration * 3 / 2, upload).await;
+        let is_log_delayed = self.log_latency.lock().is_delayed();
+        schedule.lock().record_upload(is_log_delayed);
     }
 
     /// Like `put`, for uploads of which clients can start any number at once. It is never paced.
     pub async fn put_in_window(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let upload = pin!(self.upload_object(key, bytes, false));
+        let upload = pin!(self.upload_object(key, bytes, None));
         self.run_in_window(&self.upload_window, size, compute_transfer_time(size), upload).await;
     }
 
-    async fn upload_object(&self, key: &str, bytes: Bytes, is_paced: bool) {
+    async fn upload_object(&self, key: &str, bytes: Bytes, paced_duration: Option<Duration>) {
         self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
             let bytes = bytes.clone();
             async move {
-                match is_paced {
-                    true => backend.put_paced(&key, bytes).await,
-                    false => backend.put(&key, bytes, PutCondition::None).await,
+                match paced_duration {
+                    Some(duration) => backend.put_paced(&key, bytes, duration).await,
+                    None => backend.put(&key, bytes, PutCondition::None).await,
                 }
             }
         })

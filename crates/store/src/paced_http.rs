@@ -1,6 +1,7 @@
 //! Sends the body of a request that has the extension `PacedBody` in timed chunks.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,13 +14,14 @@ use object_store::client::{
 };
 use tokio::time::Instant;
 
-use crate::pacing::compute_paced_duration;
 use crate::s3::{CONNECT_TIMEOUT, IDLE_CONNECTION_TIMEOUT, REQUEST_TIMEOUT};
 
 const CHUNK_BYTES: usize = 56 << 10;
 
 #[derive(Clone)]
-pub(crate) struct PacedBody;
+pub(crate) struct PacedBody {
+    pub duration: Duration,
+}
 
 #[derive(Debug)]
 pub(crate) struct PacingConnector;
@@ -49,15 +51,15 @@ struct PacingService {
 #[async_trait]
 impl HttpService for PacingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.extensions().get::<PacedBody>().is_none() {
+        let Some(&PacedBody { duration }) = request.extensions().get() else {
             return self.plain_client.execute(request).await;
-        }
+        };
         let (parts, body) = request.into_parts();
         let bytes: Bytes = body.collect().await?.to_bytes();
         let start_time = Instant::now();
         let chunks = stream::iter((0..bytes.len()).step_by(CHUNK_BYTES)).then(move |start| {
             let chunk = bytes.slice(start..bytes.len().min(start + CHUNK_BYTES));
-            let send_time = start_time + compute_paced_duration(start as u64);
+            let send_time = start_time + duration.mul_f64(start as f64 / bytes.len() as f64);
             async move {
                 tokio::time::sleep_until(send_time).await;
                 Ok::<_, Infallible>(chunk)

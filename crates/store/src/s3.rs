@@ -204,9 +204,14 @@ impl StoreBackend for S3Backend {
         }
     }
 
-    async fn put_paced(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        duration: Duration,
+    ) -> Result<ObjectVersion, StoreError> {
         let mut options = PutOptions::default();
-        options.extensions.insert(PacedBody);
+        options.extensions.insert(PacedBody { duration });
         let result = self.client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
         Ok(ObjectVersion { e_tag: result.map_err(describe_failure)?.e_tag })
     }

@@ -195,11 +195,11 @@ fn invalid_settings_are_rejected() {
 }
 
 #[tokio::test]
-async fn paced_upload_is_intact_and_not_faster_than_40_mb_per_second() {
+async fn paced_upload_is_intact_and_takes_its_duration() {
     let (_store, backend) = start_store().await;
     let content: Bytes = (0..4_000_000u32).map(|index| (index % 251) as u8).collect();
     let start_time = std::time::Instant::now();
-    backend.put_paced("key", content.clone()).await.unwrap();
+    backend.put_paced("key", content.clone(), std::time::Duration::from_millis(100)).await.unwrap();
     assert!(start_time.elapsed().as_millis() >= 90);
     assert_eq!(backend.get("key", None).await.unwrap().bytes, content);
 }
