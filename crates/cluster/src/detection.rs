@@ -28,7 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// After an outage of the store, nodes recover at different times.
 const SILENCE_AFTER_OUTAGE: Duration = Duration::from_secs(3);
 /// An overloaded process can stall like a paused one, and its takeover would overload the next node.
-const SILENCE_AFTER_LATE_REPLY: Duration = Duration::from_millis(2500);
+const SILENCE_OF_SLOW_MEMBER: Duration = Duration::from_millis(2500);
 /// How long a member counts as overloaded after it has answered a ping late.
 const LATE_REPLY_MEMORY: Duration = Duration::from_secs(5);
 
@@ -161,7 +161,7 @@ impl Cluster {
         // A member whose pings all time out may still be answering forwarded requests.
         let late_reply_time = self.runtime.get_monotonic_time() + SUSPICION_DELAY;
         let mut is_overloaded = was_overloaded;
-        let mut last_change = None;
+        let (mut last_change, mut advance_count) = (None, 0);
         loop {
             let send_time = self.runtime.get_monotonic_time();
             let (heartbeat, status) =
@@ -178,9 +178,12 @@ impl Cluster {
                 PingResult::Refused => HEARTBEAT_INTERVAL * 5 / 4,
                 _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
                 // After its stall, such a member is unhealthy until its next heartbeat is stored.
-                _ if is_overloaded => SILENCE_AFTER_LATE_REPLY,
+                _ if is_overloaded => SILENCE_OF_SLOW_MEMBER,
                 // The member has missed two heartbeats already.
                 PingResult::Unhealthy => 2 * HEARTBEAT_INTERVAL,
+                // The link is cut, so only other watchers hear whether the member's log advances. A single
+                // advance may be a stalled heartbeat of a paused member.
+                _ if advance_count > 1 => SILENCE_OF_SLOW_MEMBER,
                 _ => 3 * HEARTBEAT_INTERVAL,
             };
             required_silence += self.scale_store_latency(2);
@@ -198,6 +201,7 @@ impl Cluster {
                     if has_advanced && symptom != PingResult::Unhealthy {
                         // The member lives, so the fault is in the network, perhaps on this side.
                         self.isolation_signal.notify_one();
+                        advance_count += 1;
                     }
                     last_change = Some((heartbeat, receive_time));
                 }

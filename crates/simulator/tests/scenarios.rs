@@ -137,3 +137,8 @@ fn concurrent_drains_keep_to_the_move_limit_of_the_receiver() {
 fn stall_of_an_overloaded_node_does_not_fence_it() {
     assert_seeds_pass(Scenario::OverloadedNode, 10);
 }
+
+#[test]
+fn isolated_watcher_does_not_fence_a_node_with_late_heartbeats() {
+    assert_seeds_pass(Scenario::IsolatedWatcher, 10);
+}

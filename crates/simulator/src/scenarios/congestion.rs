@@ -1,6 +1,7 @@
 //! Nodes that are overloaded, or whose link to the store is.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,26 +11,45 @@ use parking_lot::Mutex;
 
 use super::script::{Owner, require_success, run_script};
 use crate::client::Target;
-use crate::cluster::ClusterConfig;
+use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
-use crate::executor::sleep;
+use crate::executor::{get_time, sleep};
 use crate::failure::{Failure, require};
 
 /// A node's heartbeats are late for 3 s while it commits. It must keep its incarnation.
 pub async fn run_late_heartbeats() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
-        let owner = cluster.find_owner(0)?;
-        let _held_heartbeats = cluster.hold_requests(owner.index, Method::Put, "heartbeats/");
-        for _ in 0..100 {
-            let write = cluster.run_operation(Target::Any, OperationKind::Write, 0);
-            require_success("a write", [write.await])?;
-            sleep(Duration::from_millis(20)).await;
-        }
-        require(owner.machine.get_incarnation() == Some(owner.incarnation), || {
-            "the node was fenced while its log advanced".to_owned()
-        })
+        commit_without_heartbeats(cluster, &cluster.find_owner(0)?, Duration::from_secs(3)).await
     })
     .await
+}
+
+/// A node's heartbeats are late for 1.5 s while it commits, and a watcher has been cut from its peers.
+pub async fn run_isolated_watcher() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 8, 6), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let _cuts = cluster.cut_from_peers((owner.index + 1) % cluster.machines.len());
+        sleep(Duration::from_secs(8)).await;
+        commit_without_heartbeats(cluster, &owner, Duration::from_millis(1500)).await
+    })
+    .await
+}
+
+async fn commit_without_heartbeats(
+    cluster: &Rc<Cluster>,
+    owner: &Owner,
+    duration: Duration,
+) -> Result<(), Failure> {
+    let _held_heartbeats = cluster.hold_requests(owner.index, Method::Put, "heartbeats/");
+    let end_time = get_time() + duration;
+    while get_time() < end_time {
+        let write = cluster.run_operation(Target::Only(owner.index), OperationKind::Write, 0);
+        require_success("a write", [write.await])?;
+        sleep(Duration::from_millis(20)).await;
+    }
+    require(owner.machine.get_incarnation() == Some(owner.incarnation), || {
+        "the node was fenced while its log advanced".to_owned()
+    })
 }
 
 /// A node answers its peers late, and then stalls for 1.5 s. It must keep its incarnation.

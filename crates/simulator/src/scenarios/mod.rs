@@ -53,6 +53,8 @@ pub enum Scenario {
     JoiningNode,
     /// A node's heartbeats are late while its log advances.
     LateHeartbeats,
+    /// The same, seen by a watcher that is cut from its peers.
+    IsolatedWatcher,
     /// A node answers late, and then stalls.
     OverloadedNode,
     /// Three nodes drain into one at once.
@@ -81,6 +83,7 @@ impl Scenario {
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
+            Self::IsolatedWatcher => congestion::run_isolated_watcher().await,
             Self::OverloadedNode => congestion::run_overloaded_node().await,
             Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
         }
