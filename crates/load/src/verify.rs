@@ -67,14 +67,18 @@ async fn run_query(
     client: &Client,
     database: &Database,
     body: Bytes,
+    repeat_count: &mut u64,
 ) -> Result<Vec<StatementResult>, Failure> {
     let delays = RETRY_DELAYS_S.map(Duration::from_secs);
-    retry_resource_failures(&delays, || client.execute_with_retries(database, body.clone(), true))
-        .await
+    retry_resource_failures(&delays, repeat_count, || {
+        client.execute_with_retries(database, body.clone(), true)
+    })
+    .await
 }
 
 async fn retry_resource_failures<T, F: Future<Output = Result<T, Failure>>>(
     delays: &[Duration],
+    repeat_count: &mut u64,
     mut run_attempt: impl FnMut() -> F,
 ) -> Result<T, Failure> {
     for delay in delays {
@@ -82,6 +86,7 @@ async fn retry_resource_failures<T, F: Future<Output = Result<T, Failure>>>(
             Err(failure) if RESOURCE_FAILURE_KINDS.contains(&failure.kind.as_str()) => {}
             result => return result,
         }
+        *repeat_count += 1;
         tokio::time::sleep(delay.mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
     }
     run_attempt().await
@@ -89,10 +94,10 @@ async fn retry_resource_failures<T, F: Future<Output = Result<T, Failure>>>(
 
 async fn verify_database(client: &Client, database: &Database) -> Result<Verification> {
     let mut rows = BTreeMap::new();
-    let mut next_row = 0;
+    let (mut next_row, mut repeat_count) = (0, 0);
     loop {
         let body = encode_select(next_row, ROWS_PER_QUERY);
-        let page = run_query(client, database, body).await?.swap_remove(0).rows;
+        let page = run_query(client, database, body, &mut repeat_count).await?.swap_remove(0).rows;
         let is_last_page = page.len() < ROWS_PER_QUERY as usize;
         for values in page {
             let (row, observed) = decode_row(database.seed, values)?;
@@ -110,7 +115,7 @@ async fn verify_database(client: &Client, database: &Database) -> Result<Verific
     let sql = "SELECT (SELECT group_concat(integrity_check) FROM pragma_integrity_check), \
         (SELECT count(*) FROM events), \
         (SELECT group_concat(name) FROM sqlite_schema WHERE type = 'index')";
-    let results = run_query(client, database, encode_sql(&[sql])).await?;
+    let results = run_query(client, database, encode_sql(&[sql]), &mut repeat_count).await?;
     let Some([integrity, event_count, index_names]) = results[0].rows.first().map(Vec::as_slice)
     else {
         anyhow::bail!("the integrity query did not return a row of 3 columns");
@@ -128,6 +133,7 @@ async fn verify_database(client: &Client, database: &Database) -> Result<Verific
         commit_count: ledger.acknowledged_commit_count,
         row_count: rows.len() as u64,
         partly_checked_row_count,
+        repeated_query_count: repeat_count,
         duration_s: 0.0,
     })
 }
@@ -157,7 +163,7 @@ mod tests {
     async fn run_with_failures(kind: &str, failure_count: usize) -> bool {
         let mut failures = (0..failure_count).map(|_| Failure::new(Outcome::Refused, kind, ""));
         let run_attempt = || std::future::ready(failures.next().map_or(Ok(()), Err));
-        retry_resource_failures(&[Duration::ZERO; 2], run_attempt).await.is_ok()
+        retry_resource_failures(&[Duration::ZERO; 2], &mut 0, run_attempt).await.is_ok()
     }
 
     #[tokio::test]

@@ -148,6 +148,8 @@ pub struct Verification {
     pub commit_count: u64,
     pub row_count: u64,
     pub partly_checked_row_count: u64,
+    /// The attempts that failed for lack of memory or time, and were repeated.
+    pub repeated_query_count: u64,
     pub duration_s: f64,
 }
 
@@ -157,6 +159,7 @@ impl Verification {
         self.commit_count += other.commit_count;
         self.row_count += other.row_count;
         self.partly_checked_row_count += other.partly_checked_row_count;
+        self.repeated_query_count += other.repeated_query_count;
         self.duration_s = self.duration_s.max(other.duration_s);
     }
 }

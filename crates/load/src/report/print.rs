@@ -175,8 +175,9 @@ impl Report {
         writeln!(
             output,
             "verified {commit_count} commits in {database_count} databases ({row_count} rows, {} by \
-             update count only) in {duration_s:.1} s; violations={violation_count}",
-            verification.partly_checked_row_count
+             update count only) in {duration_s:.1} s with {} repeated queries; \
+             violations={violation_count}",
+            verification.partly_checked_row_count, verification.repeated_query_count
         )
     }
 }
