@@ -30,9 +30,10 @@ impl SystemPlatform {
 
     pub fn with_core_count(core_count: usize) -> io::Result<Arc<Self>> {
         let background_thread_count = (core_count / 2).clamp(2, 16);
-        // Each further thread of a pool adds wake-ups to every request: see journal/commit-path.md.
+        // A further log thread adds wake-ups to every batch: see journal/commit-path.md.
         let log_thread_count = 1 + core_count / 32;
-        let foreground_thread_count = (core_count * 3 / 8).clamp(2, 12);
+        // Under overload these threads also refuse the excess: see journal/interference.md.
+        let foreground_thread_count = (core_count * 3 / 4).clamp(2, 12);
         let foreground = TaskPool::start("foreground", foreground_thread_count, 0)?;
         Ok(Arc::new(Self {
             log: TaskPool::start("log", log_thread_count, 0)?,
