@@ -75,6 +75,32 @@ machine: on a quieter one, the code just before the baseline had 15.1.
 | 3 nodes: writes per commit; peak memory | 0.232; 1.3 GB | 0.241; 1.1 GB |
 | 15,000/s: commit p99 | 23.8, 22.3, 27.3 | 23.8, 15.0, 25.0 |
 
-The result at 15,000/s has two modes, and is unexplained. Earlier runs with 3,000 databases had 15.5-16.6 ms in five of six. These
-have 10,000, and start with the set-up's data still in the backlog. Reads were slow in the same runs, so the suspect is the
-foreground or log thread, not a write lock. The next step is a 100 ms time series and a scheduler trace of a slow run.
+## The two modes at 15,000 commits/s
+
+A series of 100 ms buckets showed two separate causes.
+
+**The first second** had p99 of 30-58 ms, and one `accept4` took 31 ms. When Linux doubles a threaded process's descriptor
+table, it waits for an RCU grace period, and so does every thread that needs a descriptor. The log opens a timerfd for each
+batch. A loop of `dup` showed 27-40 ms at descriptors 256, 512, and so on to 8,192. A stall makes clients open more
+connections, which causes the next one. The generator and the test store stalled in the same way, which is why their lag and
+the floor rose in every burst, and why the machine had been blamed. All three now size the table at start-up.
+
+**Later**, p50 moved between 11 and 14 ms for seconds at a time. A scheduler trace had the three foreground threads running or
+runnable 82% of the time, so a slightly slower host made them queue. Tokio looks at its global queue only now and then, and
+that is where the wake-ups from the SQL and log threads arrive: finished commits waited behind new requests. Locks were a wrong
+guess: under 0.1% of the context switches were waits for one.
+
+Each change by itself, at 17,000 commits/s, three runs of 8 s on an idle 32-core guest. `d7d5226` has the switches.
+
+| Change | p99 (ms) | p99.9 (ms) | CPU per commit (µs) | Kept |
+|---|---|---|---|---|
+| Before | 19.2, 15.3, 15.8 | 29.3, 17.7, 20.4 | 288-293 | |
+| Descriptor table sized, as in all rows below | 16.3, 14.9, 16.3 | 21.6, 18.4, 23.0 | 287-296 | yes |
+| Global queue first | 14.6, 14.5, 14.7 | 17.1, 17.3, 17.6 | 276-282 | yes |
+| Above 5,000 jobs/s, a SQL job follows a running one instead of waking a thread | 14.9, 14.9, 14.5 | 17.7, 17.1, 16.8 | 251-276 | yes |
+| Four foreground threads | 15.0, 14.9, 14.8 | 19.3, 17.5, 18.2 | 290-294 | six: see `interference.md` |
+| jemalloc, with huge pages | 14.9, 15.6, 15.7 | 18.2, 19.5, 20.4 | 286-295 | no |
+
+mimalloc had 14% of the profile, but another allocator gained nothing, so that time is probably the first touch of cold
+memory, whoever allocates it. Six foreground threads cost nothing measurable at the standard load (p99 14.66-14.78 against
+14.62-15.90 ms, 756-785 against 756-768 µs), unlike four against two on the 8-core guest above.

@@ -65,13 +65,29 @@ paths boxed, the largest there is 10,720. With 10,000 connections open, the
 node then stayed at 1.2 GB instead of 2.3 GB. Its effect on throughput was measured only together with the
 lower threshold. In one pair of runs at 15,000 commits/s on 8 cores, CPU time per commit fell from 303 to 282 µs.
 
-**What remains.** From two profiles, a refusal costs roughly a quarter of a commit, much of it in the kernel's
-TCP path and in waking the client. So throughput still falls as the excess grows. Only refusing outside the
-process, or clients that back off, would avoid that.
+**On eight cores the bottleneck was elsewhere.** A refusal costs roughly a quarter of a commit, mostly in the kernel's TCP
+path, and all of it on the foreground threads. Three of them spent their time refusing while other cores were idle. The
+detector hardly saw it, because it did not count finished jobs whose tasks had not resumed, and one window without growth
+restarted it. And a count of requests in progress cannot tell busy databases from others when SQL is not what they wait for.
+So the detector now counts those requests, its growth count decays, and shedding gives all databases one rate limit that
+follows the saturation.
 
-Detection is still late in some runs. One sample at the onset showed 2,566 sockets with unread requests, which
-the engine cannot count, and one window without growth restarts the detector. The next options are a score
-that decays instead of resetting, and a signal from the foreground pool's own queue.
+40,000 commits/s offered to a node that takes about 20,000. Times are in ms.
+
+| Design | Commits/s | Accepted p50 | Refusal p50, p99 |
+|---|---|---|---|
+| As above, three foreground threads (three runs) | 9,610-15,232 | 1,090-2,310 | 819-2,540, 1,860-3,711 |
+| Rate limit and the changes of `commit-path.md`, three threads (three runs) | 4,030-7,561 | 91-189 | 52-97, 483-840 |
+| Four threads | 16,448 | 34 | 15, 717 |
+| Five | 16,950 | 31 | 14, 786 |
+| **Six** (three runs) | 18,978-21,972 | 25-47 | 8-33, 395-1,122 |
+| Eight | 20,675 | 69 | 8, 682 |
+
+The first row has more throughput than the second only because it fell seconds behind, and so read fewer requests. The slow
+refusals that remain are probably those of the first second, in which an overload cannot be told from a burst that must wait.
+
+The two detectors stay separate. One database can exceed its own lock on an idle node, and a node can be saturated by
+databases none of which has a queue.
 
 ## Memory beside misbehaving tenants
 
@@ -105,7 +121,11 @@ these virtual machines. A fault on a huge page pays for 2 MB at once.
 
 The runs were on several machines. Huge pages stay on, since the steady commit path matters more and the
 bystanders miss either way: their own first accesses after the restart put their p99 at 22 to 25 ms before
-the burst begins. Touching the heap at start-up was not tried.
+the burst begins.
+
+So the scenario measured the restart, not the burst. It now reads the bystanders' databases once before it starts, which
+gives them the caches that they have in every other scenario. With that, the descriptor table of `commit-path.md` and eight
+cores for the node alone (measured together), their p99 was 14.2 ms.
 
 ## VACUUM
 

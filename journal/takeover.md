@@ -50,12 +50,25 @@ Giving a returning node the least busy shards left it idle, and the next victim 
 databases. An even sample of all load levels fixed that (1,800-2,100 of 6,000), and was then replaced by a choice in
 proportion to the load.
 
+## Bystanders
+
+A kill on 3 nodes with 8 cores each, on an idle 32-core guest.
+
+| Version | Bystander p99 (ms) | Takeover (s) |
+|---|---|---|
+| Before | 29.2, 43.3, 35.2 | 0.90-0.92 |
+| Descriptor table sized at start-up ([commit-path.md](commit-path.md)) | 22.0, 21.1, 28.1 | 0.82-0.89 |
+| Waiting requests resume 300 µs apart instead of 60, measured together with the scheduling changes there and the transfer window of [congestion.md](congestion.md) | 16.4 | 1.12 |
+
+Each waiting request holds a client connection, so a takeover doubled the descriptor table several times. After that, the
+slow bystanders were those of the 0.2 s in which each survivor ran 7,000 cold commits a second. The takeover had a second to
+spare, so it now spends 0.25 s of it. The spacing shrinks as the queue nears 2 s, so that a high load is not held back.
+
+On slow links, the queue of a hot inherited database grew for seconds while its pages arrived, and was refused as an overload.
+A database's queue is now exempt for 10 s after its shard's claim.
+
 ## What is left
 
-- **Bystanders.** The best p99 during a takeover was 20.2 ms. Every run shared its cores among the nodes, the store and the
-  generator, so it is not known how much of the excess is the node's own.
-- **A pause costs more than a cut from the store**, although it is detected sooner: on 8 cores, 2.75 against 2.27 s, with
-  three times the bystander p99. All waiting requests then have an unknown outcome and are repeated. It was not profiled.
 - **The 1 s after a kill on 10 nodes.** Detection takes 0.35 s in which the survivors do nothing. They could read manifests,
   segment indexes and sections as soon as they suspect a node, since all but the last segment exist already. That would hide
   most of `claim`, `fetch` and `replay`, about 0.27 s, at the cost of wasted reads after a false suspicion.
