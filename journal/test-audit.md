@@ -87,3 +87,18 @@ The review found three more gaps, which are older than these changes:
 | The random schedule accepted any exit code after SIGTERM, so a drain that timed out passed | It requires status 0. 16 drains under other faults pass |
 | On real processes, `STORAGE_ERROR` was an ordinary refusal, so an object that was collected too early passed if a later read succeeded. Only the simulator refused status 500 | A violation in the checker and in the acceptance check |
 | The checker accepts a prefix of the commits of one unanswered request | Left: a statement may have failed alone. The acceptance check does require both rows of a pipeline |
+
+## Third review
+
+By a model that wrote none of these changes, from the diff of `e5c4305..d7cab69`. No existing simulator scenario or process
+test has a weaker assertion, a longer timeout or fewer seeds. The test store's latency, stalls and faults are unchanged.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `068d88d` | The cold scenarios cache the bystanders' databases first | **An easier workload.** It is right for the bystanders, whose own first accesses had counted as the effect of the burst. The cold databases are still uncached, but their fetches no longer compete with the bystanders', in `cold-query` too. So earlier figures of both scenarios are not comparable, and the difference is no gain of the product. Neither now measures the workload after a restart with empty caches. `layer_fetches_per_cold_access` is stricter, since the bystanders no longer inflate it. With `--nodes`, nothing is cached first |
+| `5fa80cf` | The node, the generator and the test store size their descriptor tables at start-up | As strict. The node does so in production too. The stalls of the generator and the store were not part of the standard conditions, and the floor falls with them. Part of the measured gain belongs to those two, so a comparison of nodes across this commit needs one build of both |
+| `a7d6687` | The mock of a refusing store refuses one method, not all; errors have two classes | Stricter: it adds refused writes and deletions, and checks the class of each error |
+| `622aa69` | The test of a paced upload no longer checks a condition | As strict: a paced upload cannot have one any more |
+| `8e08eab` | Any exit, failed drain or storage error fails a fault run | Stricter |
+| `228124d` | The final check counts its repeated queries | Restores what `189e432` had hidden |
+| `aa39ef3` | `growing_queue_is_refused` shares its loop with a new test | As strict: the same refusal within the same 200 requests |
