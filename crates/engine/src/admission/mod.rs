@@ -40,7 +40,7 @@ impl Engine {
         let request_count = database.as_ref().map_or(0, |found| found.request_count.get_value());
         let is_excess = self.monitor.get_load_multiple(request_count) >= 1
             || database
-                .is_some_and(|found| !self.monitor.try_count_request(&found.rate_state, now));
+                .is_some_and(|found| !self.monitor.try_count_requests(&found.rate_state, 0, now));
         if !is_excess || body.len() > MAX_SEARCHED_BODY_BYTES || contains_baton(body) {
             return Ok(());
         }
@@ -93,6 +93,7 @@ impl Engine {
                         .wait(&database.runtime, acquire(&database.reader_permits))
                         .await?
                 }
+                false if is_new_work => acquire(&database.reader_permits).await?,
                 false => acquire(&database.transaction_permits).await?,
             });
         }
@@ -115,7 +116,10 @@ impl Engine {
             self.refuse_long_queues(now);
         }
         // The higher limit is for the requests that `check_overload` has not examined.
-        if self.monitor.is_shedding(now) && self.monitor.get_load_multiple(request_count) >= 2 {
+        if self.monitor.is_shedding(now)
+            && (self.monitor.get_load_multiple(request_count) >= 2
+                || !self.monitor.try_count_requests(&database.rate_state, 1, now))
+        {
             return Err(report_overload());
         }
         Ok(())

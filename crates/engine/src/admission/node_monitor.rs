@@ -35,7 +35,8 @@ const MAX_RUNNABLE_COUNT: usize = 256;
 /// The rate limit of each database, as the mean time between its requests. It follows the saturation, so
 /// the busiest databases lose the excess, whichever threads are the bottleneck.
 const INITIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(10);
+/// Stands for no limit.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// The requests by which a database may be ahead of its rate limit.
 const BURST_REQUEST_COUNT: u32 = 4;
@@ -76,15 +77,18 @@ impl NodeMonitor {
             / MAX_RUNNABLE_COUNT
     }
 
-    /// Counts a request against its database's rate limit, unless it would exceed it.
-    pub(super) fn try_count_request(&self, state: &RateState, now: Duration) -> bool {
+    /// Returns whether a database's rate limit allows a request, and if so counts `count` against it.
+    pub(super) fn try_count_requests(&self, state: &RateState, count: u32, now: Duration) -> bool {
         let interval = self.window.lock().request_interval;
+        if interval == MIN_REQUEST_INTERVAL {
+            return true;
+        }
         let mut next_time = state.0.lock();
         // A shorter interval applies at once.
         *next_time = (*next_time).clamp(now, now + interval * (BURST_REQUEST_COUNT + 1));
         let is_within_limit = *next_time <= now + interval * BURST_REQUEST_COUNT;
         match is_within_limit {
-            true => *next_time += interval,
+            true => *next_time += interval * count,
             false => self.extend_shedding(now),
         }
         is_within_limit
@@ -106,6 +110,7 @@ impl NodeMonitor {
         let request_count = self.request_count.get_value();
         let saturated_share =
             f64::from(window.saturated_arrival_count) / f64::from(window.arrival_count);
+        let idle_window_count = (now - window.start_time).div_duration_f64(length) as i32 - 1;
         let is_saturated = saturated_share > 0.5;
         let has_backlog = is_saturated && request_count >= MIN_BACKLOG_COUNT;
         let has_grown = has_backlog && request_count > window.start_request_count;
@@ -119,7 +124,11 @@ impl NodeMonitor {
                 (false, false) => window.growth_window_count.saturating_sub(1),
             },
             request_interval: match was_shedding {
-                true => adjust_request_interval(window.request_interval, saturated_share),
+                true => adjust_request_interval(
+                    window.request_interval,
+                    saturated_share,
+                    idle_window_count,
+                ),
                 false => INITIAL_REQUEST_INTERVAL,
             },
             ..Window::default()
@@ -141,8 +150,13 @@ impl NodeMonitor {
 }
 
 /// Settles where two thirds of the arrivals find the node saturated, so that its cores are rarely idle.
-fn adjust_request_interval(interval: Duration, saturated_share: f64) -> Duration {
-    let factor = 0.7 + 0.45 * saturated_share;
+fn adjust_request_interval(
+    interval: Duration,
+    saturated_share: f64,
+    idle_window_count: i32,
+) -> Duration {
+    const IDLE_FACTOR: f64 = 0.7;
+    let factor = (IDLE_FACTOR + 0.45 * saturated_share) * IDLE_FACTOR.powi(idle_window_count);
     interval.mul_f64(factor).clamp(MIN_REQUEST_INTERVAL, MAX_REQUEST_INTERVAL)
 }
 
@@ -214,7 +228,7 @@ mod tests {
             let is_sending = [time_us < 8_000_000, time_us % 1000 == 0];
             for index in (0..2).filter(|&index| is_sending[index]) {
                 monitor.record_arrival(now);
-                if !monitor.is_shedding(now) || monitor.try_count_request(&states[index], now) {
+                if !monitor.is_shedding(now) || monitor.try_count_requests(&states[index], 1, now) {
                     let counters = [&monitor.request_count, &monitor.runnable_count];
                     queue.push(counters.map(Counter::increment));
                     accepted_counts[index] += usize::from((4..8).contains(&now.as_secs()));

@@ -80,15 +80,7 @@ fn growing_queue_is_not_refused_just_after_a_takeover() {
     assert_eq!(grow_queue(&mut client), None);
 }
 
-#[test]
-fn overloaded_node_refuses_the_busiest_database_first() {
-    let client = Client::with_table();
-    let mut busy_client = client.open_database(2);
-    busy_client.open_stream().execute("BEGIN IMMEDIATE");
-    let start_writers = |count| -> Vec<_> {
-        (0..count).map(|_| busy_client.start(build_requests(&["CREATE TABLE a(b)"]))).collect()
-    };
-    let backlog = start_writers(20);
+fn start_shedding(client: &Client) {
     // In each window of the monitor, 600 more requests wait for a thread.
     let blocked_jobs = client.platform.job_lock.write();
     let mut readers = Vec::new();
@@ -102,6 +94,18 @@ fn overloaded_node_refuses_the_busiest_database_first() {
     }
     drop(blocked_jobs);
     wait_for(futures::future::join_all(readers));
+}
+
+#[test]
+fn overloaded_node_refuses_the_busiest_database_first() {
+    let client = Client::with_table();
+    let mut busy_client = client.open_database(2);
+    busy_client.open_stream().execute("BEGIN IMMEDIATE");
+    let start_writers = |count| -> Vec<_> {
+        (0..count).map(|_| busy_client.start(build_requests(&["CREATE TABLE a(b)"]))).collect()
+    };
+    let backlog = start_writers(20);
+    start_shedding(&client);
     for writer in backlog {
         assert_eq!(get_refusal(wait_for(writer)), (429, "OVERLOADED"));
     }
@@ -116,4 +120,51 @@ fn overloaded_node_refuses_the_busiest_database_first() {
     assert_eq!(get_refusal(result), (429, "OVERLOADED"));
     client.platform.advance_clock(Duration::from_millis(600));
     assert_eq!(busy_client.execute("SELECT 1"), "1");
+}
+
+/// The requests of these tests bypass `check_overload`, like those with a baton or a large body.
+#[test]
+fn rate_limit_applies_to_all_new_requests_and_ends_on_an_idle_node() {
+    let bystander = Client::with_table();
+    let busy_clients = [2, 3, 4].map(|id| bystander.open_database(id));
+    busy_clients.iter().for_each(Client::create_table);
+    start_shedding(&bystander);
+    let platform = &bystander.platform;
+    let start_query = |client: &Client| {
+        let query = serde_json::json!({"type": "execute", "stmt": {"sql": "SELECT 1"}});
+        client.start(serde_json::json!([query, {"type": "close"}]))
+    };
+    let count_refusals = |requests: Vec<_>| {
+        let results: Vec<Result<_, _>> = wait_for(futures::future::join_all(requests));
+        results.iter().filter(|result| result.is_err()).count()
+    };
+    // For 3 s, the bystander sends 100 requests a second, and each busy database 2,000.
+    let mut busy_refusal_count = 0;
+    for _ in 0..300 {
+        let blocked_jobs = platform.job_lock.write();
+        let mut requests = Vec::new();
+        for _ in 0..20 {
+            requests.extend(busy_clients.iter().map(start_query));
+            platform.advance_clock(Duration::from_micros(500));
+        }
+        drop(blocked_jobs);
+        busy_refusal_count += count_refusals(requests);
+        assert_eq!(count_refusals(vec![start_query(&bystander)]), 0);
+    }
+    assert!(busy_refusal_count > 6000, "{busy_refusal_count} of 18000 were refused");
+    assert!(bystander.engine.is_overloaded());
+    platform.advance_clock(Duration::from_millis(590));
+    assert_eq!(count_refusals((0..20).map(|_| start_query(&bystander)).collect()), 0);
+}
+
+#[test]
+fn open_transaction_does_not_wait_for_new_readers_after_a_takeover() {
+    let mut client = Client::with_table();
+    client.volume = client.volume.create_successor();
+    client.execute("BEGIN");
+    client.execute(COUNT);
+    let start_reader = |_| client.open_stream().start(build_requests(&[ENDLESS_QUERY]));
+    let _readers: Vec<_> = (0..8).map(start_reader).collect();
+    assert_eq!(client.execute(COUNT), "0");
+    client.engine.close_volume(client.volume.get_id());
 }
