@@ -153,9 +153,10 @@ impl Store {
         }
     }
 
-    /// Returns a client whose requests belong to the task group `runtime`.
+    /// Returns a client whose requests belong to the task group `runtime`, and whose downloads do not
+    /// queue behind those of this client.
     pub fn create_client_on(&self, runtime: Runtime) -> Self {
-        Self { runtime, ..self.clone() }
+        Self { runtime, download_window: Arc::default(), ..self.clone() }
     }
 
     pub fn get_runtime(&self) -> &Runtime {

@@ -13,6 +13,8 @@ use crate::Node;
 use crate::protocol::PeerRequest;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// In this many rounds, a drain whose targets have all failed to answer asks them again.
+const TARGET_ROUND_COUNT: u32 = 2;
 
 /// Accepting members, each with its number of shards, including those that the drain is giving it.
 type Targets = Vec<(Arc<Member>, u32)>;
@@ -23,9 +25,11 @@ impl Node {
         self.cluster.begin_drain();
         let node = self.clone();
         let drain = self.runtime.run_on(Pool::Background, async move {
+            let mut round_count = 0;
             // A claim inserts its shards before it ends their transitions.
             while !node.ownership.transitions.lock().is_empty() || node.shards.get_count() > 0 {
-                node.move_owned_shards().await;
+                node.move_owned_shards(round_count < TARGET_ROUND_COUNT).await;
+                round_count += 1;
                 node.runtime.sleep(RETRY_DELAY).await;
             }
         });
@@ -33,15 +37,17 @@ impl Node {
     }
 
     /// Each target is chosen when its move starts, because other nodes fill the same members meanwhile.
-    async fn move_owned_shards(self: &Arc<Self>) {
+    async fn move_owned_shards(self: &Arc<Self>, requires_target: bool) {
         let state = (self.shards.get_all(), self.list_accepting_peers());
         let moves = stream::unfold(state, |(mut shards, mut targets)| async move {
             // The move of such a shard would do nothing, and leave its reservation unused.
             shards.retain(|shard| {
                 shard.is_serving() && !self.ownership.transitions.lock().contains(&shard.id)
             });
-            let next_move = (shards.pop()?, self.reserve_target(&mut targets).await);
-            Some((next_move, (shards, targets)))
+            let has_peers = !targets.is_empty();
+            let (shard, target) = (shards.pop()?, self.reserve_target(&mut targets).await);
+            let is_postponed = requires_target && has_peers && target.is_none();
+            (!is_postponed).then_some(((shard, target), (shards, targets)))
         });
         self.move_shards(moves).await;
     }
