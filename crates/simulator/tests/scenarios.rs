@@ -142,3 +142,8 @@ fn stall_of_an_overloaded_node_does_not_fence_it() {
 fn isolated_watcher_does_not_fence_a_node_with_late_heartbeats() {
     assert_seeds_pass(Scenario::IsolatedWatcher, 10);
 }
+
+#[test]
+fn drain_into_a_slow_receiver_ends_in_time() {
+    assert_seeds_pass(Scenario::SlowReceiver, 2);
+}

@@ -23,6 +23,7 @@ impl Node {
     /// Moves all shards to other nodes. The node still forwards requests afterwards.
     pub async fn drain(self: &Arc<Self>) {
         self.cluster.begin_drain();
+        self.ownership.drain_start_time.get_or_init(|| self.runtime.get_monotonic_time());
         let node = self.clone();
         let drain = self.runtime.run_on(Pool::Background, async move {
             let mut round_count = 0;

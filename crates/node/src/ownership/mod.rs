@@ -28,6 +28,7 @@ pub(crate) struct Ownership {
     prefetch_lock: tokio::sync::Mutex<()>,
     /// Before this time, the node claims only the shards that a request needs.
     first_sweep_time: OnceLock<Duration>,
+    drain_start_time: OnceLock<Duration>,
     has_known_all_owners: AtomicBool,
 }
 

@@ -21,6 +21,9 @@ const MAX_CONCURRENT_MOVES: usize = 16;
 const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const WARMING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A drain that has lasted this long warms only briefly, so that it ends within its default timeout.
+const SLOW_DRAIN_TIME: Duration = Duration::from_secs(20);
+const SLOW_DRAIN_WARMING_TIMEOUT: Duration = Duration::from_millis(500);
 /// A shard with more cached blocks (16 MiB) is warmed twice, since it changes much during the first time.
 const MAX_SINGLE_WARMING_BLOCK_COUNT: usize = 64;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -92,7 +95,10 @@ impl Node {
         let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
         let request = PeerRequest::WarmCache(shard.id);
         let call = self.cluster.call::<()>(target, &request, body);
-        self.runtime.run_with_timeout(WARMING_TIMEOUT, call).await;
+        let is_slow_drain = (self.ownership.drain_start_time.get())
+            .is_some_and(|time| self.runtime.get_elapsed_time(*time) > SLOW_DRAIN_TIME);
+        let timeout = if is_slow_drain { SLOW_DRAIN_WARMING_TIMEOUT } else { WARMING_TIMEOUT };
+        self.runtime.run_with_timeout(timeout, call).await;
     }
 
     /// The receiving side of `warm_target`.

@@ -9,7 +9,7 @@ use flotilla_checker::OperationKind;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
-use super::script::{Owner, require_success, run_script};
+use super::script::{Owner, measure_duration, require_duration, require_success, run_script};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
@@ -101,6 +101,17 @@ pub async fn run_concurrent_drains() -> Result<(), Failure> {
             format!("{move_count} shards moved at once, expected 1 to {MOVE_LIMIT}")
         })?;
         cluster.write_all_databases(Target::Any).await
+    })
+    .await
+}
+
+/// A node drains into one whose fetches do not complete. It must finish well within the drain timeout.
+pub async fn run_slow_receiver() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 128, 256), async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        let _held_fetches = cluster.hold_requests(0, Method::Get, "layers/");
+        let ((), drain_time) = measure_duration(cluster.machines[1].shut_down()).await;
+        require_duration("the drain", drain_time, Duration::from_secs(30))
     })
     .await
 }

@@ -59,6 +59,8 @@ pub enum Scenario {
     OverloadedNode,
     /// Three nodes drain into one at once.
     ConcurrentDrains,
+    /// A node drains into one that cannot fetch pages.
+    SlowReceiver,
 }
 
 impl Scenario {
@@ -86,6 +88,7 @@ impl Scenario {
             Self::IsolatedWatcher => congestion::run_isolated_watcher().await,
             Self::OverloadedNode => congestion::run_overloaded_node().await,
             Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
+            Self::SlowReceiver => congestion::run_slow_receiver().await,
         }
     }
 }
