@@ -45,6 +45,18 @@ has the runs.
   joined within 2.7 s of each other. The first few claimed most shards, and one still had 174 after 90 s
   under load. A cluster without any owner now waits up to 3 s while some member is still joining.
 
+## Successors and drains
+
+- **Rendezvous hashing is uneven for few shards.** Of 24 orphans, one of five survivors got 10 and another 2, and
+  the takeover waited for the former. Orphans are now assigned in rounds, one for each member: 5 each in the next
+  runs, and 24-27 different successors at 40 nodes. Shard counts are not used, because views of them differ.
+- **Drains bypassed the receiver's limit.** Each drained shard now needs a reservation. An offer would not do: it
+  is refused at the mean count, so a drain would hang if the nodes below the mean were unreachable.
+- **Warming ended after 2 s,** too early for a busy database at 60 MB/s. It now has 5 s, and a large shard is warmed
+  twice. A drain at 40 busy nodes then took 38 s of its 60 s, so after 20 s a drain warms for 500 ms only.
+
+These were measured together with the [download window](congestion.md).
+
 ## Open
 
 Load is counted in requests, so a database of slow queries or large commits weighs too little. One

@@ -42,6 +42,18 @@ after a kill came at 616 and 705 ms, of which 280 and 340 ms were sealing, claim
 
 Not changed: 600 ms for a silent node. It is also the longest freeze of a process that costs no takeover.
 
+## False takeovers on separate machines
+
+| Observation | Change | Scenario |
+|---|---|---|
+| A node that was receiving shards reported itself unhealthy | A log that advances counts as health, like a heartbeat | `late-heartbeats` |
+| A successor with saturated vCPUs had a queue of 350 ms for 3 s, and then completed no upload for 0.9 s while its network worked. Why it stalled is unknown | 2.5 s of silence for a member that answered late in the last 5 s | `overloaded-node` |
+| A node that was cut from its peers fenced one whose uploads took 500 ms, and which all others heard | 2.5 s once the heartbeat has advanced twice without an answer to a ping | `isolated-watcher` |
+
+The cost is that a pause of an overloaded node is detected 1.9 s later. Afterwards, 40 nodes of 6 vCPUs had no false
+takeover in any fault, and 10 had none in a rolling restart. Forty overloaded nodes of 1 vCPU had three in 270 s: two
+reported that no write had succeeded, and one stopped answering. Tolerating that needs a silence above the 2 s target.
+
 ## Known weakness
 
 Pings are answered on the foreground pool and heartbeats are written on the log pool. In one run, throttled

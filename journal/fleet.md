@@ -72,3 +72,28 @@ Guess: segments and packs go out in bursts of megabytes, and log uploads queue b
 
 It is `--bulk-upload-rate`, and off by default: the gain is modest, needs a slow link, and the right rate
 depends on the load.
+
+That flag has since been replaced: see [Congestion](congestion.md).
+
+## The third 40-node run
+
+Five runs on six nodes came first, at 4-9 core-hours each against 116 for this one. They found the causes in
+[Congestion](congestion.md), [Balancing](balancing.md) and [Failure detection](failure-detection.md). Of the guesses
+above, the saturated link and the uneven orphans were right. Nothing was specific to a power loss: on six nodes
+its longest commit was 3.6 s, and that of a cut from the store 3.7 s.
+
+Nodes had 6 vCPUs instead of 4, because with 4 the tunnel and the node used 55-75% before any fault. `docs/fleet.md`
+has the results. The backlog of a power loss cleared in 7 s instead of 26 s, and that of a destroyed machine in 4 s
+instead of 17 s. A kill and the cuts did not clearly improve, and steady p99 was worse. No watcher completed more
+than two of the 13 seals. The first sealer of one log never finished, and another took 6 s.
+
+Mistakes in the rig:
+
+- The generators' reports were too large to be copied with the other logs, and the machines were released before
+  that was noticed. One generator's printed summary, the final checks, and the nodes' logs, metrics and probes
+  remained. So the fault times are measured differently from the second run's.
+- A set-up that began while the first node, of 1 vCPU, was still giving away its 1,024 shards failed with
+  `STATEMENT_TIMEOUT`. So the only restart of all 40 ran without load. Wait for even shard counts first.
+- A 3 s test of CPU steal did not predict which machines would have a slow link.
+- The 10-node final check had reached 10% of the databases when its 95 s ended. Six nodes needed 40 s for all,
+  with less data. The nodes were not restarted at the same moment, so one may have claimed most shards.
