@@ -14,8 +14,7 @@ use bytes::Bytes;
 use flotilla_cluster::Member;
 use flotilla_format::ShardId;
 use flotilla_shard::Shard;
-use futures::future::join_all;
-use futures::stream;
+use futures::future::{join_all, ready};
 
 use crate::Node;
 use crate::protocol::PeerRequest;
@@ -133,8 +132,8 @@ impl Node {
             // A peer that takes only some gets an even sample of their loads, the busiest included.
             let count = shards.len().min(count as usize);
             let accepted = (1..=count).map(|index| &shards[index * shards.len() / count - 1]);
-            let moves = accepted.map(|shard| (shard.clone(), Some(peer.clone())));
-            self.move_shards(stream::iter(moves.collect::<Vec<_>>())).await;
+            let moves = accepted.map(|shard| ready(Some((shard.clone(), Some(peer.clone())))));
+            self.move_shards(moves.collect()).await;
         }
     }
 
@@ -164,7 +163,7 @@ impl Node {
         };
         tracing::info!(shard = %shard.id, target = peer.address, "moving a busy shard");
         metrics::counter!("flotilla_load_moves_total").increment(1);
-        self.move_shards(stream::iter([(shard.clone(), Some(peer))])).await;
+        self.move_shards(vec![ready(Some((shard.clone(), Some(peer))))]).await;
         true
     }
 }

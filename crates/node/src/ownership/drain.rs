@@ -1,12 +1,15 @@
 //! Moves all shards of a node that is shutting down.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::Member;
+use flotilla_format::IncarnationId;
 use flotilla_runtime::Pool;
-use futures::stream;
+use flotilla_shard::Shard;
+use parking_lot::Mutex;
 
 use super::balancing::OFFER_TIMEOUT;
 use crate::Node;
@@ -17,7 +20,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const TARGET_ROUND_COUNT: u32 = 2;
 
 /// Accepting members, each with its number of shards, including those that the drain is giving it.
-type Targets = Vec<(Arc<Member>, u32)>;
+type Targets = Mutex<Vec<(Arc<Member>, u32)>>;
 
 impl Node {
     /// Moves all shards to other nodes. The node still forwards requests afterwards.
@@ -39,46 +42,61 @@ impl Node {
 
     /// Each target is chosen when its move starts, because other nodes fill the same members meanwhile.
     async fn move_owned_shards(self: &Arc<Self>, requires_target: bool) {
-        let state = (self.shards.get_all(), self.list_accepting_peers());
-        let moves = stream::unfold(state, |(mut shards, mut targets)| async move {
+        let targets = &Targets::new(self.list_accepting_peers());
+        let requires_target = requires_target && !targets.lock().is_empty();
+        let plan_move = |shard: Arc<Shard>| async move {
             // The move of such a shard would do nothing, and leave its reservation unused.
-            shards.retain(|shard| {
-                shard.is_serving() && !self.ownership.transitions.lock().contains(&shard.id)
-            });
-            let has_peers = !targets.is_empty();
-            let (shard, target) = (shards.pop()?, self.reserve_target(&mut targets).await);
-            let is_postponed = requires_target && has_peers && target.is_none();
-            (!is_postponed).then_some(((shard, target), (shards, targets)))
-        });
-        self.move_shards(moves).await;
+            if !shard.is_serving() || self.ownership.transitions.lock().contains(&shard.id) {
+                return None;
+            }
+            let target = self.reserve_target(targets).await;
+            (target.is_some() || !requires_target).then_some((shard, target))
+        };
+        self.move_shards(self.shards.get_all().into_iter().map(plan_move).collect()).await;
     }
 
     /// Waits for a reservation, preferably from the member with the fewest shards. Returns `None` if no
     /// member answers.
-    async fn reserve_target(self: &Arc<Self>, targets: &mut Targets) -> Option<Arc<Member>> {
+    async fn reserve_target(self: &Arc<Self>, targets: &Targets) -> Option<Arc<Member>> {
+        let mut full_members = BTreeSet::new();
         loop {
-            targets.retain_mut(|(member, shard_count)| {
-                let known_count = self.cluster.get_view().get_shard_count(member.incarnation);
-                *shard_count = known_count.max(*shard_count);
-                member.is_accepting()
-            });
-            targets.sort_by_key(|(_, shard_count)| *shard_count);
-            let mut index = 0;
-            while let Some((member, shard_count)) = targets.get_mut(index) {
-                let call = self.cluster.call(member, &PeerRequest::ReserveMove, Bytes::new());
-                match self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-                    Some(Ok((true, _))) => {
-                        *shard_count += 1;
-                        return Some(member.clone());
-                    }
-                    Some(Ok((false, _))) => index += 1,
-                    Some(Err(_)) | None => drop(targets.remove(index)),
+            let Some(member) = self.choose_target(targets, &full_members) else {
+                if std::mem::take(&mut full_members).is_empty() {
+                    return None;
                 }
-            }
-            if targets.is_empty() {
-                return None;
-            }
-            self.runtime.sleep(RETRY_DELAY).await;
+                self.runtime.sleep(RETRY_DELAY).await;
+                continue;
+            };
+            let call = self.cluster.call(&member, &PeerRequest::ReserveMove, Bytes::new());
+            let has_answered = match self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
+                Some(Ok((true, _))) => return Some(member),
+                reply => matches!(reply, Some(Ok(_))),
+            };
+            full_members.insert(member.incarnation);
+            targets.lock().retain_mut(|(target, shard_count)| {
+                let is_member = target.incarnation == member.incarnation;
+                *shard_count -= u32::from(is_member);
+                has_answered || !is_member
+            });
         }
+    }
+
+    /// Counts the shard for the chosen member at once, so that concurrent moves choose others.
+    fn choose_target(
+        &self,
+        targets: &Targets,
+        excluded_members: &BTreeSet<IncarnationId>,
+    ) -> Option<Arc<Member>> {
+        let mut targets = targets.lock();
+        targets.retain_mut(|(member, shard_count)| {
+            let known_count = self.cluster.get_view().get_shard_count(member.incarnation);
+            *shard_count = known_count.max(*shard_count);
+            member.is_accepting()
+        });
+        let (member, shard_count) = (targets.iter_mut())
+            .filter(|(member, _)| !excluded_members.contains(&member.incarnation))
+            .min_by_key(|(_, shard_count)| *shard_count)?;
+        *shard_count += 1;
+        Some(member.clone())
     }
 }

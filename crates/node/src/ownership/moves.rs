@@ -9,7 +9,7 @@ use flotilla_engine::VolumeId;
 use flotilla_format::{LayerRef, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
-use futures::{Stream, StreamExt};
+use futures::{StreamExt, stream};
 
 use crate::Node;
 use crate::execution::create_volume_id;
@@ -37,15 +37,18 @@ impl Node {
         peers.map(|peer| (peer.clone(), view.get_shard_count(peer.incarnation))).collect()
     }
 
+    /// Each future yields a shard and its target, and is first polled when its move can start.
     pub(super) async fn move_shards(
         self: &Arc<Self>,
-        moves: impl Stream<Item = (Arc<Shard>, Option<Arc<Member>>)>,
+        moves: Vec<impl Future<Output = Option<(Arc<Shard>, Option<Arc<Member>>)>>>,
     ) {
-        let start_move = |(shard, target)| {
-            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
+        let start_move = |plan| async move {
+            if let Some((shard, target)) = plan.await {
+                self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target)).await;
+            }
         };
         let limit = compute_move_limit(self.shards.get_count()).min(MAX_CONCURRENT_MOVES);
-        moves.for_each_concurrent(limit, start_move).await;
+        stream::iter(moves).for_each_concurrent(limit, start_move).await;
     }
 
     async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
