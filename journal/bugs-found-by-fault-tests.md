@@ -102,3 +102,15 @@ has committed. It is not the takeover time. Many recoveries take about 5 s, whic
 transaction whose client has lost its node keeps the write lock.
 
 The six tests on MinIO passed at their first run.
+
+## A drain that ran out of time
+
+On a machine at a load average of 50, a drain in the independent check was still moving shards after its 60 s. Drains had
+begun to reserve each move at its receiver, one round trip after another, and a request took up to 0.6 s there. Each of the
+concurrent moves now makes its own reservation. How much of the delay that was is not known; the moves were slow too.
+
+## A damaged blob that was served
+
+`damaged_or_missing_blob_is_an_error` failed in 1 of 120 runs on that machine. The database had all its 1,000 rows, and the
+killed node had hedged one request: the second upload arrived after the damage, and undid it. The test now waits for such
+uploads first.

@@ -1,5 +1,7 @@
 //! A damaged or missing object is an error that names it, and never an empty or older database.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX, wait_until};
 use flotilla_teststore::Damage;
@@ -11,6 +13,9 @@ use crate::sql::{create_items, insert_items, read_fingerprint};
 /// `None` deletes the object.
 const ALL_DAMAGES: [Option<Damage>; 3] =
     [Some(Damage::FlipByte { offset: 200_000 }), Some(Damage::Truncate { size: 3 }), None];
+
+/// Longer than a stall of the store. A hedged upload of the stopped node would undo the damage.
+const LATE_UPLOAD_TIME: Duration = Duration::from_secs(1);
 
 /// How far the damaged database has been checkpointed when its node stops.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,6 +61,7 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
         Stage::Snapshot => ensure!(node.terminate().await?.success(), "the drain failed"),
     }
 
+    tokio::time::sleep(LATE_UPLOAD_TIME).await;
     let mut keys = list_keys(directory).await?;
     keys.retain(|key| !undamaged_keys.contains(key));
     ensure!(!keys.is_empty(), "{directory} has no object to damage");
@@ -67,14 +73,17 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     }
     node.start(CacheState::Deleted).await?;
     let read = || async {
-        let Err(error) = read_fingerprint(&node.client, "items").await else { return Ok(None) };
-        let message = format!("{error:#}");
+        let message = match read_fingerprint(&node.client, "items").await {
+            Ok(fingerprint) => return Ok(Err(fingerprint)),
+            Err(error) => format!("{error:#}"),
+        };
         ensure!(message.contains("status 5"), "{message}");
-        Ok(Some(message))
+        Ok(Ok(message))
     };
     let context = format!("{damage:?} of {directory}");
     let message = wait_until(&format!("the node answers after {context}"), read).await?;
-    let message = message.unwrap_or_else(|| panic!("the database was served after {context}"));
+    let message =
+        message.unwrap_or_else(|rows| panic!("the database was served after {context}: {rows:?}"));
     let log = node.read_log();
     let object_text = format!("object {directory}/");
     assert!(log.contains(&object_text), "{context}: {message}");
