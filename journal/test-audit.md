@@ -102,3 +102,9 @@ test has a weaker assertion, a longer timeout or fewer seeds. The test store's l
 | `8e08eab` | Any exit, failed drain or storage error fails a fault run | Stricter |
 | `228124d` | The final check counts its repeated queries | Restores what `189e432` had hidden |
 | `aa39ef3` | `growing_queue_is_refused` shares its loop with a new test | As strict: the same refusal within the same 200 requests |
+
+## Fourth review
+
+By a model that wrote none of these changes, from the diff of `2b617d1..3b7b7d7`. `damage.rs` is as strict: its assertions and timeouts are unchanged, and any
+successful read still fails it. The new 1 s delay (a store stall is 300 ms) precedes the key listing, so late uploads are damaged too. The `start_shedding`
+extraction and the `try_count_requests` rename keep every assertion. Three tests are new; none covers a `ReserveMove` reply that arrives after its timeout.
