@@ -86,6 +86,10 @@ follows the saturation.
 The first row has more throughput than the second only because it fell seconds behind, and so read fewer requests. The slow
 refusals that remain are probably those of the first second, in which an overload cannot be told from a burst that must wait.
 
+An independent review found that the first rate limit was charged only where requests are refused early, which requests with a
+baton or a large body bypass. Three such databases lost nothing while a bystander lost 266 of 300 requests. It is now charged
+at admission. The limit also outlasted the overload by up to 10 s for a client that sent in bursts, and now decays with time.
+
 The two detectors stay separate. One database can exceed its own lock on an idle node, and a node can be saturated by
 databases none of which has a queue.
 
