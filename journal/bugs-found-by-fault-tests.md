@@ -114,3 +114,9 @@ concurrent moves now makes its own reservation. How much of the delay that was i
 `damaged_or_missing_blob_is_an_error` failed in 1 of 120 runs on that machine. The database had all its 1,000 rows, and the
 killed node had hedged one request: the second upload arrived after the damage, and undid it. The test now waits for such
 uploads first.
+
+## A takeover that nobody counted
+
+The independent check waited in vain for `flotilla_takeovers_total`, although the log had been sealed in 60 ms. A sealer stops
+when it hears that the log is sealed. Another watcher had read this sealer's own last write, and announced it before that write
+returned. A sealer now counts its takeover also when it is stopped.

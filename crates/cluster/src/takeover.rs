@@ -4,11 +4,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, NodeStatus};
+use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
 use flotilla_runtime::Pool;
-use flotilla_store::ObjectError;
+use flotilla_store::{ObjectError, Versioned};
 use futures::future::{Either, select};
+use tokio_util::sync::CancellationToken;
 
 use crate::detection::PingResult;
 use crate::protocol::ControlRequest;
@@ -29,9 +30,7 @@ impl Cluster {
     pub(crate) async fn take_over(self: &Arc<Self>, member: &Member) {
         let (cluster, target, sealed) = (self.clone(), member.incarnation, member.sealed.clone());
         let takeover = async move {
-            // Once another sealer has finished, this one's reads would only delay the claims.
-            if let Some(Err(error)) = sealed.run_until_cancelled(cluster.seal_member(target)).await
-            {
+            if let Err(error) = cluster.seal_member(target, &sealed).await {
                 tracing::error!(%target, %error, "cannot seal a failed member");
                 return cluster.runtime.sleep(RETRY_DELAY).await;
             }
@@ -63,9 +62,31 @@ impl Cluster {
         }
     }
 
-    async fn seal_member(&self, target: IncarnationId) -> Result<(), ObjectError> {
+    /// Stops once `sealed` is cancelled, since further reads would only delay the claims.
+    async fn seal_member(
+        &self,
+        target: IncarnationId,
+        sealed: &CancellationToken,
+    ) -> Result<(), ObjectError> {
         let (store, own) = (&self.services.sealing_store, self.own.incarnation);
         let start_time = self.runtime.get_monotonic_time();
+        let record = sealed.run_until_cancelled(self.become_sealer(target)).await;
+        let Some(record) = record.transpose()?.flatten() else { return Ok(()) };
+        // A cancelled seal counts too: a peer can read and announce it before its write has returned.
+        sealed.run_until_cancelled(seal_log(store, own, target, record)).await.transpose()?;
+        let seal_time = self.runtime.get_elapsed_time(start_time);
+        metrics::counter!("flotilla_takeovers_total").increment(1);
+        metrics::gauge!("flotilla_last_takeover_phase_seconds", "phase" => "seal").set(seal_time);
+        tracing::info!(%target, ?seal_time, "sealed a failed member");
+        Ok(())
+    }
+
+    /// Returns the frozen node record, or `None` if another node has sealed the log.
+    async fn become_sealer(
+        &self,
+        target: IncarnationId,
+    ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
+        let (store, own) = (&self.services.sealing_store, self.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
         if seal_count > 0 {
             self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
@@ -88,16 +109,11 @@ impl Cluster {
                     self.runtime.run_with_timeout(RESPONSIVE_SEALER_TIMEOUT, sealer_failure).await;
                 };
                 if let Either::Left(_) = select(pin!(wait_for_sealer), pin!(sealer_timeout)).await {
-                    return Ok(());
+                    return Ok(None);
                 }
                 record
             }
         };
-        seal_log(store, own, target, record).await?;
-        let seal_time = self.runtime.get_elapsed_time(start_time);
-        metrics::counter!("flotilla_takeovers_total").increment(1);
-        metrics::gauge!("flotilla_last_takeover_phase_seconds", "phase" => "seal").set(seal_time);
-        tracing::info!(%target, ?seal_time, "sealed a failed member");
-        Ok(())
+        Ok(Some(record))
     }
 }
