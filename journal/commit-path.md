@@ -104,3 +104,14 @@ Each change by itself, at 17,000 commits/s, three runs of 8 s on an idle 32-core
 mimalloc had 14% of the profile, but another allocator gained nothing, so that time is probably the first touch of cold
 memory, whoever allocates it. Six foreground threads cost nothing measurable at the standard load (p99 14.66-14.78 against
 14.62-15.90 ms, 756-785 against 756-768 µs), unlike four against two on the 8-core guest above.
+
+With all of this, three alternating runs each. Part of the gain belongs to the descriptor tables of the generator and the store.
+
+| | `baseline` | `7b9e23a` |
+|---|---|---|
+| 3 nodes: commit p99 | 17.09, 15.36, 15.23 | 14.24, 14.30, 14.30 |
+| 3 nodes: p99.9 | 22.3, 18.3, 18.2 | 16.1, 16.1, 16.1 |
+| 15,000/s: commit p99 | 19.3, 19.5, 20.6 | 14.4, 14.0, 14.2 |
+| 15,000/s: CPU per commit (µs) | 316-335 | 298-333 |
+
+The CPU time that the table above saved is gone again. Six foreground threads and paced uploads came in between, and were not separated.
