@@ -101,16 +101,21 @@ impl NodeMonitor {
             true => (MIN_SHEDDING_COUNT, SHEDDING_WINDOW),
             false => (MIN_SATURATED_COUNT, WINDOW),
         };
+        let is_arrival_saturated = self.runnable_count.get_value() >= min_count;
         let mut window = self.window.lock();
         window.arrival_count += 1;
-        window.saturated_arrival_count += u32::from(self.runnable_count.get_value() >= min_count);
+        window.saturated_arrival_count += u32::from(is_arrival_saturated);
         if now < window.start_time + length {
             return false;
         }
         let request_count = self.request_count.get_value();
         let saturated_share =
             f64::from(window.saturated_arrival_count) / f64::from(window.arrival_count);
-        let idle_window_count = (now - window.start_time).div_duration_f64(length) as i32 - 1;
+        // A node that is still saturated after a gap between arrivals was stalled, not idle.
+        let idle_window_count = match is_arrival_saturated {
+            true => 0,
+            false => (now - window.start_time).div_duration_f64(length) as i32 - 1,
+        };
         let is_saturated = saturated_share > 0.5;
         let has_backlog = is_saturated && request_count >= MIN_BACKLOG_COUNT;
         let has_grown = has_backlog && request_count > window.start_request_count;
@@ -214,6 +219,22 @@ mod tests {
             _ => (5 * time_ms, 100),
         });
         assert_eq!(times_ms[0], 1200);
+    }
+
+    #[test]
+    fn rate_limit_decays_while_idle_but_not_while_stalled() {
+        for (runnable_count, expected_accepted_count) in [(0, 100), (100, 5)] {
+            let monitor = NodeMonitor::default();
+            let start_request =
+                |_| [&monitor.request_count, &monitor.runnable_count].map(Counter::increment);
+            let mut requests: Vec<_> = (0..=MAX_BURST_COUNT).map(start_request).collect();
+            assert!(monitor.record_arrival(WINDOW));
+            requests.truncate(runnable_count);
+            let (state, now) = (RateState::default(), WINDOW + Duration::from_millis(400));
+            monitor.record_arrival(now);
+            let accepted = (0..100).filter(|_| monitor.try_count_requests(&state, 1, now));
+            assert_eq!(accepted.count(), expected_accepted_count);
+        }
     }
 
     #[test]
