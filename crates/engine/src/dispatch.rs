@@ -65,8 +65,8 @@ impl Engine {
         let (sender, mut receiver) = oneshot::channel();
         let job = Box::new(PendingJob { request, sender });
         if job.request.admission.needs_write_lock {
-            let may_be_shed =
-                !job.request.stream.has_open_transaction() && !job.request.job.volume.is_warming();
+            let may_be_shed = !job.request.stream.has_open_transaction();
+            let volume = job.request.job.volume.clone();
             let key = database.waiting_writers.lock().insert(job);
             // The semaphore serves this request if the lock is free, or is released outside a job.
             let turn = async {
@@ -78,7 +78,7 @@ impl Engine {
             };
             let turn = wait_unless_abandoned(abandonment, async {
                 match may_be_shed {
-                    true => database.writer_queue.wait(&database.runtime, turn).await,
+                    true => database.writer_queue.wait(&database.runtime, &*volume, turn).await,
                     false => turn.await,
                 }
             });

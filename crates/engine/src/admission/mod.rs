@@ -86,14 +86,11 @@ impl Engine {
             database.wait_for_write_capacity(&*job.volume, deadline).await?;
         } else if stream.write_lock.is_none() {
             let acquire = |permits| database.acquire_permit(permits, deadline, "a thread");
-            thread_permit = Some(match is_new_work && !job.volume.is_warming() {
+            thread_permit = Some(match is_new_work {
                 true => {
-                    database
-                        .reader_queue
-                        .wait(&database.runtime, acquire(&database.reader_permits))
-                        .await?
+                    let acquisition = acquire(&database.reader_permits);
+                    database.reader_queue.wait(&database.runtime, &*job.volume, acquisition).await?
                 }
-                false if is_new_work => acquire(&database.reader_permits).await?,
                 false => acquire(&database.transaction_permits).await?,
             });
         }

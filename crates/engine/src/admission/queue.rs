@@ -9,8 +9,8 @@ use flotilla_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::SqlError;
 use crate::database::Counter;
+use crate::{SqlError, Volume};
 
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 const MIN_INTERVAL: Duration = Duration::from_millis(750);
@@ -104,12 +104,17 @@ impl Queue {
         }
     }
 
-    /// Returns the output of `acquisition`, unless the queue is overloaded.
+    /// Returns the output of `acquisition`, unless the queue is overloaded. That of a warming `volume`
+    /// never is.
     pub(crate) async fn wait<T>(
         &self,
         runtime: &Runtime,
+        volume: &dyn Volume,
         acquisition: impl Future<Output = Result<T, SqlError>>,
     ) -> Result<T, SqlError> {
+        if volume.is_warming() {
+            return acquisition.await;
+        }
         let refuse = || {
             let message = "the database gets more requests than it can run; retry later";
             SqlError::refuse(429, "OVERLOADED", message)
