@@ -17,7 +17,9 @@ use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
 use crate::stream_table::Garbage;
-use crate::{Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId};
+use crate::{
+    Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId, execution,
+};
 
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
@@ -79,6 +81,10 @@ impl Engine {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),
         };
+        if job.plan.is_stream_close && stream.connection.is_none() {
+            // It makes no call into SQLite, so it needs no thread and joins no queue.
+            return execution::run(self, &database, &job, stream, committer).0;
+        }
         let deadline = arrival_time + self.config.queue_timeout;
         let admission = self.admit(&database, &job, &mut stream, &mut reservation, deadline);
         let admission = match wait_unless_abandoned(&abandonment, admission).await {

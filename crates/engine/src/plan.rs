@@ -4,14 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest};
 
+use crate::admission::contains_baton;
 use crate::stored_sql::StoredSql;
 use crate::{Endpoint, SqlError, sql};
+
+/// A longer body is an ordinary request, whatever it contains.
+const MAX_STREAM_CLOSE_BYTES: usize = 4 << 10;
 
 pub(crate) struct Plan {
     pub pipeline: Pipeline,
     /// An estimate of the memory of `pipeline`.
     pub size_bytes: usize,
     pub has_statement: bool,
+    /// See [`is_stream_close`].
+    pub is_stream_close: bool,
     has_write: bool,
     /// The ids that are executed before this request stores a text for them.
     earlier_sql_ids: BTreeSet<i32>,
@@ -36,6 +42,7 @@ impl Plan {
         }
         let Analysis { has_statement, has_write, earlier_sql_ids, element_bytes, .. } = analysis;
         Ok(Self {
+            is_stream_close: body.len() <= MAX_STREAM_CLOSE_BYTES && is_closing_pipeline(&pipeline),
             pipeline,
             size_bytes: body.len() + element_bytes,
             has_statement,
@@ -49,6 +56,21 @@ impl Plan {
     pub fn contains_write(&self, stored_sql: &StoredSql) -> bool {
         self.has_write || self.earlier_sql_ids.iter().any(|&id| stored_sql.contains_write(id))
     }
+}
+
+/// Returns whether `body` closes the stream of its baton and runs no SQL. Such a request only frees
+/// resources, so it is never refused for load.
+pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
+    body.len() <= MAX_STREAM_CLOSE_BYTES
+        && contains_baton(body)
+        && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
+}
+
+fn is_closing_pipeline(pipeline: &Pipeline) -> bool {
+    use StreamRequest::{Close, CloseSql, GetAutocommit};
+    let [earlier_requests @ .., Close] = &pipeline.requests[..] else { return false };
+    pipeline.baton.is_some()
+        && earlier_requests.iter().all(|request| matches!(request, CloseSql { .. } | GetAutocommit))
 }
 
 pub(crate) fn decode_pipeline(endpoint: Endpoint, body: &[u8]) -> serde_json::Result<Pipeline> {

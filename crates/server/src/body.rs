@@ -132,7 +132,7 @@ async fn fill_buffer(
 
 /// The body of a Hrana request, which stays available for the response to an error.
 pub struct SqlBody {
-    /// `None` once the whole body has been read.
+    /// `None` once no more of the body will be read.
     reader: Option<BodyReader>,
     /// The whole body, or else at most its first `CHUNK_BYTES`.
     bytes: Bytes,
@@ -162,9 +162,9 @@ impl SqlBody {
     }
 
     /// Returns the body if it has been read, or else as much of its start as arrives in time.
-    pub async fn recover_bytes(self) -> Bytes {
-        let Some(mut reader) = self.reader else { return self.bytes };
-        let mut prefix = Vec::from(self.bytes);
+    pub async fn recover_bytes(&mut self) -> Bytes {
+        let Some(mut reader) = self.reader.take() else { return self.bytes.clone() };
+        let mut prefix = Vec::from(std::mem::take(&mut self.bytes));
         let read_prefix = async {
             while prefix.len() < CHUNK_BYTES
                 && let Ok(Some(chunk)) = reader.read_chunk().await
@@ -173,7 +173,8 @@ impl SqlBody {
             }
         };
         drop(timeout(REFUSED_BODY_TIMEOUT, read_prefix).await);
-        prefix.into()
+        self.bytes = prefix.into();
+        self.bytes.clone()
     }
 }
 

@@ -48,8 +48,8 @@ impl Engine {
         Err(report_overload())
     }
 
-    /// Waits until `job` lacks at most the write lock. An open transaction is not refused for load: it
-    /// frees resources by ending, and the limit on streams bounds its requests.
+    /// Waits until `job` lacks at most the write lock. An open transaction and the close of a stream are
+    /// not refused for load: they free resources, and the limit on streams bounds their requests.
     pub(crate) async fn admit(
         &self,
         database: &Database,
@@ -58,7 +58,7 @@ impl Engine {
         reservation: &mut Reservation,
         deadline: Duration,
     ) -> Result<Admission, SqlError> {
-        let is_new_work = !stream.has_open_transaction();
+        let is_new_work = !stream.has_open_transaction() && !job.plan.is_stream_close;
         let is_write = job.plan.contains_write(&stream.stored_sql);
         if is_write && job.access == Access::ReadOnly && stream.is_autocommit() {
             let message = "the token is read-only, and the request contains a write";

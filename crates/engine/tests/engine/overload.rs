@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_engine::{EngineConfig, Volume};
+use serde_json::json;
 
 use crate::support::*;
 
@@ -19,6 +20,36 @@ fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
     client.execute("COMMIT");
     wait_for(futures::future::try_join_all(writers)).unwrap();
     assert_eq!(client.execute(COUNT), "3");
+}
+
+#[test]
+fn full_queue_does_not_refuse_the_close_of_a_stream() {
+    let mut writer = create_client(EngineConfig {
+        max_requests_per_database: 1,
+        max_streams_per_database: 2,
+        ..Default::default()
+    });
+    let mut streams = ["SELECT 1", "CREATE TEMP TABLE a(b)"].map(|sql| {
+        let mut stream = writer.open_stream();
+        stream.execute(sql);
+        stream
+    });
+    writer.execute("BEGIN IMMEDIATE");
+    let waiting_writer = writer.open_stream().start(build_requests(&[INSERT]));
+    let (close, query) = (json!({"type": "close"}), &build_requests(&[COUNT])[0]);
+    let refusal = (429, "TOO_MANY_REQUESTS");
+    assert_eq!(get_refusal(writer.open_stream().try_send(json!([close]))), refusal);
+    for stream in &mut streams {
+        assert_eq!(get_refusal(stream.try_send(json!([query, close]))), refusal);
+        let response = stream.send(json!([{"type": "close_sql", "sql_id": 1}, close]));
+        assert_eq!(response.results[1]["response"], close);
+        assert!(response.baton.is_null());
+    }
+    writer.execute("COMMIT");
+    wait_for(waiting_writer).unwrap();
+    // Both streams of the limit are free again.
+    writer.open_stream().execute("BEGIN");
+    writer.execute("BEGIN");
 }
 
 #[test]
@@ -131,8 +162,8 @@ fn rate_limit_applies_to_all_new_requests_and_ends_on_an_idle_node() {
     start_shedding(&bystander);
     let platform = &bystander.platform;
     let start_query = |client: &Client| {
-        let query = serde_json::json!({"type": "execute", "stmt": {"sql": "SELECT 1"}});
-        client.start(serde_json::json!([query, {"type": "close"}]))
+        let query = json!({"type": "execute", "stmt": {"sql": "SELECT 1"}});
+        client.start(json!([query, {"type": "close"}]))
     };
     let count_refusals = |requests: Vec<_>| {
         let results: Vec<Result<_, _>> = wait_for(futures::future::join_all(requests));

@@ -1,8 +1,10 @@
 //! A request that fails outside the engine aborts its transaction, and its client keeps a baton.
 
-use flotilla_testkit::{Client, Response, build_execute_request};
+use flotilla_testkit::{ADMIN_TOKEN, Client, Response, build_execute_request, wait_until};
 use flotilla_teststore::{Fault, FaultEffect};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
 
@@ -86,4 +88,36 @@ async fn statement_of_unknown_outcome_aborts_its_transaction() {
     cluster.get_node(0).wait_until_healthy().await.unwrap();
     check_transaction_is_aborted(&client, &baton).await;
     assert_eq!(count_items(&client).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_is_closed_although_no_request_buffer_is_free() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = begin_transaction(&client).await;
+    // With its overhead, each of these requests reserves 1 MiB while its body is awaited.
+    let head = format!(
+        "POST /db/app/v3/pipeline HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n\
+         Content-Length: {}\r\n\r\n",
+        (1 << 20) - (4 << 10)
+    );
+    let mut sockets = Vec::new();
+    for _ in 0..128 {
+        let mut socket = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+        socket.write_all(head.as_bytes()).await.unwrap();
+        sockets.push(socket);
+    }
+    let check_buffers = async |expected_bytes: u32| {
+        let byte_count = client.get_metrics().await?.0["flotilla_client_buffer_bytes"];
+        anyhow::ensure!(byte_count == f64::from(expected_bytes), "{byte_count} bytes are reserved");
+        Ok(())
+    };
+    wait_until("all buffers are reserved", || check_buffers(128 << 20)).await.unwrap();
+    let response = send_statements(&client, &Value::Null, &[INSERT]).await;
+    check_error(&response, 429, "TOO_MANY_REQUESTS");
+
+    let close = json!({"baton": baton, "requests": [{"type": "close"}]});
+    client.send_pipeline("app", &close).await.unwrap().require_success().unwrap();
+    drop(sockets);
+    wait_until("all buffers are released", || check_buffers(0)).await.unwrap();
+    check_results(send_statements(&client, &baton, &["COMMIT"]).await, &[Some("BATON_REUSED")]);
 }

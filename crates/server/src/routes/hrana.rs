@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
-use flotilla_engine::{Endpoint, build_aborting_response};
+use flotilla_engine::{Endpoint, build_aborting_response, is_stream_close};
 use flotilla_node::{NodeError, Operation, Request};
 
 use crate::auth::get_bearer_token;
@@ -78,15 +78,26 @@ async fn execute_request(
     let idempotency_key = get_idempotency_key(&parts.headers)?;
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
-    let body = body.read_all(&state.budget, &database).await?;
+    let body = match body.read_all(&state.budget, &database).await {
+        Err(error) if error.0.status == 429 && matches!(operation, Operation::Pipeline) => {
+            Box::pin(read_stream_close(body)).await.ok_or(error)?
+        }
+        result => result?,
+    };
     state.execute_sql(Request { database, credential, idempotency_key, operation, body }).await
+}
+
+/// Returns a body for which no buffer is free, if it only closes a stream. The requests that hold the
+/// buffers may be waiting for that stream's write lock. The limit on connections bounds these bodies.
+async fn read_stream_close(body: &mut SqlBody) -> Option<Bytes> {
+    Some(body.recover_bytes().await).filter(|bytes| is_stream_close(Endpoint::Pipeline, bytes))
 }
 
 /// Returns the body that reports `error` with status 200, if the request continues a transaction.
 async fn abort_transaction(
     state: &ServerState,
     endpoint: Endpoint,
-    body: SqlBody,
+    mut body: SqlBody,
     ApiError(error): &ApiError,
 ) -> Option<Vec<u8>> {
     let (bytes, NodeError { code, message, .. }) = (body.recover_bytes().await, error.clone());
