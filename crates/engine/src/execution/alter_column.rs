@@ -42,7 +42,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let ColumnAlteration { table, column, definition, .. } = alteration;
     let table_name = ValueRef::Text(table.as_bytes());
     let rows = connection.query(
-        "SELECT sql, schema_version
+        "SELECT sql, schema_version, list.wr AND info.pk
          FROM main.sqlite_master AS master, pragma_schema_version, pragma_table_list(?1) AS list,
              pragma_table_xinfo(?1, 'main') AS info
          WHERE master.type = 'table' AND master.name = ?1 COLLATE NOCASE
@@ -51,8 +51,9 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         &[table_name, ValueRef::Text(column.as_bytes())],
     )?;
     let create_not_found_error = || create_error(format!("no such column: {table}.{column}"));
-    let Some([Value::Text(old_sql), Value::Integer(schema_version)]) =
-        rows.first().and_then(|row| row.first_chunk())
+    let Some(
+        [Value::Text(old_sql), Value::Integer(schema_version), Value::Integer(is_clustered_key)],
+    ) = rows.first().and_then(|row| row.first_chunk())
     else {
         return Err(create_not_found_error());
     };
@@ -64,10 +65,10 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     };
     let old_structure = get_structure()?;
     let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
-    let rewrite_rows = format!("UPDATE OR ABORT {table} SET {column} = {column}");
+    let conversion = build_conversion(connection, &table, &column)?;
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
-        connection.query(&rewrite_rows, &[])?;
+        connection.query(&format!("UPDATE OR ABORT {table} SET {column} = {column}"), &[])?;
         connection.run_with_writable_schema(|| {
             connection.query(
                 "UPDATE main.sqlite_master SET sql = ?2 WHERE type = 'table' AND name = ?1 COLLATE NOCASE",
@@ -87,11 +88,60 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         connection.prepare(&insert, Preparation::Description).map_err(explain_corruption)?;
         // The first REINDEX applies a new collation, and the second the converted values.
         let reindex = format!("REINDEX {table}");
-        for sql in [&reindex, &rewrite_rows, &reindex] {
-            connection.query(sql, &[])?;
+        connection.query(&reindex, &[])?;
+        convert_rows(connection, &conversion)?;
+        connection.query(&reindex, &[])?;
+        if *is_clustered_key == 1 {
+            check_key_conversion(connection, table_name)?;
         }
         Ok(())
     })?
+}
+
+/// Returns the UPDATE that applies the new type. Call it while `column` has its old type.
+fn build_conversion(
+    connection: &Connection,
+    table: &str,
+    column: &str,
+) -> Result<String, SqliteError> {
+    let is_integer = format!("typeof({column}) = 'integer'");
+    let find_integer = format!("SELECT 1 FROM {table} WHERE {is_integer} LIMIT 1");
+    let value = match connection.query(&find_integer, &[])?.is_empty() {
+        // A REAL column stores whole numbers as integers, and only its type makes them floats.
+        true => format!("iif({is_integer}, CAST({column} AS REAL), {column})"),
+        false => column.to_owned(),
+    };
+    Ok(format!("UPDATE OR ABORT {table} SET {column} = {value}"))
+}
+
+/// A converted key counts as changed, so a foreign key's action could erase the references to it.
+fn convert_rows(connection: &Connection, conversion: &str) -> Result<(), Failure> {
+    // A cascade can reach any table.
+    const FIND_RESETTING_ACTION: &str =
+        "SELECT 1 FROM main.sqlite_master AS master, pragma_foreign_key_list(master.name, 'main')
+         WHERE master.type = 'table' AND on_update IN ('SET NULL', 'SET DEFAULT') LIMIT 1";
+    let previous_total = connection.query("SELECT total_changes()", &[])?;
+    connection.query(conversion, &[])?;
+    let has_run_action =
+        connection.query("SELECT total_changes() - changes()", &[])? != previous_total;
+    if has_run_action && !connection.query(FIND_RESETTING_ACTION, &[])?.is_empty() {
+        return Err(create_error(
+            "ALTER COLUMN cannot convert a referenced key in a schema with ON UPDATE SET NULL or \
+             SET DEFAULT; run it with PRAGMA foreign_keys = OFF",
+        ));
+    }
+    Ok(())
+}
+
+/// An UPDATE looks up each row of a table WITHOUT ROWID by its converted key, and skips it if that differs.
+fn check_key_conversion(connection: &Connection, table_name: ValueRef) -> Result<(), Failure> {
+    let query = "SELECT 1 FROM pragma_quick_check(?1, 'main') WHERE quick_check != 'ok'";
+    if !connection.query(query, &[table_name])?.is_empty() {
+        return Err(create_error(
+            "ALTER COLUMN cannot convert the PRIMARY KEY of a table WITHOUT ROWID",
+        ));
+    }
+    Ok(())
 }
 
 /// SQLite reports schema text that it cannot parse as corruption.

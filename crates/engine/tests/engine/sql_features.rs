@@ -134,6 +134,51 @@ fn alter_column_converts_rows_and_keeps_old_defaults() {
 }
 
 #[test]
+fn alter_column_converts_whole_floats_as_floats() {
+    for (new_type, expected) in [("", "1.0;2.5"), ("TEXT", "'1.0';'2.5'"), ("INT", "1;2.5")] {
+        let mut client = Client::new();
+        client.execute_all(&["CREATE TABLE t(a REAL UNIQUE)", "INSERT INTO t VALUES (1), (2.5)"]);
+        client.execute(&format!("ALTER TABLE t ALTER a TO a {new_type} UNIQUE"));
+        assert_eq!(client.execute("SELECT quote(a) FROM t"), expected);
+        assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    }
+}
+
+#[test]
+fn alter_column_leaves_no_unconverted_key_without_rowid() {
+    for (old_type, new_type) in [("TEXT", "INT"), ("INT", "TEXT")] {
+        let mut client = Client::new();
+        client.execute(&format!("CREATE TABLE t(a {old_type} PRIMARY KEY, b) WITHOUT ROWID"));
+        client.execute("INSERT INTO t VALUES (9, 'nine'), (10, 'ten')");
+        client.execute(&format!("ALTER TABLE t ALTER a TO a BIG{old_type} PRIMARY KEY"));
+        let alteration = format!("ALTER TABLE t ALTER a TO a {new_type} PRIMARY KEY");
+        assert!(client.execute_error(&alteration).contains("WITHOUT ROWID"));
+        assert_eq!(client.execute("SELECT b FROM t WHERE a = 9"), "nine");
+    }
+}
+
+#[test]
+fn alter_column_resets_no_reference_to_a_converted_key() {
+    const ALTERATION: &str = "ALTER TABLE parent ALTER id TO id INT UNIQUE";
+    for (action, expected) in [("CASCADE", "1"), ("SET NULL", "'1'"), ("SET DEFAULT", "'1'")] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE parent(id TEXT UNIQUE)",
+            &format!("CREATE TABLE child(id REFERENCES parent(id) ON UPDATE {action})"),
+            "INSERT INTO parent VALUES ('1')",
+            "INSERT INTO child VALUES ('1')",
+            "ALTER TABLE parent ALTER id TO id TEXT UNIQUE NOT NULL",
+        ]);
+        if action != "CASCADE" {
+            assert!(client.execute_error(ALTERATION).contains(action));
+            client.execute("PRAGMA foreign_keys = OFF");
+        }
+        client.execute(ALTERATION);
+        assert_eq!(client.execute("SELECT quote(id) FROM child"), expected);
+    }
+}
+
+#[test]
 fn invalid_alter_column_changes_nothing() {
     let mut client = create_users();
     let schema = client.execute("SELECT * FROM sqlite_master, pragma_table_info('users')");
