@@ -157,3 +157,37 @@ Node.js delivers at most 64 KiB at a time, or 16 KiB after decompression, and a 
 file of 392 MiB with 68 MiB of rows took 0.24 s. Without the journal the limit would be about 125 MB, and with shared
 pages 250 MB, but a commit is one record in memory. Bounded memory needs a record that replaces a database's layers,
 which is a new stored format. The limit stays.
+
+## Closing a stream under overload
+
+The engine never refused a request of an open transaction, so the first guess, that its admission kept the lock, was
+wrong. There were two other causes:
+
+| Refused by | What stayed | Fix |
+|---|---|---|
+| The receiving node's request buffers, which waiting writers can fill | The transaction and its write lock | A refused body is read anyway to find its baton. If it only closes a stream, it runs |
+| The engine, outside a transaction | The connection and its stream permit | It counts as a request of a transaction |
+
+Batons are unsigned, so exempt requests could have queued without a bound. A close of a stream without a connection
+therefore runs in its own task, and only the 256 streams with one can wait for a thread.
+
+A stall of 400 ms counted as nine idle windows, which lifted the rate limit: 100 of the next 100 requests passed, and now 5.
+A stall of over 600 ms still ends the shedding.
+
+## ALTER COLUMN
+
+Sixteen schemas were altered and checked. `UPDATE t SET c = c` is not a neutral conversion:
+
+| Case | Result | Fix |
+|---|---|---|
+| The key of a `WITHOUT ROWID` table, between `TEXT` and `INT` | No row was converted, and `integrity_check` failed, as an import of the exported file would | `quick_check` of that table, and an error |
+| A key that `ON UPDATE SET NULL` refers to, from `TEXT` to `INT` | The children's references became NULL, because `'1'` is not `1` | An error, if any action ran and the schema has such a clause |
+| `REAL` to `TEXT`, or to no type | 1.0 became `'1'`, or the integer 1 | The conversion casts them back |
+
+Converting with foreign keys off would avoid the second error, but could leave orphans unnoticed.
+
+## S3 Express sessions
+
+`TokenCache::get_or_insert_with` holds its write lock during the renewal. The session's URL always follows from the
+bucket's name, whatever the endpoint, so a mock server cannot receive it. Renewing ahead would take two clients that
+alternate, or our own `CreateSession`. Neither is safe to release untested, so `docs/operations.md` states the limit.
