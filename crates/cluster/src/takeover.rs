@@ -72,6 +72,7 @@ impl Cluster {
         let start_time = self.runtime.get_monotonic_time();
         let record = sealed.run_until_cancelled(self.become_sealer(target)).await;
         let Some(record) = record.transpose()?.flatten() else { return Ok(()) };
+        let _seal_marker = self.seal_marker.clone();
         // A cancelled seal counts too: a peer can read and announce it before its write has returned.
         sealed.run_until_cancelled(seal_log(store, own, target, record)).await.transpose()?;
         let seal_time = self.runtime.get_elapsed_time(start_time);
@@ -91,6 +92,7 @@ impl Cluster {
         if seal_count > 0 {
             self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
         }
+        // A freeze counts as a seal in progress, but the wait for another sealer does not.
         let seal_marker = self.seal_marker.clone();
         let record = match freeze_log(store, own, target).await? {
             FreezeOutcome::Frozen(record) => record,
