@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_cluster::{Received, Route, encode_reply};
-use flotilla_format::{DatabaseName, IncarnationId, ShardId};
+use flotilla_format::{DatabaseName, Epoch, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,8 @@ use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
 pub(crate) enum PeerRequest {
     /// The reply is a `ForwardReply`.
     Forward(ForwardedRequest),
-    /// Offers a number of shards. The reply is how many the node takes.
-    OfferShards(u32),
+    /// The reply is the ids of the shards that the node has reserved.
+    OfferShards(ShardOffer),
     /// Asks the node to claim a released shard. The reply is the shard's route.
     ClaimShard(ShardId),
     /// The reply's body is a `Listing`.
@@ -25,8 +25,14 @@ pub(crate) enum PeerRequest {
     Abandon(ShardId, u64),
     /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
     WarmCache(ShardId),
-    /// Announces a shard of a draining node. The reply is whether the node has capacity for the move.
-    ReserveMove,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardOffer {
+    /// From the least to the most busy.
+    pub shards: Vec<(ShardId, Epoch)>,
+    /// The receiver may exceed the mean shard count, since the nodes below it may be unreachable.
+    pub is_drain: bool,
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -96,8 +102,7 @@ async fn dispatch_request(
             node.warm_cache(shard, body).await;
             encode_reply(&(), Bytes::new())
         }
-        PeerRequest::OfferShards(count) => encode_reply(&node.accept_offer(count), Bytes::new()),
-        PeerRequest::ReserveMove => encode_reply(&node.accept_drained_shard(), Bytes::new()),
+        PeerRequest::OfferShards(offer) => encode_reply(&node.accept_offer(&offer), Bytes::new()),
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())
         }

@@ -10,14 +10,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_cluster::Member;
 use flotilla_format::ShardId;
 use flotilla_shard::Shard;
-use futures::future::{join_all, ready};
+use futures::future::join_all;
 
+use super::moves::MoveTarget;
 use crate::Node;
-use crate::protocol::PeerRequest;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Shard counts within this fraction of the mean are left alone.
@@ -25,7 +24,6 @@ const COUNT_TOLERANCE: f64 = 0.06;
 /// A round moves a quarter of the surplus, within this range. The first node of a cluster has all shards.
 const MOVES_PER_ROUND: RangeInclusive<u32> = 64..=2048;
 const MAX_OFFERS_PER_ROUND: usize = 16;
-pub(super) const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time constant of the moving average of load.
 const LOAD_AVERAGING_TIME: Duration = Duration::from_secs(5);
 /// A node moves load only while it has more than this many times the mean.
@@ -126,15 +124,8 @@ impl Node {
 
     /// Moves as many of `shards` as `peer` takes.
     async fn offer_shards(self: &Arc<Self>, peer: &Arc<Member>, shards: Vec<Arc<Shard>>) {
-        let offer = PeerRequest::OfferShards(shards.len() as u32);
-        let call = self.cluster.call::<u32>(peer, &offer, Bytes::new());
-        if let Some(Ok((count, _))) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-            // A peer that takes only some gets an even sample of their loads, the busiest included.
-            let count = shards.len().min(count as usize);
-            let accepted = (1..=count).map(|index| &shards[index * shards.len() / count - 1]);
-            let moves = accepted.map(|shard| ready(Some((shard.clone(), Some(peer.clone())))));
-            self.move_shards(moves.collect()).await;
-        }
+        let reserved_shards = self.request_reservations(peer, shards).await.unwrap_or_default();
+        self.move_shards(reserved_shards, async |_| MoveTarget::Member(peer.clone())).await;
     }
 
     /// Returns whether a shard was moved.
@@ -163,7 +154,7 @@ impl Node {
         };
         tracing::info!(shard = %shard.id, target = peer.address, "moving a busy shard");
         metrics::counter!("flotilla_load_moves_total").increment(1);
-        self.move_shards(vec![ready(Some((shard.clone(), Some(peer))))]).await;
+        self.move_shards(vec![shard.clone()], async |_| MoveTarget::Member(peer.clone())).await;
         true
     }
 }

@@ -4,16 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_cluster::Member;
 use flotilla_format::IncarnationId;
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
-use super::balancing::OFFER_TIMEOUT;
+use super::moves::MoveTarget;
 use crate::Node;
-use crate::protocol::PeerRequest;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// In this many rounds, a drain whose targets have all failed to answer asks them again.
@@ -44,20 +42,23 @@ impl Node {
     async fn move_owned_shards(self: &Arc<Self>, requires_target: bool) {
         let targets = &Targets::new(self.list_accepting_peers());
         let requires_target = requires_target && !targets.lock().is_empty();
-        let plan_move = |shard: Arc<Shard>| async move {
+        let choose_target = async |shard: Arc<Shard>| {
             // The move of such a shard would do nothing, and leave its reservation unused.
             if !shard.is_serving() || self.ownership.transitions.lock().contains(&shard.id) {
-                return None;
+                return MoveTarget::CurrentOwner;
             }
-            let target = self.reserve_target(targets).await;
-            (target.is_some() || !requires_target).then_some((shard, target))
+            match self.reserve_target(&shard, targets).await {
+                Some(member) => MoveTarget::Member(member),
+                None if requires_target => MoveTarget::CurrentOwner,
+                None => MoveTarget::Unassigned,
+            }
         };
-        self.move_shards(self.shards.get_all().into_iter().map(plan_move).collect()).await;
+        self.move_shards(self.shards.get_all(), choose_target).await;
     }
 
     /// Waits for a reservation, preferably from the member with the fewest shards. Returns `None` if no
     /// member answers.
-    async fn reserve_target(self: &Arc<Self>, targets: &Targets) -> Option<Arc<Member>> {
+    async fn reserve_target(&self, shard: &Arc<Shard>, targets: &Targets) -> Option<Arc<Member>> {
         let mut full_members = BTreeSet::new();
         loop {
             let Some(member) = self.choose_target(targets, &full_members) else {
@@ -67,10 +68,9 @@ impl Node {
                 self.runtime.sleep(RETRY_DELAY).await;
                 continue;
             };
-            let call = self.cluster.call(&member, &PeerRequest::ReserveMove, Bytes::new());
-            let has_answered = match self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await {
-                Some(Ok((true, _))) => return Some(member),
-                reply => matches!(reply, Some(Ok(_))),
+            let has_answered = match self.request_reservations(&member, vec![shard.clone()]).await {
+                Some(reserved_shards) if !reserved_shards.is_empty() => return Some(member),
+                reply => reply.is_some(),
             };
             full_members.insert(member.incarnation);
             targets.lock().retain_mut(|(target, shard_count)| {

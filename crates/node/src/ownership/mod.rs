@@ -6,7 +6,7 @@ mod drain;
 mod moves;
 mod reservations;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use flotilla_format::ShardId;
 use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
+use self::reservations::Reservation;
 use crate::{Node, NodeError};
 
 #[derive(Default)]
@@ -23,8 +24,8 @@ pub(crate) struct Ownership {
     transitions: Mutex<BTreeSet<ShardId>>,
     /// The shards whose last claim failed, when, and why.
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
-    /// For each shard that this node has agreed to take, when it agreed.
-    reservations: Mutex<VecDeque<Duration>>,
+    /// The shards that this node has agreed to take.
+    reservations: Mutex<BTreeMap<ShardId, Reservation>>,
     prefetch_lock: tokio::sync::Mutex<()>,
     /// Before this time, the node claims only the shards that a request needs.
     first_sweep_time: OnceLock<Duration>,

@@ -24,9 +24,17 @@ const WARMING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A drain that has lasted this long warms only briefly, so that it ends within its default timeout.
 const SLOW_DRAIN_TIME: Duration = Duration::from_secs(20);
 const SLOW_DRAIN_WARMING_TIMEOUT: Duration = Duration::from_millis(500);
-/// A shard with more cached blocks (16 MiB) is warmed twice, since it changes much during the first time.
-const MAX_SINGLE_WARMING_BLOCK_COUNT: usize = 64;
+/// A shard with over 16 MiB of cached blocks is warmed twice, since it changes much during the first time.
+const MIN_EARLY_WARMING_BLOCK_COUNT: usize = 65;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) enum MoveTarget {
+    Member(Arc<Member>),
+    /// The shard is released as an orphan, which any member may claim.
+    Unassigned,
+    /// The shard does not move.
+    CurrentOwner,
+}
 
 impl Node {
     /// Returns each with its number of shards.
@@ -37,18 +45,22 @@ impl Node {
         peers.map(|peer| (peer.clone(), view.get_shard_count(peer.incarnation))).collect()
     }
 
-    /// Each future yields a shard and its target, and is first polled when its move can start.
-    pub(super) async fn move_shards(
+    /// Calls `choose_target` for each of `shards` when its move can start.
+    pub(super) async fn move_shards<F: Future<Output = MoveTarget>>(
         self: &Arc<Self>,
-        moves: Vec<impl Future<Output = Option<(Arc<Shard>, Option<Arc<Member>>)>>>,
+        shards: Vec<Arc<Shard>>,
+        choose_target: impl Fn(Arc<Shard>) -> F,
     ) {
-        let start_move = |plan| async move {
-            if let Some((shard, target)) = plan.await {
-                self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target)).await;
-            }
+        let start_move = async |shard: Arc<Shard>| {
+            let target = match choose_target(shard.clone()).await {
+                MoveTarget::Member(member) => Some(member),
+                MoveTarget::Unassigned => None,
+                MoveTarget::CurrentOwner => return,
+            };
+            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target)).await;
         };
         let limit = compute_move_limit(self.shards.get_count()).min(MAX_CONCURRENT_MOVES);
-        stream::iter(moves).for_each_concurrent(limit, start_move).await;
+        stream::iter(shards).for_each_concurrent(limit, start_move).await;
     }
 
     async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
@@ -56,8 +68,8 @@ impl Node {
             return;
         }
         if shard.is_serving() {
-            self.warm_target_early(&shard, target.as_deref()).await;
-            let warming = self.warm_target(&shard, target.as_deref());
+            self.warm_target(&shard, target.as_deref(), MIN_EARLY_WARMING_BLOCK_COUNT).await;
+            let warming = self.warm_target(&shard, target.as_deref(), 0);
             match shard.release(warming, self.wait_for_transactions(&shard)).await {
                 Ok(true) => self.hand_over(&shard, target).await,
                 Ok(false) => {
@@ -83,18 +95,15 @@ impl Node {
             .collect()
     }
 
-    async fn warm_target_early(&self, shard: &Shard, target: Option<&Member>) {
-        let block_count: usize =
-            self.list_active_blocks(shard).iter().map(|(_, blocks)| blocks.len()).sum();
-        if block_count > MAX_SINGLE_WARMING_BLOCK_COUNT {
-            self.warm_target(shard, target).await;
-        }
-    }
-
-    /// Has `target` fetch the blocks of the active databases that this node has cached.
-    async fn warm_target(&self, shard: &Shard, target: Option<&Member>) {
+    /// Has `target` fetch the blocks of the active databases that this node has cached, unless they are
+    /// fewer than `min_block_count`.
+    async fn warm_target(&self, shard: &Shard, target: Option<&Member>, min_block_count: usize) {
+        let Some(target) = target else { return };
         let layers = self.list_active_blocks(shard);
-        let Some(target) = target.filter(|_| !layers.is_empty()) else { return };
+        let block_count: usize = layers.iter().map(|(_, blocks)| blocks.len()).sum();
+        if layers.is_empty() || block_count < min_block_count {
+            return;
+        }
         let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
         let request = PeerRequest::WarmCache(shard.id);
         let call = self.cluster.call::<()>(target, &request, body);
@@ -147,7 +156,7 @@ impl Node {
         }
         let stale_route = self.cluster.get_view().get_route(shard);
         let route = self.find_newer_route(shard, stale_route).await;
-        self.ownership.reservations.lock().pop_front();
+        self.ownership.reservations.lock().remove(&shard);
         route.unwrap_or(stale_route)
     }
 }

@@ -1,37 +1,74 @@
-//! The receiving node's limit on planned moves. Each needs a reservation, which its claim ends, so that
-//! several giving nodes neither fill the same gap nor overload the receiver together.
+//! The receiving node's limit on planned moves. A shard is reserved before it moves, so that several
+//! giving nodes neither fill the same gap nor overload the receiver together.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_cluster::Member;
+use flotilla_format::{Epoch, ShardId};
+use flotilla_shard::Shard;
 
 use super::moves::compute_move_limit;
 use crate::Node;
+use crate::protocol::{PeerRequest, ShardOffer};
 
-/// Ends the reservation of a move that was abandoned. Other moves rarely take longer.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ends the reservation of a shard that stays with its owner. Moves rarely take longer.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(8);
 
+pub(super) struct Reservation {
+    /// The epoch of the giving node. A later one ends the reservation, whichever node has claimed it.
+    epoch: Epoch,
+    expiry_time: Duration,
+}
+
 impl Node {
-    /// Returns how many of `offered_count` shards this node takes.
-    pub(crate) fn accept_offer(&self, offered_count: u32) -> u32 {
-        let max_shard_count = self.get_mean_shard_count().ceil() as usize;
-        self.reserve_moves(offered_count as usize, max_shard_count) as u32
+    /// Returns those of `shards` that `peer` has reserved, or `None` if it does not answer. `shards` is
+    /// sorted by load.
+    pub(super) async fn request_reservations(
+        &self,
+        peer: &Member,
+        mut shards: Vec<Arc<Shard>>,
+    ) -> Option<Vec<Arc<Shard>>> {
+        let request = PeerRequest::OfferShards(ShardOffer {
+            shards: shards.iter().map(|shard| (shard.id, shard.epoch)).collect(),
+            is_drain: self.ownership.drain_start_time.get().is_some(),
+        });
+        let call = self.cluster.call::<Vec<ShardId>>(peer, &request, Bytes::new());
+        let (reserved_ids, _) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await?.ok()?;
+        shards.retain(|shard| reserved_ids.contains(&shard.id));
+        Some(shards)
     }
 
-    /// A drain must finish even if the nodes that lack shards are unreachable.
-    pub(crate) fn accept_drained_shard(&self) -> bool {
-        self.reserve_moves(1, usize::MAX) == 1
-    }
-
-    fn reserve_moves(&self, requested_count: usize, max_shard_count: usize) -> usize {
+    /// The receiving side of `request_reservations`.
+    pub(crate) fn accept_offer(&self, offer: &ShardOffer) -> Vec<ShardId> {
         if !self.cluster.own.is_accepting() {
-            return 0;
+            return Vec::new();
         }
-        let move_limit = compute_move_limit(self.get_mean_shard_count().ceil() as usize);
-        let limit = move_limit.min(max_shard_count.saturating_sub(self.shards.get_count()));
+        let mean_count = self.get_mean_shard_count().ceil() as usize;
+        let deficit = mean_count.saturating_sub(self.shards.get_count());
         let now = self.runtime.get_monotonic_time();
+        let view = self.cluster.get_view();
         let mut reservations = self.ownership.reservations.lock();
-        reservations.retain(|time| now < *time + RESERVATION_TIMEOUT);
-        let count = requested_count.min(limit.saturating_sub(reservations.len()));
-        reservations.extend(std::iter::repeat_n(now, count));
-        count
+        reservations.retain(|id, reservation| {
+            now < reservation.expiry_time && view.get_route(*id).epoch <= reservation.epoch
+        });
+        // A shard is offered again if the reply was late or the move failed.
+        for (id, _) in &offer.shards {
+            reservations.remove(id);
+        }
+        let mut count = offer.shards.len();
+        count = count.min(compute_move_limit(mean_count).saturating_sub(reservations.len()));
+        if !offer.is_drain {
+            count = count.min(deficit.saturating_sub(reservations.len()));
+        }
+        // A node that takes only some shards gets an even sample of their loads, the busiest included.
+        let sample = (1..=count).map(|index| offer.shards[index * offer.shards.len() / count - 1]);
+        let reserve_shard = |(id, epoch)| {
+            reservations.insert(id, Reservation { epoch, expiry_time: now + RESERVATION_TIMEOUT });
+            id
+        };
+        sample.filter(|(id, _)| id.0 < self.shard_count).map(reserve_shard).collect()
     }
 }
