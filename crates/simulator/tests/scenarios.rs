@@ -147,3 +147,13 @@ fn isolated_watcher_does_not_fence_a_node_with_late_heartbeats() {
 fn drain_into_a_slow_receiver_ends_in_time() {
     assert_seeds_pass(Scenario::SlowReceiver, 2);
 }
+
+#[test]
+fn lost_reservations_do_not_delay_a_drain() {
+    assert_seeds_pass(Scenario::LostReservations, 4);
+}
+
+#[test]
+fn busy_sealer_leaves_the_next_log_to_another_watcher() {
+    assert_seeds_pass(Scenario::BusySealer, 20);
+}

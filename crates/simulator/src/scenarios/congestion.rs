@@ -6,13 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_checker::OperationKind;
+use flotilla_format::keys::format_node_key;
+use flotilla_format::{IncarnationId, NodeStatus};
+use flotilla_peer::Lane;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
-use super::script::{Owner, measure_duration, require_duration, require_success, run_script};
+use super::script::{
+    Owner, measure_duration, require_duration, require_success, run_script, wait_for_condition,
+};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{Effect, Method, Phase};
+use crate::environment::{Effect, Method, Network, Phase};
 use crate::executor::{get_time, sleep};
 use crate::failure::{Failure, require};
 
@@ -114,4 +119,84 @@ pub async fn run_slow_receiver() -> Result<(), Failure> {
         require_duration("the drain", drain_time, Duration::from_secs(30))
     })
     .await
+}
+
+/// The replies to a drain's first offers are lost. Their reservations must not block the next offers.
+pub async fn run_lost_reservations() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 16, 96), async |cluster| {
+        let held_replies =
+            cluster.network.interceptor.add_rule(Phase::Response, Effect::Hold, |call| {
+                call.target == 0 && call.lane == Lane::Data
+            });
+        let discard_replies = async {
+            sleep(Duration::from_millis(500)).await;
+            let reply_count = held_replies.get_match_count();
+            held_replies.discard_messages();
+            require(reply_count > 0, || "the drain sent no offer".to_owned())
+        };
+        let drain = measure_duration(cluster.machines[1].shut_down());
+        let (((), drain_time), discard_result) = join(drain, discard_replies).await;
+        discard_result?;
+        require_duration("the drain", drain_time, Duration::from_secs(3))
+    })
+    .await
+}
+
+/// A node fails while one of its two watchers seals another log. The other watcher must seal its log.
+pub async fn run_busy_sealer() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 8, 6), async |cluster| {
+        // A seal starts with a listing of the log.
+        let _held_listings = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.is_request_for(Method::List, "log/")
+        });
+        let first_target = get_incarnation(cluster, 0)?;
+        cluster.machines[0].kill();
+        let busy_watcher = wait_for_sealer(cluster, first_target).await?;
+        let victim = busy_watcher % 3 + 1;
+        let idle_watcher = victim % 3 + 1;
+
+        // The busy watcher would win the race, and the victim's next incarnation takes no part in it.
+        let second_target = get_incarnation(cluster, victim)?;
+        let intercept_freeze = |machine, effect| {
+            let key = format_node_key(second_target);
+            cluster.intercept_store(Phase::Request, effect, move |request| {
+                request.machine == machine && request.is_request_for(Method::Put, &key)
+            })
+        };
+        let _late_freeze = intercept_freeze(idle_watcher, Effect::Delay(Duration::from_millis(30)));
+        let _held_freeze = intercept_freeze(victim, Effect::Hold);
+
+        // Both watchers learn at the same time that another incarnation answers their pings.
+        let interceptor = &cluster.network.interceptor;
+        let held_pings =
+            interceptor.add_rule(Phase::Request, Effect::Hold, move |call| call.target == victim);
+        let machine = &cluster.machines[victim];
+        machine.kill();
+        machine.start();
+        wait_for_condition("the restart", || machine.get_node().is_some()).await?;
+        drop(held_pings);
+
+        let sealer = wait_for_sealer(cluster, second_target).await?;
+        require(sealer == idle_watcher, || {
+            format!("node {sealer} seals the second log, expected node {idle_watcher}")
+        })
+    })
+    .await
+}
+
+fn get_incarnation(cluster: &Cluster, machine: usize) -> Result<IncarnationId, Failure> {
+    Ok(cluster.machines[machine]
+        .get_incarnation()
+        .ok_or(format!("node {machine} is not running"))?)
+}
+
+/// Returns the index of the machine that freezes the log of `target`.
+async fn wait_for_sealer(cluster: &Cluster, target: IncarnationId) -> Result<usize, Failure> {
+    let find_sealer = || {
+        let record =
+            cluster.read_node_record(target).filter(|r| r.status == NodeStatus::Sealing)?;
+        Some(Network::parse_address(&cluster.read_node_record(record.writer)?.peer_address))
+    };
+    wait_for_condition("the freeze of a log", || find_sealer().is_some()).await?;
+    Ok(find_sealer().expect("the condition holds"))
 }

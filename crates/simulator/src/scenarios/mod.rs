@@ -61,6 +61,10 @@ pub enum Scenario {
     ConcurrentDrains,
     /// A node drains into one that cannot fetch pages.
     SlowReceiver,
+    /// The replies to a drain's first offers are lost.
+    LostReservations,
+    /// A node fails while one of its watchers seals another log.
+    BusySealer,
 }
 
 impl Scenario {
@@ -89,6 +93,8 @@ impl Scenario {
             Self::OverloadedNode => congestion::run_overloaded_node().await,
             Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
             Self::SlowReceiver => congestion::run_slow_receiver().await,
+            Self::LostReservations => congestion::run_lost_reservations().await,
+            Self::BusySealer => congestion::run_busy_sealer().await,
         }
     }
 }
