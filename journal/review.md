@@ -191,3 +191,13 @@ Converting with foreign keys off would avoid the second error, but could leave o
 `TokenCache::get_or_insert_with` holds its write lock during the renewal. The session's URL always follows from the
 bucket's name, whatever the endpoint, so a mock server cannot receive it. Renewing ahead would take two clients that
 alternate, or our own `CreateSession`. Neither is safe to release untested, so `docs/operations.md` states the limit.
+
+## Exports that still fail
+
+Of 19 more databases, 16 came back exactly from a dump. The others give an error, and are left:
+
+| Database | Error |
+|---|---|
+| An FTS4 table that is out of date with its external content | The import's `integrity_check` |
+| A table named `pragma_table_info` | The SQL export, whose function that table hides |
+| 2,000 columns, and rowids that must be stated | The SQL export, which would select 2,001 |
