@@ -33,6 +33,8 @@ pub(crate) struct ShardOffer {
     pub shards: Vec<(ShardId, Epoch)>,
     /// The receiver may exceed the mean shard count, since the nodes below it may be unreachable.
     pub is_drain: bool,
+    /// Whether any of `shards` has a database. Otherwise the moves transfer no pages.
+    pub has_databases: bool,
 }
 
 /// Identifies one attempt at a forwarded request.

@@ -124,6 +124,11 @@ fn joining_node_gets_its_share_of_the_active_databases() {
 }
 
 #[test]
+fn empty_shards_move_in_one_round() {
+    assert_seeds_pass(Scenario::EmptyShards, 10);
+}
+
+#[test]
 fn late_heartbeats_do_not_fence_a_node_that_commits() {
     assert_seeds_pass(Scenario::LateHeartbeats, 10);
 }

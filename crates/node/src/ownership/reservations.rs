@@ -21,6 +21,8 @@ pub(super) struct Reservation {
     /// The epoch of the giving node. A later one ends the reservation, whichever node has claimed it.
     epoch: Epoch,
     expiry_time: Duration,
+    /// Only the shards of an offer with databases count toward the move limit.
+    has_databases: bool,
 }
 
 impl Node {
@@ -34,6 +36,7 @@ impl Node {
         let request = PeerRequest::OfferShards(ShardOffer {
             shards: shards.iter().map(|shard| (shard.id, shard.epoch)).collect(),
             is_drain: self.ownership.drain_start_time.get().is_some(),
+            has_databases: shards.iter().any(|shard| !shard.list_databases().is_empty()),
         });
         let call = self.cluster.call::<Vec<ShardId>>(peer, &request, Bytes::new());
         let (reserved_ids, _) = self.runtime.run_with_timeout(OFFER_TIMEOUT, call).await?.ok()?;
@@ -59,14 +62,18 @@ impl Node {
             reservations.remove(id);
         }
         let mut count = offer.shards.len();
-        count = count.min(compute_move_limit(mean_count).saturating_sub(reservations.len()));
+        if offer.has_databases {
+            let move_count = reservations.values().filter(|r| r.has_databases).count();
+            count = count.min(compute_move_limit(mean_count).saturating_sub(move_count));
+        }
         if !offer.is_drain {
             count = count.min(deficit.saturating_sub(reservations.len()));
         }
         // A node that takes only some shards gets an even sample of their loads, the busiest included.
         let sample = (1..=count).map(|index| offer.shards[index * offer.shards.len() / count - 1]);
+        let (expiry_time, has_databases) = (now + RESERVATION_TIMEOUT, offer.has_databases);
         let reserve_shard = |(id, epoch)| {
-            reservations.insert(id, Reservation { epoch, expiry_time: now + RESERVATION_TIMEOUT });
+            reservations.insert(id, Reservation { epoch, expiry_time, has_databases });
             id
         };
         sample.filter(|(id, _)| id.0 < self.shard_count).map(reserve_shard).collect()

@@ -6,7 +6,9 @@ use std::time::Duration;
 use flotilla_checker::OperationKind;
 use futures::future::join_all;
 
-use super::script::{require_success, run_script};
+use super::script::{
+    measure_duration, require_duration, require_success, run_script, wait_for_condition,
+};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::executor::sleep;
@@ -32,7 +34,6 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
         let counts = cluster.count_by_owner(&databases)?;
         require(counts == [1; MACHINE_COUNT], || format!("busy databases by node: {counts:?}"))?;
 
-        let get_move_count = || get_statistics().get_count("flotilla_shard_moves_total");
         let initial_count = get_move_count();
         cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
         let move_count = get_move_count() - initial_count;
@@ -55,6 +56,23 @@ pub async fn run_joining_node() -> Result<(), Failure> {
         require((0.6..1.4).contains(&share), || format!("active databases by node: {counts:?}"))
     })
     .await
+}
+
+/// The receiver's limit of 4 moves must not apply to empty shards, so all 32 move in one round.
+pub async fn run_empty_shards() -> Result<(), Failure> {
+    let cluster = Cluster::new(ClusterConfig::new(2, 64, 4));
+    cluster.store.profile.lock().stall_probability = 0.0;
+    cluster.start_machines(1).await?;
+    cluster.start_machines(2).await?;
+    let balancing = wait_for_condition("the move of 32 shards", || get_move_count() == 32);
+    let (result, duration) = measure_duration(balancing).await;
+    result.and(require_duration("the balancing", duration, Duration::from_millis(1500)))?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    cluster.verify().await
+}
+
+fn get_move_count() -> u64 {
+    get_statistics().get_count("flotilla_shard_moves_total")
 }
 
 impl Cluster {

@@ -51,6 +51,8 @@ pub enum Scenario {
     BusyDatabases,
     /// A node joins while most shards are idle.
     JoiningNode,
+    /// A node joins a cluster that has no databases.
+    EmptyShards,
     /// A node's heartbeats are late while its log advances.
     LateHeartbeats,
     /// The same, seen by a watcher that is cut from its peers.
@@ -88,6 +90,7 @@ impl Scenario {
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::JoiningNode => balancing::run_joining_node().await,
+            Self::EmptyShards => balancing::run_empty_shards().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
             Self::IsolatedWatcher => congestion::run_isolated_watcher().await,
             Self::OverloadedNode => congestion::run_overloaded_node().await,
