@@ -81,3 +81,27 @@ reading the code and not measured by itself.
 
 Not changed: all nodes of a new cluster that start at the same moment each create every manifest. With
 65,536 shards, start one node first, as the scale run does.
+
+## The first balancing and the move limit
+
+With [the limits on moves](balancing.md), the first balancing of 1,000 nodes went from 60 s to 289 s. The
+first node makes 16 offers in a round of about 0.56 s, and each receiver took an eighth of its 66 shards.
+That is 230 shards a second at any size, which predicts 285 s.
+
+| Option | 200 nodes | 1,000 nodes |
+|---|---|---|
+| The limit applies to every offer | 57 s | 289 s |
+| An offer without any database is exempt. Chosen | 14 s | 56 s |
+| Each empty shard of a mixed offer is exempt | Not built: the receiver would fill its gap with empty shards, and get too little load | |
+| Shards without a recent commit are exempt | Not built: such a shard can be busy with reads | |
+
+The second row also has reservations keyed by shard, which were not measured alone here. They were built for
+`lost-reservations`, where a drain took 8.2 s because reservations with lost replies had to expire.
+
+## The busy sealer
+
+A refactoring ended a watcher's count of seals in progress at the freeze, and no test noticed. Watchers
+detect a failure up to 100 ms apart, which hides a delay of 60 ms. `busy-sealer` therefore holds their pings
+until a new incarnation answers both at once, and gives the busy watcher a lead of 30 ms. It failed on 20 of 20
+seeds before the fix, and on none of 60 after it. The scale run does not show the fix, since it has no CPU time
+and no link limit: killing a third of 200 nodes took 1.50 s before and 1.57 s after.
