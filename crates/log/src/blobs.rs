@@ -32,7 +32,7 @@ impl Log {
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);
                 let part = BlobPart(record_bytes.slice(index * PART_BYTES..end));
-                async move { self.bulk_store.put_in_window(&key, part.encode()).await }
+                async move { self.bulk_store.put(&key, part.encode()).await }
             })
             .await;
     }

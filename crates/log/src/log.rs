@@ -101,7 +101,7 @@ impl Log {
             incarnation,
             config,
             log_store,
-            bulk_store,
+            bulk_store: bulk_store.create_paced_client(),
             confirmations: Confirmations::default(),
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),

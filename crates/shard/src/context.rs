@@ -32,6 +32,8 @@ pub struct ShardContext {
     pub page_store: Arc<PageStore>,
     /// On `Pool::Background`, for work that a request waits for.
     pub store: Store,
+    /// On `Pool::Background`, for the large uploads of imports and moves.
+    pub(crate) paced_store: Store,
     /// On `Pool::Background`, for all other work.
     pub low_priority_store: Store,
     pub senders: SenderProgress,
@@ -55,6 +57,7 @@ impl ShardContext {
             incarnation: log.get_incarnation(),
             log,
             page_store,
+            paced_store: store.create_paced_client(),
             low_priority_store: store.create_low_priority_client(),
             store,
             senders: SenderProgress::default(),

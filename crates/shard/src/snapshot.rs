@@ -47,6 +47,8 @@ impl StoredSnapshot {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Periodic,
+    /// Has the whole backlog, and so is the only large snapshot of a release.
+    BeginRelease,
     /// Leaves little for `Release`, during which the shard does not serve.
     PrepareRelease,
     Release,
@@ -103,7 +105,7 @@ impl Shard {
         wait_until_idle: impl Future<Output = ()>,
     ) -> Result<bool, PageError> {
         let mut stored = self.stored.lock().await;
-        self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
+        self.write_snapshot(&mut stored, Purpose::BeginRelease).await?;
         warm_next_owner.await;
         let start_time = self.context.runtime.get_monotonic_time();
         self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
@@ -140,6 +142,7 @@ impl Shard {
         let context = &self.context;
         let store = match purpose {
             Purpose::Periodic => &context.low_priority_store,
+            Purpose::BeginRelease => &context.paced_store,
             Purpose::PrepareRelease | Purpose::Release => &context.store,
         };
         let cut = self.take_cut();

@@ -16,8 +16,8 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::pacing::{ScheduledUpload, UploadSchedule};
-use crate::window::{CompletedTransfer, TransferWindow};
+use crate::pacing::{Uplink, UploadPacer};
+use crate::window::{CompletedTransfer, TransferWindow, WindowPermit};
 use crate::{
     LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
     StoreError, StoredObject,
@@ -35,6 +35,8 @@ const MAX_HEDGED_SMALL_OPERATIONS: usize = 32;
 const MAX_HEDGED_BYTES: usize = 8 << 20;
 /// A transfer is expected to take at most this long for each byte (50 MB/s).
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
+/// An upload of up to this size is no larger a burst than a log batch, and waits for no other upload.
+const MAX_UNPACED_BYTES: u64 = 128 << 10;
 /// Smaller downloads bypass the window.
 const MIN_BULK_DOWNLOAD_BYTES: u64 = 32 << 10;
 /// A transfer leaves its window after this time, so that unanswered requests do not block others.
@@ -64,9 +66,8 @@ pub struct Store {
     /// The latency of the requests that bulk transfers must not delay.
     log_latency: Arc<Mutex<LatencyTracker>>,
     download_window: Arc<TransferWindow>,
-    upload_window: Arc<TransferWindow>,
-    /// Only in a low-priority client.
-    upload_schedule: Option<Arc<Mutex<UploadSchedule>>>,
+    uplink: Arc<Uplink>,
+    pacer: Option<Arc<UploadPacer>>,
 }
 
 struct HedgeBudget {
@@ -128,8 +129,8 @@ impl Store {
             overdue_count: Arc::default(),
             log_latency: latency,
             download_window: Arc::default(),
-            upload_window: Arc::default(),
-            upload_schedule: None,
+            uplink: Arc::default(),
+            pacer: None,
         }
     }
 
@@ -139,16 +140,20 @@ impl Store {
         Self { log_latency: self.latency.clone(), ..client }
     }
 
-    /// Returns a client for work that nobody waits for: it hedges late, paces its uploads, and has its
-    /// own concurrency limit.
+    /// Returns a client whose large uploads get only the bandwidth that the log leaves.
+    pub fn create_paced_client(&self) -> Self {
+        Self { pacer: Some(Arc::new(UploadPacer::new(self.uplink.clone(), false))), ..self.clone() }
+    }
+
+    /// Returns a client for checkpoints and other work that nobody waits for: it hedges late, paces its
+    /// uploads without falling behind, and has its own concurrency limit.
     pub fn create_low_priority_client(&self) -> Self {
         Self {
             permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
             hedge_budget: Arc::default(),
             min_hedge_delay: Duration::from_secs(2),
             overdue_count: Arc::default(),
-            upload_window: Arc::default(),
-            upload_schedule: Some(Arc::default()),
+            pacer: Some(Arc::new(UploadPacer::new(self.uplink.clone(), true))),
             ..self.clone()
         }
     }
@@ -171,6 +176,11 @@ impl Store {
     /// Returns a time that 90% of small requests stay within.
     pub fn get_typical_latency(&self) -> Duration {
         self.latency.lock().get_percentile()
+    }
+
+    /// Returns whether the latest small requests have waited in a queue.
+    pub fn is_delayed(&self) -> bool {
+        self.latency.lock().is_delayed()
     }
 
     /// Returns whether an operation in progress has needed a hedge.
@@ -200,44 +210,38 @@ impl Store {
         range: Option<Range<u64>>,
         size: u64,
     ) -> Option<StoredObject> {
-        let download = pin!(self.run_hedged("get", key, size, |backend, key| {
+        let download = pin!(self.run_hedged("get", key, size, Duration::ZERO, |backend, key| {
             let range = range.clone();
             async move { get_if_present(&*backend, &key, range).await }
         }));
         if size < MIN_BULK_DOWNLOAD_BYTES {
             return download.await;
         }
-        self.run_in_window(&self.download_window, size, compute_transfer_time(size), download).await
+        let permit = self.download_window.acquire_permit(size).await;
+        self.run_in_window(permit, compute_transfer_time(size), download).await
     }
 
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let schedule = self.upload_schedule.as_deref().filter(|_| size > MAX_SAMPLED_BYTES);
-        let Some(schedule) = schedule else { return self.upload_object(key, bytes, None).await };
-        let ScheduledUpload { start_delay, duration } =
-            schedule.lock().schedule_upload(size, self.runtime.get_monotonic_time());
-        self.runtime.sleep(start_delay).await;
-        let upload = pin!(self.upload_object(key, bytes, Some(duration)));
-        self.run_in_window(&self.upload_window, size, duration * 3 / 2, upload).await;
-        let is_log_delayed = self.log_latency.lock().is_delayed();
-        schedule.lock().record_upload(is_log_delayed);
+        let Some(pacer) = self.pacer.as_deref().filter(|_| size > MAX_UNPACED_BYTES) else {
+            return self.upload_object(key, bytes, Duration::ZERO).await;
+        };
+        let (permit, duration) = pacer.wait_for_turn(&self.runtime, size).await;
+        let start_time = self.runtime.get_monotonic_time();
+        let upload = pin!(self.upload_object(key, bytes, duration));
+        self.run_in_window(permit, duration + compute_transfer_time(size), upload).await;
+        let log_delay_time = self.log_latency.lock().get_last_delay_time();
+        pacer.record_upload(size, start_time, log_delay_time);
     }
 
-    /// Like `put`, for uploads of which clients can start any number at once. It is never paced.
-    pub async fn put_in_window(&self, key: &str, bytes: Bytes) {
-        let size = bytes.len() as u64;
-        let upload = pin!(self.upload_object(key, bytes, None));
-        self.run_in_window(&self.upload_window, size, compute_transfer_time(size), upload).await;
-    }
-
-    async fn upload_object(&self, key: &str, bytes: Bytes, paced_duration: Option<Duration>) {
-        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
+    async fn upload_object(&self, key: &str, bytes: Bytes, pacing_time: Duration) {
+        self.run_hedged("put", key, bytes.len() as u64, pacing_time, |backend, key| {
             let bytes = bytes.clone();
             async move {
-                match paced_duration {
-                    Some(duration) => backend.put_paced(&key, bytes, duration).await,
-                    None => backend.put(&key, bytes, PutCondition::None).await,
+                match pacing_time {
+                    Duration::ZERO => backend.put(&key, bytes, PutCondition::None).await,
+                    _ => backend.put_paced(&key, bytes, pacing_time).await,
                 }
             }
         })
@@ -245,7 +249,7 @@ impl Store {
     }
 
     pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {
-        self.run_hedged("put", key, bytes.len() as u64, |backend, key| {
+        self.run_hedged("put", key, bytes.len() as u64, Duration::ZERO, |backend, key| {
             let (bytes, condition) = (bytes.clone(), condition.clone());
             async move { try_put_if(&*backend, &key, bytes, condition).await }
         })
@@ -256,7 +260,7 @@ impl Store {
         // A listing may take several requests.
         let size = 16 * MAX_SAMPLED_BYTES;
         let mut entries = self
-            .run_hedged("list", prefix, size, |backend, prefix| async move {
+            .run_hedged("list", prefix, size, Duration::ZERO, |backend, prefix| async move {
                 backend.list(&prefix).await
             })
             .await;
@@ -267,21 +271,25 @@ impl Store {
     pub async fn delete(&self, keys: Vec<String>) {
         let keys: Arc<[String]> = keys.into();
         let Some(first_key) = keys.first() else { return };
-        self.run_hedged("delete", first_key, 16 * MAX_SAMPLED_BYTES, |backend, _| {
-            let keys = keys.clone();
-            async move { backend.delete(&keys).await }
-        })
+        self.run_hedged(
+            "delete",
+            first_key,
+            16 * MAX_SAMPLED_BYTES,
+            Duration::ZERO,
+            |backend, _| {
+                let keys = keys.clone();
+                async move { backend.delete(&keys).await }
+            },
+        )
         .await;
     }
 
     async fn run_in_window<T>(
         &self,
-        window: &TransferWindow,
-        size: u64,
+        permit: WindowPermit<'_>,
         transfer_time: Duration,
         mut transfer: impl Future<Output = T> + Unpin,
     ) -> T {
-        let permit = window.acquire_permit(size).await;
         let start_time = self.runtime.get_monotonic_time();
         let output = self.runtime.run_with_timeout(WINDOW_PERMIT_TIMEOUT, &mut transfer).await;
         let end_time = self.runtime.get_monotonic_time();
@@ -319,6 +327,7 @@ impl Store {
         operation: &'static str,
         key: &str,
         size: u64,
+        pacing_time: Duration,
         create_attempt: impl Fn(Arc<dyn StoreBackend>, String) -> F,
     ) -> T
     where
@@ -326,7 +335,7 @@ impl Store {
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
         let _permit = self.permits.acquire().await;
-        let transfer_time = compute_transfer_time(size);
+        let transfer_time = pacing_time + compute_transfer_time(size);
         let latency = self.get_typical_latency();
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);

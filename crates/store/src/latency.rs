@@ -22,6 +22,7 @@ pub struct LatencyTracker {
     recent_mean: Duration,
     period_start_time: Duration,
     min_percentiles: [Duration; 2],
+    last_delay_time: Option<Duration>,
 }
 
 impl Default for LatencyTracker {
@@ -34,6 +35,7 @@ impl Default for LatencyTracker {
             recent_mean: Duration::ZERO,
             period_start_time: Duration::ZERO,
             min_percentiles: [Duration::MAX; 2],
+            last_delay_time: None,
         }
     }
 }
@@ -61,6 +63,9 @@ impl LatencyTracker {
             }
             self.min_percentiles[0] = self.min_percentiles[0].min(self.percentile);
         }
+        if self.is_delayed() {
+            self.last_delay_time = Some(now);
+        }
     }
 
     pub fn get_percentile(&self) -> Duration {
@@ -70,6 +75,10 @@ impl LatencyTracker {
     /// Returns the percentile as it is without queues.
     pub fn get_base_latency(&self) -> Duration {
         self.min_percentiles.into_iter().fold(self.percentile, Duration::min)
+    }
+
+    pub fn get_last_delay_time(&self) -> Option<Duration> {
+        self.last_delay_time
     }
 
     /// Returns whether the latest requests have waited in a queue.

@@ -1,50 +1,152 @@
-//! Spreads checkpoint uploads over time. They come in bursts of tens of MB, behind which log uploads
-//! would queue: see `journal/congestion.md`.
+//! One rate for all large uploads of a node, just below that at which they delay its log. Unpaced, they
+//! come in bursts of tens of MB, behind which log uploads queue: see `journal/congestion.md`.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
-/// One upload runs at 40 MB/s, and at down to a third of that while it delays the log.
-const NANOSECONDS_PER_BYTE: RangeInclusive<u64> = 25..=75;
-const SLOWDOWN_NANOSECONDS_PER_BYTE: u64 = 10;
-const MAX_START_DELAY: Duration = Duration::from_millis(500);
+use flotilla_runtime::Runtime;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
-pub(crate) struct ScheduledUpload {
-    pub start_delay: Duration,
-    pub duration: Duration,
-}
+use crate::window::{TransferWindow, WindowPermit};
 
-/// Uploads run one after another while few wait, and overlap more as their delay nears
-/// `MAX_START_DELAY`. So the total rate follows the demand, and needs no setting.
-pub(crate) struct UploadSchedule {
+/// In bytes per second.
+const RATE_RANGE: RangeInclusive<f64> = 16e6..=400e6;
+const INITIAL_RATE: f64 = 200e6;
+const DECREASE_FACTOR: f64 = 0.75;
+/// The rate doubles over this many bytes without a delay. Each overshoot delays some commits.
+const DOUBLING_BYTES: f64 = 300e6;
+/// The time over which the demand of checkpoints is averaged.
+const DEMAND_PERIOD: Duration = Duration::from_secs(4);
+/// A client has at most this much in the shared queue, so that clients take turns.
+const MAX_QUEUED_BYTES: u32 = 6 << 20;
+/// A shorter sleep would take this long, and so limit the rate of small uploads.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
+
+struct RateControl {
+    /// What the link is believed to have left beside the log.
+    available_rate: f64,
+    decrease_time: Duration,
     next_start_time: Duration,
-    nanoseconds_per_byte: u64,
+    waiting_checkpoint_bytes: u64,
+    /// Decays with `DEMAND_PERIOD`.
+    recent_checkpoint_bytes: f64,
+    decay_time: Duration,
 }
 
-impl Default for UploadSchedule {
+impl Default for RateControl {
     fn default() -> Self {
         Self {
+            available_rate: INITIAL_RATE,
+            decrease_time: Duration::ZERO,
             next_start_time: Duration::ZERO,
-            nanoseconds_per_byte: *NANOSECONDS_PER_BYTE.start(),
+            waiting_checkpoint_bytes: 0,
+            recent_checkpoint_bytes: 0.0,
+            decay_time: Duration::ZERO,
         }
     }
 }
 
-impl UploadSchedule {
-    pub fn schedule_upload(&mut self, size: u64, now: Duration) -> ScheduledUpload {
-        let start_delay = self.next_start_time.saturating_sub(now).min(MAX_START_DELAY);
-        let duration = Duration::from_nanos(size * self.nanoseconds_per_byte).min(MAX_START_DELAY);
-        let share = duration.div_duration_f64(MAX_START_DELAY);
-        self.next_start_time = now + start_delay + (MAX_START_DELAY - start_delay).mul_f64(share);
-        ScheduledUpload { start_delay, duration }
+impl RateControl {
+    /// Returns the duration of an upload that starts now.
+    ///
+    /// The rate always exceeds the demand of checkpoints. So a delay with another cause, such as a slow
+    /// store or a busy processor, does not fill the backlog.
+    fn start_upload(&mut self, size: u64, now: Duration) -> Duration {
+        let age = now.saturating_sub(std::mem::replace(&mut self.decay_time, now));
+        self.recent_checkpoint_bytes *= (-age.div_duration_f64(DEMAND_PERIOD)).exp();
+        let demand_bytes = self.recent_checkpoint_bytes + self.waiting_checkpoint_bytes as f64;
+        let rate = self.available_rate.max(demand_bytes / DEMAND_PERIOD.as_secs_f64());
+        metrics::gauge!("flotilla_upload_rate_bytes_per_second").set(rate);
+        let duration = Duration::from_secs_f64(size as f64 / rate);
+        self.next_start_time =
+            self.next_start_time.max(now.saturating_sub(TIMER_RESOLUTION)) + duration;
+        duration
     }
 
-    pub fn record_upload(&mut self, is_log_delayed: bool) {
-        let (min, max) = NANOSECONDS_PER_BYTE.into_inner();
-        self.nanoseconds_per_byte = match is_log_delayed {
-            true => max.min(self.nanoseconds_per_byte + SLOWDOWN_NANOSECONDS_PER_BYTE),
-            false => min.max(self.nanoseconds_per_byte - 1),
+    fn record_upload(&mut self, size: u64, start_time: Duration, log_delay_time: Option<Duration>) {
+        // An upload from before the last decrease says nothing about the current rate.
+        if start_time < self.decrease_time {
+            return;
+        }
+        let factor = match log_delay_time.filter(|time| *time > start_time) {
+            Some(time) => {
+                self.decrease_time = time;
+                DECREASE_FACTOR
+            }
+            None => (size as f64 / DOUBLING_BYTES).exp2(),
         };
+        self.available_rate =
+            (self.available_rate * factor).clamp(*RATE_RANGE.start(), *RATE_RANGE.end());
+    }
+}
+
+/// What all clients of a node share.
+#[derive(Default)]
+pub(crate) struct Uplink {
+    queue: tokio::sync::Mutex<()>,
+    control: Mutex<RateControl>,
+}
+
+/// Counts a checkpoint's bytes as waiting until its upload starts or is cancelled.
+struct WaitingCheckpoint<'a> {
+    uplink: &'a Uplink,
+    size: u64,
+}
+
+impl Drop for WaitingCheckpoint<'_> {
+    fn drop(&mut self) {
+        let mut control = self.uplink.control.lock();
+        control.waiting_checkpoint_bytes -= self.size;
+        control.recent_checkpoint_bytes += self.size as f64;
+    }
+}
+
+/// One client's access to the `Uplink`.
+pub(crate) struct UploadPacer {
+    uplink: Arc<Uplink>,
+    writes_checkpoints: bool,
+    free_queue_bytes: Semaphore,
+    /// Bounds the queue on a link that is slower than the lowest rate.
+    window: TransferWindow,
+}
+
+impl UploadPacer {
+    pub fn new(uplink: Arc<Uplink>, writes_checkpoints: bool) -> Self {
+        Self {
+            uplink,
+            writes_checkpoints,
+            free_queue_bytes: Semaphore::new(MAX_QUEUED_BYTES as usize),
+            window: TransferWindow::default(),
+        }
+    }
+
+    /// Waits until an upload may start, and returns the time over which to spread it.
+    pub async fn wait_for_turn(
+        &self,
+        runtime: &Runtime,
+        size: u64,
+    ) -> (WindowPermit<'_>, Duration) {
+        let Uplink { queue, control } = &*self.uplink;
+        let _checkpoint = self.writes_checkpoints.then(|| {
+            control.lock().waiting_checkpoint_bytes += size;
+            WaitingCheckpoint { uplink: &self.uplink, size }
+        });
+        let window_permit = self.window.acquire_permit(size).await;
+        let queued_bytes = size.min(MAX_QUEUED_BYTES.into()) as u32;
+        let _queue_permit = self.free_queue_bytes.acquire_many(queued_bytes).await;
+        let _turn = queue.lock().await;
+        let delay = control.lock().next_start_time.saturating_sub(runtime.get_monotonic_time());
+        if delay > TIMER_RESOLUTION {
+            runtime.sleep(delay).await;
+        }
+        (window_permit, control.lock().start_upload(size, runtime.get_monotonic_time()))
+    }
+
+    /// `log_delay_time` is when a log upload was last seen to have waited in a queue.
+    pub fn record_upload(&self, size: u64, start_time: Duration, log_delay_time: Option<Duration>) {
+        self.uplink.control.lock().record_upload(size, start_time, log_delay_time);
     }
 }
 
@@ -52,26 +154,39 @@ impl UploadSchedule {
 mod tests {
     use super::*;
 
-    #[test]
-    fn burst_is_spread_within_the_maximum_delay() {
-        let mut schedule = UploadSchedule::default();
-        let delays_ms = [(); 100]
-            .map(|()| schedule.schedule_upload(4_000_000, Duration::ZERO).start_delay.as_millis());
-        assert_eq!(delays_ms[..4], [0, 100, 180, 244]);
-        assert!(delays_ms[99] <= 500);
-        assert_eq!(
-            schedule.schedule_upload(4_000_000, MAX_START_DELAY).start_delay,
-            Duration::ZERO
-        );
+    const UPLOAD_BYTES: u64 = 4_000_000;
+
+    /// Runs uploads one after another on a link that has `capacity` left, and returns their rates.
+    fn run_uploads(control: &mut RateControl, upload_count: usize, capacity: f64) -> Vec<f64> {
+        let run_upload = |_| {
+            let start_time = control.next_start_time;
+            let duration = control.start_upload(UPLOAD_BYTES, start_time);
+            let rate = UPLOAD_BYTES as f64 / duration.as_secs_f64();
+            let log_delay_time = (rate > capacity).then_some(start_time + duration);
+            control.record_upload(UPLOAD_BYTES, start_time, log_delay_time);
+            rate
+        };
+        (0..upload_count).map(run_upload).collect()
     }
 
     #[test]
-    fn uploads_are_slower_while_they_delay_the_log() {
-        let mut schedule = UploadSchedule::default();
-        for (upload_count, is_log_delayed, expected_ms) in [(6, true, 300), (60, false, 100)] {
-            (0..upload_count).for_each(|_| schedule.record_upload(is_log_delayed));
-            let upload = schedule.schedule_upload(4_000_000, Duration::ZERO);
-            assert_eq!(upload.duration.as_millis(), expected_ms);
+    fn rate_follows_the_capacity_and_rarely_exceeds_it() {
+        let mut control = RateControl::default();
+        for capacity in [30e6, 120e6, 50e6] {
+            run_uploads(&mut control, 200, capacity);
+            let rates = run_uploads(&mut control, 200, capacity);
+            assert!(rates.iter().all(|rate| (0.7..1.02).contains(&(rate / capacity))), "{rates:?}");
+            assert!(rates.iter().filter(|rate| **rate > capacity).count() <= 10, "{rates:?}");
         }
+    }
+
+    #[test]
+    fn concurrent_uploads_that_meet_one_delay_decrease_the_rate_once() {
+        let mut control = RateControl::default();
+        for start_ms in [10, 20, 30] {
+            let log_delay_time = Some(Duration::from_millis(start_ms + 50));
+            control.record_upload(UPLOAD_BYTES, Duration::from_millis(start_ms), log_delay_time);
+        }
+        assert_eq!(control.available_rate, INITIAL_RATE * DECREASE_FACTOR);
     }
 }
