@@ -78,6 +78,10 @@ impl Batcher {
         }
     }
 
+    pub fn set_eager_repeat_count(&mut self, count: u32) {
+        self.eager_repeat_count = count;
+    }
+
     pub fn get_durable_lsn(&self) -> Lsn {
         self.durable_lsn
     }

@@ -33,7 +33,14 @@ impl Log {
         loop {
             let now = self.runtime.get_monotonic_time();
             let overdue_delay = self.get_overdue_delay();
-            let step = self.state.lock().batcher.take_step(now, overdue_delay);
+            // Eager repeats are half of the log's bytes, and would only lengthen a queue.
+            let is_delayed = self.log_store.is_delayed();
+            let repeat_count = if is_delayed { 0 } else { self.config.eager_repeat_count };
+            let step = {
+                let batcher = &mut self.state.lock().batcher;
+                batcher.set_eager_repeat_count(repeat_count);
+                batcher.take_step(now, overdue_delay)
+            };
             let wake_time = match step {
                 Step::WaitForEntry => {
                     self.upload_signal.notified().await;
