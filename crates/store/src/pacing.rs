@@ -12,9 +12,11 @@ use tokio::sync::Semaphore;
 use crate::window::{TransferWindow, WindowPermit};
 
 /// In bytes per second.
-const RATE_RANGE: RangeInclusive<f64> = 16e6..=400e6;
+const RATE_RANGE: RangeInclusive<f64> = 8e6..=400e6;
 const INITIAL_RATE: f64 = 200e6;
 const DECREASE_FACTOR: f64 = 0.75;
+/// A smaller upload is less likely to have caused a delay, and decreases the rate less.
+const FULL_DECREASE_BYTES: f64 = 2e6;
 /// The rate doubles over this many bytes without a delay. Each overshoot delays some commits.
 const DOUBLING_BYTES: f64 = 300e6;
 /// The time over which the demand of checkpoints is averaged.
@@ -73,7 +75,7 @@ impl RateControl {
         let factor = match log_delay_time.filter(|time| *time > start_time) {
             Some(time) => {
                 self.decrease_time = time;
-                DECREASE_FACTOR
+                DECREASE_FACTOR.powf((size as f64 / FULL_DECREASE_BYTES).min(1.0))
             }
             None => (size as f64 / DOUBLING_BYTES).exp2(),
         };
