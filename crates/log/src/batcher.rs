@@ -17,6 +17,9 @@ const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Entries that are not overdue are repeated only while the batch stays below this size.
 const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
+/// The number of uploads per round trip during congestion.
+const CONGESTED_UPLOAD_COUNT: u32 = 8;
+const MAX_CONGESTED_INTERVAL: Duration = Duration::from_millis(40);
 /// The number of batches over which `Batcher::delay` follows the load.
 const DELAY_AVERAGING_COUNT: u32 = 32;
 
@@ -45,6 +48,7 @@ pub enum Step {
 pub struct Batcher {
     interval: Duration,
     eager_repeat_count: u32,
+    is_congested: bool,
     durable_lsn: Lsn,
     /// The entries after `durable_lsn` that have been sent.
     sent: VecDeque<PendingEntry>,
@@ -66,6 +70,7 @@ impl Batcher {
         Self {
             interval,
             eager_repeat_count,
+            is_congested: false,
             durable_lsn: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
@@ -78,8 +83,10 @@ impl Batcher {
         }
     }
 
-    pub fn set_eager_repeat_count(&mut self, count: u32) {
-        self.eager_repeat_count = count;
+    /// While uploads are queueing, batches are fewer and have no eager repeats, which are half of the
+    /// bytes. Each upload in flight is a TCP connection, and too many collapse a saturated link.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
     }
 
     pub fn get_durable_lsn(&self) -> Lsn {
@@ -113,7 +120,7 @@ impl Batcher {
     /// `overdue_delay` is the time after which an upload is considered stalled.
     pub fn take_step(&mut self, now: Duration, overdue_delay: Duration) -> Step {
         let add_to_last_send = |gap| self.last_send_time.map_or(now, |time| time + gap);
-        let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
+        let mut send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
             now
         } else if !self.unsent.is_empty() {
             add_to_last_send(self.interval / 2).max(self.first_unsent_time + self.delay)
@@ -124,6 +131,10 @@ impl Batcher {
                 None => return Step::WaitForEntry,
             }
         };
+        if self.is_congested && self.unsent_bytes < MAX_BATCH_BYTES {
+            let interval = MAX_CONGESTED_INTERVAL.min(overdue_delay / CONGESTED_UPLOAD_COUNT);
+            send_time = send_time.max(add_to_last_send(interval));
+        }
         if self.is_window_closed() {
             Step::WaitForWindow
         } else if send_time > now {
@@ -141,7 +152,8 @@ impl Batcher {
         let mut size = 0;
         for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
             let is_overdue = pending.overdue_time <= now && size < MAX_BATCH_BYTES;
-            let is_eager = pending.send_count <= self.eager_repeat_count
+            let is_eager = !self.is_congested
+                && pending.send_count <= self.eager_repeat_count
                 && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
             if pending.is_stored || !(is_overdue || is_eager) {
                 continue;

@@ -193,7 +193,7 @@ impl Log {
     }
 
     /// Returns the time after which a small request is considered stalled.
-    pub(crate) fn get_overdue_delay(&self) -> Duration {
+    pub fn get_overdue_delay(&self) -> Duration {
         (self.log_store.get_typical_latency() * 9 / 8).max(Duration::from_millis(2))
     }
 

@@ -33,12 +33,10 @@ impl Log {
         loop {
             let now = self.runtime.get_monotonic_time();
             let overdue_delay = self.get_overdue_delay();
-            // Eager repeats are half of the log's bytes, and would only lengthen a queue.
-            let is_delayed = self.log_store.is_delayed();
-            let repeat_count = if is_delayed { 0 } else { self.config.eager_repeat_count };
+            let is_congested = self.log_store.is_delayed();
             let step = {
                 let batcher = &mut self.state.lock().batcher;
-                batcher.set_eager_repeat_count(repeat_count);
+                batcher.set_congested(is_congested);
                 batcher.take_step(now, overdue_delay)
             };
             let wake_time = match step {

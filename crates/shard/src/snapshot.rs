@@ -109,7 +109,8 @@ impl Shard {
         warm_next_owner.await;
         let start_time = self.context.runtime.get_monotonic_time();
         self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
-        let max_time = MAX_RELEASE_PAUSE + 4 * self.context.store.get_typical_latency();
+        // On a saturated link, commits wait as long as the pause would last, and only a move helps.
+        let max_time = MAX_RELEASE_PAUSE + 4 * self.context.log.get_overdue_delay();
         if self.context.runtime.get_elapsed_time(start_time) > max_time {
             return Ok(false);
         }

@@ -57,6 +57,20 @@ fn window_closes_without_a_successful_upload() {
     assert_eq!(sent_count as u64, SLOT_WINDOW);
 }
 
+#[test]
+fn congested_batches_are_fewer_and_have_no_eager_repeats() {
+    let mut batcher = Batcher::new(INTERVAL, 1);
+    batcher.set_congested(true);
+    let run_step = |now_ms| {
+        append_entry(&mut batcher, 10_000, now_ms);
+        match batcher.take_step(Duration::from_millis(now_ms), Duration::from_millis(160)) {
+            Step::Send(batch) => Some((now_ms, batch.entries.len())),
+            _ => None,
+        }
+    };
+    assert_eq!((0..50).filter_map(run_step).collect::<Vec<_>>(), [(0, 1), (20, 20), (40, 20)]);
+}
+
 /// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.
 fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
     let mut batcher = Batcher::new(4 * INTERVAL, 0);
