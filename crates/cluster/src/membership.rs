@@ -88,6 +88,26 @@ impl Cluster {
         state.counter += 1;
     }
 
+    pub fn sample_log_latency(&self) {
+        let log_latency = self.services.control_store.get_typical_latency();
+        let mut state = self.own.state.lock();
+        state.log_latency = log_latency;
+        state.counter += 1;
+    }
+
+    /// Tells all members of a change, because they would return shards to a node with an outdated weight.
+    pub fn set_weight_reduction_count(&self, count: u8) {
+        {
+            let mut state = self.own.state.lock();
+            if std::mem::replace(&mut state.weight_reduction_count, count) == count {
+                return;
+            }
+            state.counter += 1;
+        }
+        tracing::info!(weight = self.own.get_weight(), "changed this node's share of the shards");
+        self.announce_shards(Vec::new());
+    }
+
     /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
     pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
         self.record_announcement(self.own.incarnation, self.create_announcement(shards.clone()));

@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::relay::Link;
 
+const WEIGHT_REDUCTION_FACTOR: f64 = 0.75;
+
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
@@ -35,6 +37,8 @@ pub(crate) struct MemberState {
     pub is_accepting: bool,
     /// Requests executed per second.
     pub load: u32,
+    pub log_latency: Duration,
+    pub weight_reduction_count: u8,
 }
 
 #[derive(Default)]
@@ -62,6 +66,16 @@ impl Member {
 
     pub fn get_load(&self) -> u32 {
         self.state.lock().load
+    }
+
+    /// Returns the time that 90% of the member's recent log requests stayed within.
+    pub fn get_log_latency(&self) -> Duration {
+        self.state.lock().log_latency
+    }
+
+    /// Returns a number of at most 1. Members share shards and load in proportion to their weights.
+    pub fn get_weight(&self) -> f64 {
+        WEIGHT_REDUCTION_FACTOR.powi(self.state.lock().weight_reduction_count.into())
     }
 }
 

@@ -101,6 +101,7 @@ impl Node {
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
         runtime.spawn(Pool::Background, node.clone().balance_shards());
+        runtime.spawn(Pool::Background, node.clone().adjust_weight());
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         node

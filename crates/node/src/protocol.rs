@@ -31,7 +31,7 @@ pub(crate) enum PeerRequest {
 pub(crate) struct ShardOffer {
     /// From the least to the most busy.
     pub shards: Vec<(ShardId, Epoch)>,
-    /// The receiver may exceed the mean shard count, since the nodes below it may be unreachable.
+    /// The receiver may exceed its share of the shards, since the nodes below theirs may be unreachable.
     pub is_drain: bool,
     /// Whether any of `shards` has a database. Otherwise the moves transfer no pages.
     pub has_databases: bool,

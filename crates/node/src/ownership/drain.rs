@@ -56,8 +56,8 @@ impl Node {
         self.move_shards(self.shards.get_all(), choose_target).await;
     }
 
-    /// Waits for a reservation, preferably from the member with the fewest shards. Returns `None` if no
-    /// member answers.
+    /// Waits for a reservation, preferably from the member with the fewest shards for its weight. Returns
+    /// `None` if no member answers.
     async fn reserve_target(&self, shard: &Arc<Shard>, targets: &Targets) -> Option<Arc<Member>> {
         let mut full_members = BTreeSet::new();
         loop {
@@ -95,7 +95,9 @@ impl Node {
         });
         let (member, shard_count) = (targets.iter_mut())
             .filter(|(member, _)| !excluded_members.contains(&member.incarnation))
-            .min_by_key(|(_, shard_count)| *shard_count)?;
+            .min_by_key(|(member, shard_count)| {
+                (f64::from(*shard_count + 1) / member.get_weight()) as u32
+            })?;
         *shard_count += 1;
         Some(member.clone())
     }

@@ -5,6 +5,7 @@ mod claims;
 mod drain;
 mod moves;
 mod reservations;
+mod weight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};

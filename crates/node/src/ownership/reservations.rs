@@ -49,8 +49,8 @@ impl Node {
         if !self.cluster.own.is_accepting() {
             return Vec::new();
         }
-        let mean_count = self.get_mean_shard_count().ceil() as usize;
-        let deficit = mean_count.saturating_sub(self.shards.get_count());
+        let fair_count = self.get_fair_shard_count().ceil() as usize;
+        let deficit = fair_count.saturating_sub(self.shards.get_count());
         let now = self.runtime.get_monotonic_time();
         let view = self.cluster.get_view();
         let mut reservations = self.ownership.reservations.lock();
@@ -64,7 +64,7 @@ impl Node {
         let mut count = offer.shards.len();
         if offer.has_databases {
             let move_count = reservations.values().filter(|r| r.has_databases).count();
-            count = count.min(compute_move_limit(mean_count).saturating_sub(move_count));
+            count = count.min(compute_move_limit(fair_count).saturating_sub(move_count));
         }
         if !offer.is_drain {
             count = count.min(deficit.saturating_sub(reservations.len()));
