@@ -53,14 +53,16 @@ impl Log {
         let store = self.bulk_store.create_low_priority_client();
         let mut groups = VecDeque::new();
         let mut sweep_time = self.runtime.get_monotonic_time();
+        let mut timer = self.runtime.sleep(self.config.segment_period);
         loop {
             let is_behind = self.unsegmented_bytes.load(Ordering::Relaxed)
                 > self.get_early_segment_bytes()
                 && !self.state.lock().unsegmented.is_empty();
             if !is_behind {
-                let timer = self.runtime.sleep(self.config.segment_period);
                 select(pin!(self.segment_signal.notified()), timer).await;
             }
+            // The period includes the paced uploads, since a sealer must read all that is newer.
+            timer = self.runtime.sleep(self.config.segment_period);
             if !self.publish_segments(&store, &mut record, &mut groups).await {
                 return self.stop_as_fenced("the node record was changed");
             }

@@ -231,8 +231,8 @@ impl Store {
         let start_time = self.runtime.get_monotonic_time();
         let upload = pin!(self.upload_object(key, bytes, duration));
         self.run_in_window(permit, duration + compute_transfer_time(size), upload).await;
-        let log_delay_time = self.log_latency.lock().get_last_delay_time();
-        pacer.record_upload(size, start_time, log_delay_time);
+        let log_queueing_time = self.log_latency.lock().get_last_queueing_time();
+        pacer.record_upload(size, start_time, log_queueing_time);
     }
 
     async fn upload_object(&self, key: &str, bytes: Bytes, pacing_time: Duration) {

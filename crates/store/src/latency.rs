@@ -22,7 +22,9 @@ pub struct LatencyTracker {
     recent_mean: Duration,
     period_start_time: Duration,
     min_percentiles: [Duration; 2],
-    last_delay_time: Option<Duration>,
+    /// When a request last ended without `is_delayed`.
+    undelayed_time: Duration,
+    last_queueing_time: Option<Duration>,
 }
 
 impl Default for LatencyTracker {
@@ -35,7 +37,8 @@ impl Default for LatencyTracker {
             recent_mean: Duration::ZERO,
             period_start_time: Duration::ZERO,
             min_percentiles: [Duration::MAX; 2],
-            last_delay_time: None,
+            undelayed_time: Duration::ZERO,
+            last_queueing_time: None,
         }
     }
 }
@@ -45,7 +48,7 @@ impl LatencyTracker {
         let latency = latency.min(MAX_SAMPLE);
         // The limit keeps a single stall from looking like a queue.
         self.recent_mean = (self.recent_mean * (MEAN_SAMPLE_COUNT - 1)
-            + latency.min(3 * self.get_base_latency()))
+            + latency.min(2 * self.get_base_latency()))
             / MEAN_SAMPLE_COUNT;
         self.max_since_update = self.max_since_update.max(latency);
         match self.samples.get_mut(self.recorded_count % SAMPLE_COUNT) {
@@ -63,8 +66,10 @@ impl LatencyTracker {
             }
             self.min_percentiles[0] = self.min_percentiles[0].min(self.percentile);
         }
-        if self.is_delayed() {
-            self.last_delay_time = Some(now);
+        if !self.is_delayed() {
+            self.undelayed_time = now;
+        } else if self.is_late(latency) && now > self.undelayed_time + latency {
+            self.last_queueing_time = Some(now);
         }
     }
 
@@ -77,13 +82,19 @@ impl LatencyTracker {
         self.min_percentiles.into_iter().fold(self.percentile, Duration::min)
     }
 
-    pub fn get_last_delay_time(&self) -> Option<Duration> {
-        self.last_delay_time
+    /// Returns when a request was last late that had started during a delay. That shows a queue, whereas
+    /// a pause of this process or of the store delays only the requests that are in flight.
+    pub fn get_last_queueing_time(&self) -> Option<Duration> {
+        self.last_queueing_time
     }
 
     /// Returns whether the latest requests have waited in a queue.
     pub fn is_delayed(&self) -> bool {
-        self.recent_mean > self.get_base_latency() * 5 / 4
+        self.is_late(self.recent_mean)
+    }
+
+    fn is_late(&self, latency: Duration) -> bool {
+        latency > self.get_base_latency() * 5 / 4
     }
 }
 
@@ -104,6 +115,16 @@ mod tests {
         assert_eq!(tracker.get_percentile(), MAX_SAMPLE);
         record_samples(&mut tracker, SAMPLES_PER_UPDATE, 10, 0);
         assert_eq!(tracker.get_percentile(), Duration::from_millis(20));
+    }
+
+    #[test]
+    fn pause_is_no_queue_until_later_requests_are_late_too() {
+        let mut tracker = LatencyTracker::default();
+        record_samples(&mut tracker, SAMPLE_COUNT, 10, 0);
+        record_samples(&mut tracker, 20, 60, 1);
+        assert_eq!((tracker.is_delayed(), tracker.get_last_queueing_time()), (true, None));
+        record_samples(&mut tracker, 1, 60, 2);
+        assert_eq!(tracker.get_last_queueing_time(), Some(Duration::from_secs(2)));
     }
 
     #[test]

@@ -67,12 +67,17 @@ impl RateControl {
         duration
     }
 
-    fn record_upload(&mut self, size: u64, start_time: Duration, log_delay_time: Option<Duration>) {
+    fn record_upload(
+        &mut self,
+        size: u64,
+        start_time: Duration,
+        log_queueing_time: Option<Duration>,
+    ) {
         // An upload from before the last decrease says nothing about the current rate.
         if start_time < self.decrease_time {
             return;
         }
-        let factor = match log_delay_time.filter(|time| *time > start_time) {
+        let factor = match log_queueing_time.filter(|time| *time > start_time) {
             Some(time) => {
                 self.decrease_time = time;
                 DECREASE_FACTOR.powf((size as f64 / FULL_DECREASE_BYTES).min(1.0))
@@ -146,9 +151,14 @@ impl UploadPacer {
         (window_permit, control.lock().start_upload(size, runtime.get_monotonic_time()))
     }
 
-    /// `log_delay_time` is when a log upload was last seen to have waited in a queue.
-    pub fn record_upload(&self, size: u64, start_time: Duration, log_delay_time: Option<Duration>) {
-        self.uplink.control.lock().record_upload(size, start_time, log_delay_time);
+    /// `log_queueing_time` is when a log upload was last seen to have waited in a queue.
+    pub fn record_upload(
+        &self,
+        size: u64,
+        start_time: Duration,
+        log_queueing_time: Option<Duration>,
+    ) {
+        self.uplink.control.lock().record_upload(size, start_time, log_queueing_time);
     }
 }
 
@@ -164,8 +174,8 @@ mod tests {
             let start_time = control.next_start_time;
             let duration = control.start_upload(UPLOAD_BYTES, start_time);
             let rate = UPLOAD_BYTES as f64 / duration.as_secs_f64();
-            let log_delay_time = (rate > capacity).then_some(start_time + duration);
-            control.record_upload(UPLOAD_BYTES, start_time, log_delay_time);
+            let log_queueing_time = (rate > capacity).then_some(start_time + duration);
+            control.record_upload(UPLOAD_BYTES, start_time, log_queueing_time);
             rate
         };
         (0..upload_count).map(run_upload).collect()
@@ -186,8 +196,8 @@ mod tests {
     fn concurrent_uploads_that_meet_one_delay_decrease_the_rate_once() {
         let mut control = RateControl::default();
         for start_ms in [10, 20, 30] {
-            let log_delay_time = Some(Duration::from_millis(start_ms + 50));
-            control.record_upload(UPLOAD_BYTES, Duration::from_millis(start_ms), log_delay_time);
+            let log_queueing_time = Some(Duration::from_millis(start_ms + 50));
+            control.record_upload(UPLOAD_BYTES, Duration::from_millis(start_ms), log_queueing_time);
         }
         assert_eq!(control.available_rate, INITIAL_RATE * DECREASE_FACTOR);
     }
