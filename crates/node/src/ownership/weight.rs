@@ -12,8 +12,9 @@ use crate::Node;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Leaves a node about an eighth of its shards.
 const MAX_REDUCTION_COUNT: u8 = 7;
-/// The weight is reduced once slow rounds outnumber the others by this many.
-const SLOW_ROUND_LIMIT: u32 = 10;
+/// The weight is reduced once slow rounds outnumber the others by this many, which a takeover does not
+/// reach. Each further reduction needs half as many.
+const SLOW_ROUND_LIMIT: u32 = 20;
 /// With fewer requests per second, the latest latency samples are too old.
 const MIN_LOAD: u32 = 100;
 const COMPARED_PEER_COUNT: usize = 3;
@@ -41,7 +42,7 @@ impl WeightControl {
         if self.slow_round_count == SLOW_ROUND_LIMIT {
             self.failed_increase_count += u32::from(std::mem::take(&mut self.was_increased));
             self.reduction_count = MAX_REDUCTION_COUNT.min(self.reduction_count + 1);
-            (self.slow_round_count, self.change_time) = (0, now);
+            (self.slow_round_count, self.change_time) = (SLOW_ROUND_LIMIT / 2, now);
         } else if self.slow_round_count == 0 && now >= self.change_time + self.get_increase_delay()
         {
             if self.was_increased {
@@ -117,18 +118,18 @@ mod tests {
 
     #[test]
     fn short_delays_change_nothing() {
-        assert_eq!(list_changes(|second, _| second % 20 < 9), []);
+        assert_eq!(list_changes(|second, _| second % 40 < 19), []);
     }
 
     #[test]
     fn weight_returns_after_a_temporary_delay() {
-        assert_eq!(list_changes(|second, _| second <= 20), [(10, 1), (20, 2), (50, 1), (80, 0)]);
+        assert_eq!(list_changes(|second, _| second <= 30), [(20, 1), (30, 2), (60, 1), (90, 0)]);
     }
 
     #[test]
     fn failed_increases_become_rare() {
         let changes = list_changes(|_, reduction_count| reduction_count == 0);
         let increases = changes.iter().filter(|(_, count)| *count == 0).map(|(second, _)| *second);
-        assert_eq!(increases.collect::<Vec<_>>(), [40, 350, 3360, 6970, 10_580]);
+        assert_eq!(increases.collect::<Vec<_>>(), [50, 370, 3390, 7010, 10_630]);
     }
 }
