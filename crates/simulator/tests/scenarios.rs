@@ -119,6 +119,16 @@ fn busy_databases_spread_over_the_nodes_and_then_stay() {
 }
 
 #[test]
+fn dominant_database_causes_no_useless_moves() {
+    assert_seeds_pass(Scenario::DominantDatabase, 4);
+}
+
+#[test]
+fn node_has_fewer_shards_while_it_alone_is_slow() {
+    assert_seeds_pass(Scenario::SlowLink, 2);
+}
+
+#[test]
 fn joining_node_gets_its_share_of_the_active_databases() {
     assert_seeds_pass(Scenario::JoiningNode, 4);
 }

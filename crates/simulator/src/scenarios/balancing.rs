@@ -11,6 +11,7 @@ use super::script::{
 };
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Phase};
 use crate::executor::sleep;
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
@@ -34,10 +35,44 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
         let counts = cluster.count_by_owner(&databases)?;
         require(counts == [1; MACHINE_COUNT], || format!("busy databases by node: {counts:?}"))?;
 
-        let initial_count = get_move_count();
-        cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
-        let move_count = get_move_count() - initial_count;
-        require(move_count == 0, || format!("{move_count} shards moved under a constant load"))
+        cluster.require_stable_placement(&databases, interval).await
+    })
+    .await
+}
+
+/// One database is too busy to move, and all other shards are alike. No exchange of them helps.
+pub async fn run_dominant_database() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 16, 128);
+    config.node.min_rebalance_load = 10;
+    run_script(config, async |cluster| {
+        let mut databases = cluster.list_one_database_per_shard();
+        databases.extend([databases[0]; 8]);
+        cluster.require_stable_placement(&databases, Duration::from_millis(200)).await
+    })
+    .await
+}
+
+/// A slow store moves no shard. A node that alone is slow gives shards away, and later gets them back.
+pub async fn run_slow_link() -> Result<(), Failure> {
+    const SLOW_NODE: usize = 1;
+    run_script(ClusterConfig::new(MACHINE_COUNT, 32, 256), async |cluster| {
+        let databases = cluster.list_one_database_per_shard();
+        let interval = Duration::from_millis(40);
+        let delay = Effect::Delay(Duration::from_millis(30));
+        let slow_store = cluster.intercept_store(Phase::Request, delay, |_| true);
+        cluster.require_stable_placement(&databases, interval).await?;
+        drop(slow_store);
+
+        let slow_link =
+            cluster.intercept_store(Phase::Request, delay, |request| request.machine == SLOW_NODE);
+        cluster.read_periodically(&databases, interval, Duration::from_secs(25)).await?;
+        let counts = cluster.count_by_owner(&databases)?;
+        require(counts[SLOW_NODE] <= 5, || format!("shards with a slow link: {counts:?}"))?;
+        drop(slow_link);
+
+        sleep(Duration::from_secs(240)).await;
+        let counts = cluster.count_by_owner(&databases)?;
+        require(counts[SLOW_NODE] >= 7, || format!("shards after the recovery: {counts:?}"))
     })
     .await
 }
@@ -89,6 +124,17 @@ impl Cluster {
             counts[self.find_owner(database)?.index] += 1;
         }
         Ok(counts)
+    }
+
+    async fn require_stable_placement(
+        self: &Rc<Self>,
+        databases: &[usize],
+        interval: Duration,
+    ) -> Result<(), Failure> {
+        let initial_count = get_move_count();
+        self.read_periodically(databases, interval, Duration::from_secs(60)).await?;
+        let move_count = get_move_count() - initial_count;
+        require(move_count == 0, || format!("{move_count} shards moved under a constant load"))
     }
 
     async fn read_periodically(

@@ -49,6 +49,10 @@ pub enum Scenario {
     StoreOutage,
     /// One node owns all of a few busy databases.
     BusyDatabases,
+    /// One database is too busy to move.
+    DominantDatabase,
+    /// The store is slow for all nodes, and then for one.
+    SlowLink,
     /// A node joins while most shards are idle.
     JoiningNode,
     /// A node joins a cluster that has no databases.
@@ -89,6 +93,8 @@ impl Scenario {
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
+            Self::DominantDatabase => balancing::run_dominant_database().await,
+            Self::SlowLink => balancing::run_slow_link().await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::EmptyShards => balancing::run_empty_shards().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
