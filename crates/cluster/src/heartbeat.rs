@@ -53,7 +53,7 @@ impl Cluster {
         if put.await.is_ok() {
             let (was_healthy, now) =
                 (self.has_recent_heartbeat(), self.runtime.get_monotonic_time());
-            store.record_latency(now.saturating_sub(start_time));
+            store.record_write_latency(now.saturating_sub(start_time));
             let mut health = self.health.lock();
             health.last_success_time = now;
             if !was_healthy {

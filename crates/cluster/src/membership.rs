@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     pub fn sample_log_latency(&self) {
-        let log_latency = self.services.control_store.get_typical_latency();
+        let log_latency = self.services.control_store.get_typical_write_latency();
         let mut state = self.own.state.lock();
         state.log_latency = log_latency;
         state.counter += 1;

@@ -68,7 +68,7 @@ impl Member {
         self.state.lock().load
     }
 
-    /// Returns the time that 90% of the member's recent log requests stayed within.
+    /// Returns the time that 90% of the member's recent log uploads stayed within.
     pub fn get_log_latency(&self) -> Duration {
         self.state.lock().log_latency
     }

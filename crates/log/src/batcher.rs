@@ -114,7 +114,8 @@ impl Batcher {
         }
         self.unsent_bytes += entry.get_size();
         self.unsent.push_back(entry);
-        previous_bytes == 0 || (previous_bytes..self.unsent_bytes).contains(&(FULL_BATCH_BYTES - 1))
+        let new_sizes = previous_bytes + 1..=self.unsent_bytes;
+        [1, FULL_BATCH_BYTES, MAX_BATCH_BYTES].iter().any(|size| new_sizes.contains(size))
     }
 
     /// `overdue_delay` is the time after which an upload is considered stalled.

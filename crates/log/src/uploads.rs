@@ -33,7 +33,7 @@ impl Log {
         loop {
             let now = self.runtime.get_monotonic_time();
             let overdue_delay = self.get_overdue_delay();
-            let is_congested = self.log_store.is_delayed();
+            let is_congested = self.log_store.has_delayed_writes();
             let step = {
                 let batcher = &mut self.state.lock().batcher;
                 batcher.set_congested(is_congested);
@@ -88,7 +88,7 @@ impl Log {
         if latency > 4 * self.get_overdue_delay() {
             metrics::counter!("flotilla_log_stalls_total").increment(1);
         }
-        self.log_store.record_latency(latency);
+        self.log_store.record_write_latency(latency);
     }
 
     fn record_upload(&self, upload: &Upload) {

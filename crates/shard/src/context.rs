@@ -32,8 +32,8 @@ pub struct ShardContext {
     pub page_store: Arc<PageStore>,
     /// On `Pool::Background`, for work that a request waits for.
     pub store: Store,
-    /// On `Pool::Background`, for the large uploads of imports and moves.
-    pub(crate) paced_store: Store,
+    /// On `Pool::Background`, for the layers of imports.
+    pub(crate) import_store: Store,
     /// On `Pool::Background`, for all other work.
     pub low_priority_store: Store,
     pub senders: SenderProgress,
@@ -57,7 +57,7 @@ impl ShardContext {
             incarnation: log.get_incarnation(),
             log,
             page_store,
-            paced_store: store.create_paced_client(),
+            import_store: store.create_low_priority_client().create_paced_client(),
             low_priority_store: store.create_low_priority_client(),
             store,
             senders: SenderProgress::default(),

@@ -200,7 +200,7 @@ impl Shard {
 
     /// Returns a writer for the layers of an import.
     pub fn create_pack_writer(&self) -> PackWriter<'_> {
-        PackWriter::new(&self.packs, self.epoch, &self.context.paced_store)
+        PackWriter::new(&self.packs, self.epoch, &self.context.import_store)
     }
 
     /// Logs the creation of a database. It is durable after `wait_until_durable`.

@@ -142,8 +142,7 @@ impl Shard {
         }
         let context = &self.context;
         let store = match purpose {
-            Purpose::Periodic => &context.low_priority_store,
-            Purpose::BeginRelease => &context.paced_store,
+            Purpose::Periodic | Purpose::BeginRelease => &context.low_priority_store,
             Purpose::PrepareRelease | Purpose::Release => &context.store,
         };
         let cut = self.take_cut();

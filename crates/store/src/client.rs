@@ -1,21 +1,19 @@
 //! Store operations that hedge and retry until their outcome is known.
 
-use std::collections::VecDeque;
-use std::future::poll_fn;
+mod hedging;
+
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
-use futures::FutureExt;
-use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
+use self::hedging::HedgeBudget;
 use crate::pacing::{Uplink, UploadPacer};
 use crate::window::{CompletedTransfer, TransferWindow, WindowPermit};
 use crate::{
@@ -24,25 +22,14 @@ use crate::{
 };
 
 const MAX_CONCURRENT_OPERATIONS: usize = 384;
-const MAX_CONCURRENT_ATTEMPTS: usize = 3;
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
 /// Larger transfers say little about the store's latency.
 const MAX_SAMPLED_BYTES: u64 = 64 << 10;
-/// These limit the small and the large operations that are being hedged. Many overdue operations mean
-/// a saturated link, which hedges would slow down further: see `journal/fleet.md`.
-const MAX_HEDGED_SMALL_OPERATIONS: usize = 32;
-const MAX_HEDGED_BYTES: usize = 8 << 20;
 /// A transfer is expected to take at most this long for each byte (50 MB/s).
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
-/// An upload of up to this size is no larger a burst than a log batch, and waits for no other upload.
-const MAX_UNPACED_BYTES: u64 = 128 << 10;
 /// Smaller downloads bypass the window.
 const MIN_BULK_DOWNLOAD_BYTES: u64 = 32 << 10;
 /// A transfer leaves its window after this time, so that unanswered requests do not block others.
 const WINDOW_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A hedge waits this many times the queueing delay longer, since it would join the same queue.
-const HEDGE_QUEUEING_FACTOR: u32 = 4;
 
 /// The result of a conditional write.
 pub enum PutOutcome {
@@ -65,49 +52,11 @@ pub struct Store {
     overdue_count: Arc<AtomicUsize>,
     /// The latency of the requests that bulk transfers must not delay.
     log_latency: Arc<Mutex<LatencyTracker>>,
+    /// That of the log's writes alone. A store reads faster, so fewer reads would look like a queue.
+    write_latency: Arc<Mutex<LatencyTracker>>,
     download_window: Arc<TransferWindow>,
     uplink: Arc<Uplink>,
     pacer: Option<Arc<UploadPacer>>,
-}
-
-struct HedgeBudget {
-    small_operations: Semaphore,
-    bytes: Semaphore,
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self {
-            small_operations: Semaphore::new(MAX_HEDGED_SMALL_OPERATIONS),
-            bytes: Semaphore::new(MAX_HEDGED_BYTES),
-        }
-    }
-}
-
-impl HedgeBudget {
-    async fn acquire_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
-        if size <= MAX_SAMPLED_BYTES {
-            self.small_operations.acquire().await.ok()
-        } else {
-            self.bytes.acquire_many(size.min(MAX_HEDGED_BYTES as u64) as u32).await.ok()
-        }
-    }
-}
-
-/// Counts an operation as overdue until it ends or is cancelled.
-struct OverdueMarker<'a>(&'a AtomicUsize);
-
-impl<'a> OverdueMarker<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Ordering::Relaxed);
-        Self(count)
-    }
-}
-
-impl Drop for OverdueMarker<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 impl Store {
@@ -128,6 +77,7 @@ impl Store {
             min_hedge_delay: Duration::from_millis(5),
             overdue_count: Arc::default(),
             log_latency: latency,
+            write_latency: Arc::default(),
             download_window: Arc::default(),
             uplink: Arc::default(),
             pacer: None,
@@ -137,7 +87,11 @@ impl Store {
     /// Returns a client on `Pool::Background` whose transfers slow down when they delay this client.
     pub fn create_bulk_client(&self, backends: &StoreBackends) -> Self {
         let client = Self::new(self.runtime.clone(), backends, Pool::Background);
-        Self { log_latency: self.latency.clone(), ..client }
+        Self {
+            log_latency: self.latency.clone(),
+            write_latency: self.write_latency.clone(),
+            ..client
+        }
     }
 
     /// Returns a client whose large uploads get only the bandwidth that the log leaves.
@@ -178,9 +132,14 @@ impl Store {
         self.latency.lock().get_percentile()
     }
 
-    /// Returns whether the latest small requests have waited in a queue.
-    pub fn is_delayed(&self) -> bool {
-        self.latency.lock().is_delayed()
+    /// Like `get_typical_latency`, for log uploads and heartbeats only.
+    pub fn get_typical_write_latency(&self) -> Duration {
+        self.write_latency.lock().get_percentile()
+    }
+
+    /// Returns whether the latest log uploads have waited in a queue.
+    pub fn has_delayed_writes(&self) -> bool {
+        self.write_latency.lock().is_delayed()
     }
 
     /// Returns whether an operation in progress has needed a hedge.
@@ -190,6 +149,12 @@ impl Store {
 
     pub fn record_latency(&self, latency: Duration) {
         self.latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
+    }
+
+    /// Like `record_latency`, for a log upload or a heartbeat.
+    pub fn record_write_latency(&self, latency: Duration) {
+        self.record_latency(latency);
+        self.write_latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
     }
 
     /// Returns how many bytes may be downloaded at once. Further downloads wait in order.
@@ -224,15 +189,15 @@ impl Store {
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let Some(pacer) = self.pacer.as_deref().filter(|_| size > MAX_UNPACED_BYTES) else {
+        let Some(pacer) = self.pacer.as_deref().filter(|_| size > MAX_SAMPLED_BYTES) else {
             return self.upload_object(key, bytes, Duration::ZERO).await;
         };
         let (permit, duration) = pacer.wait_for_turn(&self.runtime, size).await;
         let start_time = self.runtime.get_monotonic_time();
         let upload = pin!(self.upload_object(key, bytes, duration));
         self.run_in_window(permit, duration + compute_transfer_time(size), upload).await;
-        let log_queueing_time = self.log_latency.lock().get_last_queueing_time();
-        pacer.record_upload(size, start_time, log_queueing_time);
+        let queueing_time = self.write_latency.lock().get_last_queueing_time();
+        pacer.record_queueing(start_time, queueing_time);
     }
 
     async fn upload_object(&self, key: &str, bytes: Bytes, pacing_time: Duration) {
@@ -308,118 +273,10 @@ impl Store {
             None => transfer.await,
         }
     }
-
-    /// Waits for `delay`, and longer while downloads are queueing.
-    async fn wait_until_overdue(&self, delay: Duration) {
-        self.runtime.sleep(delay).await;
-        let mut extension = Duration::ZERO;
-        let get_queueing_delay =
-            || self.download_window.get_queueing_delay(self.runtime.get_monotonic_time());
-        while extension + delay / 2 < HEDGE_QUEUEING_FACTOR * get_queueing_delay() {
-            self.runtime.sleep(delay).await;
-            extension += delay;
-        }
-    }
-
-    /// Starts attempts at growing intervals until one succeeds.
-    async fn run_hedged<T, F>(
-        &self,
-        operation: &'static str,
-        key: &str,
-        size: u64,
-        pacing_time: Duration,
-        create_attempt: impl Fn(Arc<dyn StoreBackend>, String) -> F,
-    ) -> T
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T, StoreError>> + Send + 'static,
-    {
-        let _permit = self.permits.acquire().await;
-        let transfer_time = pacing_time + compute_transfer_time(size);
-        let latency = self.get_typical_latency();
-        let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
-        let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
-        let mut overdue_marker = None;
-        let mut hedge_permit = None;
-        loop {
-            if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
-                // The oldest attempt stays, because a slow store may be about to complete it.
-                attempts.remove(1);
-            }
-            let attempt = create_attempt(self.backend.clone(), key.to_owned());
-            attempts.push_back(self.run_attempt(operation, size, attempt).boxed());
-            let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-            let mut hedge_delay = backoff.max(self.min_hedge_delay) + transfer_time;
-            // If a large upload is slow for lack of bandwidth, each hedge makes it slower still.
-            if operation == "put" && size > MAX_SAMPLED_BYTES {
-                let extended_delay = hedge_delay * (1 << hedge_count.min(8));
-                hedge_delay = hedge_delay.max(extended_delay.min(MAX_UPLOAD_HEDGE_DELAY));
-            }
-            attempt_count += 1;
-            let result = {
-                let first_result = pin!(take_first_result(&mut attempts));
-                let hedge_turn = pin!(async {
-                    self.wait_until_overdue(hedge_delay).await;
-                    if hedge_permit.is_none() {
-                        hedge_permit = self.hedge_budget.acquire_permit(size).await;
-                    }
-                });
-                match select(first_result, hedge_turn).await {
-                    Either::Left((result, _)) => Some(result),
-                    Either::Right(_) => None,
-                }
-            };
-            match result {
-                Some(Ok(output)) => return output,
-                Some(Err(error)) if attempt_count > 1 => {
-                    if attempt_count % 64 == 8 {
-                        tracing::warn!(operation, key, attempt_count, %error, "retrying a store request");
-                    }
-                    self.runtime.sleep_with_jitter(backoff.max(Duration::from_millis(5))).await;
-                }
-                Some(Err(_)) => {}
-                None => {
-                    hedge_count += 1;
-                    overdue_marker.get_or_insert_with(|| OverdueMarker::new(&self.overdue_count));
-                    metrics::counter!("flotilla_store_hedges_total").increment(1);
-                }
-            }
-        }
-    }
-
-    async fn run_attempt<T: Send + 'static>(
-        &self,
-        operation: &'static str,
-        size: u64,
-        attempt: impl Future<Output = Result<T, StoreError>> + Send + 'static,
-    ) -> Result<T, StoreError> {
-        let start_time = self.runtime.get_monotonic_time();
-        metrics::counter!("flotilla_store_requests_total", "operation" => operation).increment(1);
-        let result = self.runtime.run_until_dropped(self.pool, attempt).await;
-        if result.is_err() {
-            metrics::counter!("flotilla_store_errors_total").increment(1);
-        } else if size <= MAX_SAMPLED_BYTES {
-            self.record_latency(self.runtime.get_elapsed_time(start_time));
-        }
-        result
-    }
 }
 
 fn compute_transfer_time(size: u64) -> Duration {
     Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE)
-}
-
-async fn take_first_result<T>(attempts: &mut VecDeque<BoxFuture<'_, T>>) -> T {
-    poll_fn(|context| {
-        for index in 0..attempts.len() {
-            if let Poll::Ready(result) = attempts[index].poll_unpin(context) {
-                attempts.remove(index);
-                return Poll::Ready(result);
-            }
-        }
-        Poll::Pending
-    })
-    .await
 }
 
 async fn get_if_present(

@@ -24,7 +24,7 @@ pub struct LatencyTracker {
     min_percentiles: [Duration; 2],
     /// When a request last ended without `is_delayed`.
     undelayed_time: Duration,
-    last_queueing_time: Option<Duration>,
+    last_queueing_time: Duration,
 }
 
 impl Default for LatencyTracker {
@@ -38,7 +38,7 @@ impl Default for LatencyTracker {
             period_start_time: Duration::ZERO,
             min_percentiles: [Duration::MAX; 2],
             undelayed_time: Duration::ZERO,
-            last_queueing_time: None,
+            last_queueing_time: Duration::ZERO,
         }
     }
 }
@@ -69,7 +69,7 @@ impl LatencyTracker {
         if !self.is_delayed() {
             self.undelayed_time = now;
         } else if self.is_late(latency) && now > self.undelayed_time + latency {
-            self.last_queueing_time = Some(now);
+            self.last_queueing_time = now;
         }
     }
 
@@ -84,7 +84,7 @@ impl LatencyTracker {
 
     /// Returns when a request was last late that had started during a delay. That shows a queue, whereas
     /// a pause of this process or of the store delays only the requests that are in flight.
-    pub fn get_last_queueing_time(&self) -> Option<Duration> {
+    pub fn get_last_queueing_time(&self) -> Duration {
         self.last_queueing_time
     }
 
@@ -122,9 +122,12 @@ mod tests {
         let mut tracker = LatencyTracker::default();
         record_samples(&mut tracker, SAMPLE_COUNT, 10, 0);
         record_samples(&mut tracker, 20, 60, 1);
-        assert_eq!((tracker.is_delayed(), tracker.get_last_queueing_time()), (true, None));
+        assert_eq!(
+            (tracker.is_delayed(), tracker.get_last_queueing_time()),
+            (true, Duration::ZERO)
+        );
         record_samples(&mut tracker, 1, 60, 2);
-        assert_eq!(tracker.get_last_queueing_time(), Some(Duration::from_secs(2)));
+        assert_eq!(tracker.get_last_queueing_time(), Duration::from_secs(2));
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! One rate for all large uploads of a node, just below that at which they delay its log. Unpaced, they
 //! come in bursts of tens of MB, behind which log uploads queue: see `journal/congestion.md`.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +11,13 @@ use tokio::sync::Semaphore;
 use crate::window::{TransferWindow, WindowPermit};
 
 /// In bytes per second.
-const RATE_RANGE: RangeInclusive<f64> = 8e6..=400e6;
-const INITIAL_RATE: f64 = 200e6;
+const MIN_RATE: f64 = 8e6;
+const MAX_RATE: f64 = 400e6;
 const DECREASE_FACTOR: f64 = 0.75;
-/// A smaller upload is less likely to have caused a delay, and decreases the rate less.
-const FULL_DECREASE_BYTES: f64 = 2e6;
-/// The rate doubles over this many bytes without a delay. Each overshoot delays some commits.
-const DOUBLING_BYTES: f64 = 300e6;
+/// The rate grows all the time, but slowly, because each overshoot delays some commits.
+const DOUBLING_TIME: Duration = Duration::from_secs(15);
+/// A commit of up to this size would wait for its turn far longer than it can delay the log.
+const MAX_IMMEDIATE_BYTES: u64 = 512 << 10;
 /// The time over which the demand of checkpoints is averaged.
 const DEMAND_PERIOD: Duration = Duration::from_secs(4);
 /// A client has at most this much in the shared queue, so that clients take turns.
@@ -34,18 +33,18 @@ struct RateControl {
     waiting_checkpoint_bytes: u64,
     /// Decays with `DEMAND_PERIOD`.
     recent_checkpoint_bytes: f64,
-    decay_time: Duration,
+    update_time: Duration,
 }
 
 impl Default for RateControl {
     fn default() -> Self {
         Self {
-            available_rate: INITIAL_RATE,
+            available_rate: MAX_RATE,
             decrease_time: Duration::ZERO,
             next_start_time: Duration::ZERO,
             waiting_checkpoint_bytes: 0,
             recent_checkpoint_bytes: 0.0,
-            decay_time: Duration::ZERO,
+            update_time: Duration::ZERO,
         }
     }
 }
@@ -56,7 +55,9 @@ impl RateControl {
     /// The rate always exceeds the demand of checkpoints. So a delay with another cause, such as a slow
     /// store or a busy processor, does not fill the backlog.
     fn start_upload(&mut self, size: u64, now: Duration) -> Duration {
-        let age = now.saturating_sub(std::mem::replace(&mut self.decay_time, now));
+        let age = now.saturating_sub(std::mem::replace(&mut self.update_time, now));
+        let growth = age.div_duration_f64(DOUBLING_TIME).exp2();
+        self.available_rate = MAX_RATE.min(self.available_rate * growth);
         self.recent_checkpoint_bytes *= (-age.div_duration_f64(DEMAND_PERIOD)).exp();
         let demand_bytes = self.recent_checkpoint_bytes + self.waiting_checkpoint_bytes as f64;
         let rate = self.available_rate.max(demand_bytes / DEMAND_PERIOD.as_secs_f64());
@@ -67,25 +68,12 @@ impl RateControl {
         duration
     }
 
-    fn record_upload(
-        &mut self,
-        size: u64,
-        start_time: Duration,
-        log_queueing_time: Option<Duration>,
-    ) {
+    fn record_queueing(&mut self, upload_start_time: Duration, queueing_time: Duration) {
         // An upload from before the last decrease says nothing about the current rate.
-        if start_time < self.decrease_time {
-            return;
+        if (self.decrease_time..queueing_time).contains(&upload_start_time) {
+            self.decrease_time = queueing_time;
+            self.available_rate = MIN_RATE.max(self.available_rate * DECREASE_FACTOR);
         }
-        let factor = match log_queueing_time.filter(|time| *time > start_time) {
-            Some(time) => {
-                self.decrease_time = time;
-                DECREASE_FACTOR.powf((size as f64 / FULL_DECREASE_BYTES).min(1.0))
-            }
-            None => (size as f64 / DOUBLING_BYTES).exp2(),
-        };
-        self.available_rate =
-            (self.available_rate * factor).clamp(*RATE_RANGE.start(), *RATE_RANGE.end());
     }
 }
 
@@ -141,6 +129,9 @@ impl UploadPacer {
             WaitingCheckpoint { uplink: &self.uplink, size }
         });
         let window_permit = self.window.acquire_permit(size).await;
+        if !self.writes_checkpoints && size <= MAX_IMMEDIATE_BYTES {
+            return (window_permit, Duration::ZERO);
+        }
         let queued_bytes = size.min(MAX_QUEUED_BYTES.into()) as u32;
         let _queue_permit = self.free_queue_bytes.acquire_many(queued_bytes).await;
         let _turn = queue.lock().await;
@@ -151,14 +142,9 @@ impl UploadPacer {
         (window_permit, control.lock().start_upload(size, runtime.get_monotonic_time()))
     }
 
-    /// `log_queueing_time` is when a log upload was last seen to have waited in a queue.
-    pub fn record_upload(
-        &self,
-        size: u64,
-        start_time: Duration,
-        log_queueing_time: Option<Duration>,
-    ) {
-        self.uplink.control.lock().record_upload(size, start_time, log_queueing_time);
+    /// Call it after each upload, with the time at which the log was last seen to queue.
+    pub fn record_queueing(&self, upload_start_time: Duration, queueing_time: Duration) {
+        self.uplink.control.lock().record_queueing(upload_start_time, queueing_time);
     }
 }
 
@@ -174,8 +160,9 @@ mod tests {
             let start_time = control.next_start_time;
             let duration = control.start_upload(UPLOAD_BYTES, start_time);
             let rate = UPLOAD_BYTES as f64 / duration.as_secs_f64();
-            let log_queueing_time = (rate > capacity).then_some(start_time + duration);
-            control.record_upload(UPLOAD_BYTES, start_time, log_queueing_time);
+            if rate > capacity {
+                control.record_queueing(start_time, start_time + duration);
+            }
             rate
         };
         (0..upload_count).map(run_upload).collect()
@@ -185,7 +172,7 @@ mod tests {
     fn rate_follows_the_capacity_and_rarely_exceeds_it() {
         let mut control = RateControl::default();
         for capacity in [30e6, 120e6, 50e6] {
-            run_uploads(&mut control, 200, capacity);
+            run_uploads(&mut control, 1000, capacity);
             let rates = run_uploads(&mut control, 200, capacity);
             assert!(rates.iter().all(|rate| (0.7..1.02).contains(&(rate / capacity))), "{rates:?}");
             assert!(rates.iter().filter(|rate| **rate > capacity).count() <= 10, "{rates:?}");
@@ -193,12 +180,36 @@ mod tests {
     }
 
     #[test]
+    fn checkpoints_keep_up_while_the_log_is_always_delayed() {
+        let uplink = Uplink::default();
+        let mut max_wait = Duration::ZERO;
+        // 100 MB/s for 60 s.
+        for arrival_time in (0..1500).map(|index| Duration::from_millis(40 * index)) {
+            let mut control = uplink.control.lock();
+            let start_time = control.next_start_time.max(arrival_time);
+            let wait = start_time - arrival_time;
+            control.waiting_checkpoint_bytes = (wait.as_millis() as u64 / 40 + 1) * UPLOAD_BYTES;
+            let duration = control.start_upload(UPLOAD_BYTES, start_time);
+            control.record_queueing(start_time, start_time + duration);
+            drop(control);
+            drop(WaitingCheckpoint { uplink: &uplink, size: UPLOAD_BYTES });
+            max_wait = max_wait.max(wait);
+        }
+        assert!(max_wait < Duration::from_secs(3), "an upload waited {max_wait:?}");
+    }
+
+    #[test]
+    fn rate_recovers_without_uploads() {
+        let mut control = RateControl { available_rate: MIN_RATE, ..RateControl::default() };
+        assert_eq!(control.start_upload(UPLOAD_BYTES, Duration::from_secs(90)).as_millis(), 10);
+    }
+
+    #[test]
     fn concurrent_uploads_that_meet_one_delay_decrease_the_rate_once() {
         let mut control = RateControl::default();
-        for start_ms in [10, 20, 30] {
-            let log_queueing_time = Some(Duration::from_millis(start_ms + 50));
-            control.record_upload(UPLOAD_BYTES, Duration::from_millis(start_ms), log_queueing_time);
+        for start_time in [10, 20, 30].map(Duration::from_millis) {
+            control.record_queueing(start_time, start_time + Duration::from_millis(50));
         }
-        assert_eq!(control.available_rate, INITIAL_RATE * DECREASE_FACTOR);
+        assert_eq!(control.available_rate, MAX_RATE * DECREASE_FACTOR);
     }
 }
