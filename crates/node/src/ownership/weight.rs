@@ -15,23 +15,25 @@ const MAX_REDUCTION_COUNT: u8 = 7;
 /// The weight is reduced once slow rounds outnumber the others by this many, which a takeover does not
 /// reach. Each further reduction needs half as many.
 const SLOW_ROUND_LIMIT: u32 = 20;
-/// With fewer requests per second, the latest latency samples are too old.
-const MIN_LOAD: u32 = 100;
+/// With fewer log records in a round, the latest latency samples are too old.
+const MIN_RECORD_COUNT: u64 = 40;
 const COMPARED_PEER_COUNT: usize = 3;
-/// A log is slow above 1.5 times its peers' latency, plus this, which allows for another zone.
+/// A log is slow above 1.5 times both its peers' latency and its own lowest one, plus this.
 const LATENCY_MARGIN: Duration = Duration::from_millis(2);
-const MIN_INCREASE_DELAY: Duration = Duration::from_secs(30);
-const MAX_INCREASE_DELAY: Duration = Duration::from_secs(3600);
-/// An increase that makes the log slow again prolongs the wait for the next by this factor.
-const INCREASE_DELAY_FACTOR: u32 = 10;
+/// The time from a reduction to the next increase, by how many increases have made the log slow again.
+const INCREASE_DELAYS: [Duration; 3] =
+    [Duration::from_secs(30), Duration::from_secs(300), Duration::from_secs(3000)];
+/// A later reduction does not count as the failure of an increase.
+const INCREASE_TRIAL_TIME: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 struct WeightControl {
     reduction_count: u8,
     slow_round_count: u32,
-    change_time: Duration,
-    was_increased: bool,
-    failed_increase_count: u32,
+    next_increase_time: Duration,
+    /// Only if the last change was an increase.
+    last_increase_time: Option<Duration>,
+    failed_increase_count: usize,
 }
 
 impl WeightControl {
@@ -40,42 +42,52 @@ impl WeightControl {
         self.slow_round_count =
             self.slow_round_count.saturating_add_signed(if is_slow { 1 } else { -1 });
         if self.slow_round_count == SLOW_ROUND_LIMIT {
-            self.failed_increase_count += u32::from(std::mem::take(&mut self.was_increased));
+            self.slow_round_count /= 2;
             self.reduction_count = MAX_REDUCTION_COUNT.min(self.reduction_count + 1);
-            (self.slow_round_count, self.change_time) = (SLOW_ROUND_LIMIT / 2, now);
-        } else if self.slow_round_count == 0 && now >= self.change_time + self.get_increase_delay()
+            self.failed_increase_count = match self.last_increase_time.take() {
+                Some(time) if now > time + INCREASE_TRIAL_TIME => 0,
+                Some(_) => (self.failed_increase_count + 1).min(INCREASE_DELAYS.len() - 1),
+                None => self.failed_increase_count,
+            };
+            self.next_increase_time = now + INCREASE_DELAYS[self.failed_increase_count];
+        } else if self.slow_round_count == 0
+            && self.reduction_count > 0
+            && now >= self.next_increase_time
         {
-            if self.was_increased {
-                self.failed_increase_count = self.failed_increase_count.saturating_sub(1);
-            }
-            self.was_increased = self.reduction_count > 0;
-            self.reduction_count = self.reduction_count.saturating_sub(1);
-            self.change_time = now;
+            self.reduction_count -= 1;
+            self.last_increase_time = Some(now);
+            self.next_increase_time = now + INCREASE_DELAYS[0];
         }
         self.reduction_count
     }
+}
 
-    fn get_increase_delay(&self) -> Duration {
-        let factor = INCREASE_DELAY_FACTOR.saturating_pow(self.failed_increase_count);
-        MAX_INCREASE_DELAY.min(MIN_INCREASE_DELAY * factor)
-    }
+fn exceeds_latency(latency: Duration, reference: Duration) -> bool {
+    latency > reference * 3 / 2 + LATENCY_MARGIN
 }
 
 impl Node {
     /// This is no part of a balancing round, whose moves can take a minute on a saturated link.
     pub(crate) async fn adjust_weight(self: Arc<Self>) {
         let mut control = WeightControl::default();
+        // Fewer shards would not help a node that is only far from the store.
+        let mut min_latency = Duration::MAX;
         loop {
             metrics::gauge!("flotilla_weight").set(self.cluster.own.get_weight());
-            self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
+            let start_lsn = self.context.log.get_durable_lsn();
+            self.runtime.sleep(ROUND_INTERVAL).await;
             self.cluster.sample_log_latency();
-            let is_slow = self.cluster.own.get_load() >= MIN_LOAD && self.check_log_is_slow().await;
+            let latency = self.cluster.own.get_log_latency();
+            min_latency = min_latency.min(latency);
+            let is_slow = self.context.log.get_last_lsn() >= start_lsn + MIN_RECORD_COUNT
+                && exceeds_latency(latency, min_latency)
+                && self.check_slower_than_peers().await;
             let reduction_count = control.record_round(is_slow, self.runtime.get_monotonic_time());
             self.cluster.set_weight_reduction_count(reduction_count);
         }
     }
 
-    async fn check_log_is_slow(&self) -> bool {
+    async fn check_slower_than_peers(&self) -> bool {
         let mut peers: Vec<_> =
             self.list_accepting_peers().into_iter().map(|(peer, _)| peer).collect();
         if !self.is_slower_than(&peers) {
@@ -94,9 +106,7 @@ impl Node {
         let mut latencies: Vec<_> = peers.iter().map(|peer| peer.get_log_latency()).collect();
         latencies.sort();
         let median = latencies.get(latencies.len() / 2);
-        median.is_some_and(|median| {
-            self.cluster.own.get_log_latency() > *median * 3 / 2 + LATENCY_MARGIN
-        })
+        median.is_some_and(|median| exceeds_latency(self.cluster.own.get_log_latency(), *median))
     }
 }
 
@@ -130,6 +140,6 @@ mod tests {
     fn failed_increases_become_rare() {
         let changes = list_changes(|_, reduction_count| reduction_count == 0);
         let increases = changes.iter().filter(|(_, count)| *count == 0).map(|(second, _)| *second);
-        assert_eq!(increases.collect::<Vec<_>>(), [50, 370, 3390, 7010, 10_630]);
+        assert_eq!(increases.collect::<Vec<_>>(), [50, 370, 3390, 6410, 9430]);
     }
 }

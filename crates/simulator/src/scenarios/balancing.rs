@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::OperationKind;
+use flotilla_checker::OperationKind::{self, Read, Write};
 use futures::future::join_all;
 
 use super::script::{
@@ -31,11 +31,11 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
         databases.truncate(MACHINE_COUNT);
 
         let interval = Duration::from_millis(50);
-        cluster.read_periodically(&databases, interval, Duration::from_secs(60)).await?;
+        cluster.run_periodically(Read, &databases, interval, Duration::from_secs(60)).await?;
         let counts = cluster.count_by_owner(&databases)?;
         require(counts == [1; MACHINE_COUNT], || format!("busy databases by node: {counts:?}"))?;
 
-        cluster.require_stable_placement(&databases, interval).await
+        cluster.require_stable_placement(Read, &databases, interval).await
     })
     .await
 }
@@ -47,7 +47,7 @@ pub async fn run_dominant_database() -> Result<(), Failure> {
     run_script(config, async |cluster| {
         let mut databases = cluster.list_one_database_per_shard();
         databases.extend([databases[0]; 8]);
-        cluster.require_stable_placement(&databases, Duration::from_millis(200)).await
+        cluster.require_stable_placement(Read, &databases, Duration::from_millis(200)).await
     })
     .await
 }
@@ -60,12 +60,12 @@ pub async fn run_slow_link() -> Result<(), Failure> {
         let interval = Duration::from_millis(40);
         let delay = Effect::Delay(Duration::from_millis(30));
         let slow_store = cluster.intercept_store(Phase::Request, delay, |_| true);
-        cluster.require_stable_placement(&databases, interval).await?;
+        cluster.require_stable_placement(Write, &databases, interval).await?;
         drop(slow_store);
 
         let slow_link =
             cluster.intercept_store(Phase::Request, delay, |request| request.machine == SLOW_NODE);
-        cluster.read_periodically(&databases, interval, Duration::from_secs(25)).await?;
+        cluster.run_periodically(Write, &databases, interval, Duration::from_secs(25)).await?;
         let counts = cluster.count_by_owner(&databases)?;
         require(counts[SLOW_NODE] <= 5, || format!("shards with a slow link: {counts:?}"))?;
         drop(slow_link);
@@ -83,9 +83,9 @@ pub async fn run_joining_node() -> Result<(), Failure> {
         let databases = cluster.list_one_database_per_shard();
         let (interval, duration) = (Duration::from_millis(200), Duration::from_secs(10));
         cluster.machines[JOINING_NODE].kill();
-        cluster.read_periodically(&databases, interval, duration).await?;
+        cluster.run_periodically(Read, &databases, interval, duration).await?;
         cluster.machines[JOINING_NODE].start();
-        cluster.read_periodically(&databases, interval, duration).await?;
+        cluster.run_periodically(Read, &databases, interval, duration).await?;
         let counts = cluster.count_by_owner(&databases)?;
         let share = (counts[JOINING_NODE] * MACHINE_COUNT) as f64 / databases.len() as f64;
         require((0.6..1.4).contains(&share), || format!("active databases by node: {counts:?}"))
@@ -128,28 +128,30 @@ impl Cluster {
 
     async fn require_stable_placement(
         self: &Rc<Self>,
+        kind: OperationKind,
         databases: &[usize],
         interval: Duration,
     ) -> Result<(), Failure> {
         let initial_count = get_move_count();
-        self.read_periodically(databases, interval, Duration::from_secs(60)).await?;
+        self.run_periodically(kind, databases, interval, Duration::from_secs(60)).await?;
         let move_count = get_move_count() - initial_count;
         require(move_count == 0, || format!("{move_count} shards moved under a constant load"))
     }
 
-    async fn read_periodically(
+    async fn run_periodically(
         self: &Rc<Self>,
+        kind: OperationKind,
         databases: &[usize],
         interval: Duration,
         duration: Duration,
     ) -> Result<(), Failure> {
         let target = Target::AnyExcept(JOINING_NODE);
-        let read = |&database| self.run_operation(target, OperationKind::Read, database);
-        let mut reads = Vec::new();
+        let start_operation = |&database| self.run_operation(target, kind, database);
+        let mut operations = Vec::new();
         for _ in 0..duration.div_duration_f64(interval) as usize {
-            reads.extend(databases.iter().map(read));
+            operations.extend(databases.iter().map(start_operation));
             sleep(interval).await;
         }
-        require_success("a read", join_all(reads).await)
+        require_success("an operation", join_all(operations).await)
     }
 }
