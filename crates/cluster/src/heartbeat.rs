@@ -14,6 +14,9 @@ use crate::Cluster;
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A log that makes no progress for this long, on a store that otherwise works, ends the heartbeats.
 const MAX_LOG_STALL: Duration = Duration::from_secs(2);
+/// How much longer a node stays healthy without a write if its last ones were queueing. A saturated link
+/// stalls like a cut one, and a takeover would saturate the next node's.
+const CONGESTION_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// How long after a failure of its own a node suspects that the store failed for others too.
 const OUTAGE_MEMORY: Duration = Duration::from_secs(5);
 
@@ -65,7 +68,10 @@ impl Cluster {
     /// Returns whether this node's writes reach the store. On a link that loses packets, two heartbeats
     /// in a row can be late while hundreds of log uploads succeed.
     pub fn is_healthy(&self) -> bool {
-        self.has_recent_heartbeat() || self.is_recent(self.health.lock().log_progress_time)
+        let is_congested = self.services.control_store.has_delayed_writes();
+        let grace_period = if is_congested { CONGESTION_GRACE_PERIOD } else { Duration::ZERO };
+        let StoreHealth { last_success_time, log_progress_time, .. } = *self.health.lock();
+        self.is_recent(last_success_time.max(log_progress_time) + grace_period)
     }
 
     pub(crate) fn has_recent_heartbeat(&self) -> bool {

@@ -154,6 +154,11 @@ fn stall_of_an_overloaded_node_does_not_fence_it() {
 }
 
 #[test]
+fn stall_of_a_saturated_link_does_not_fence_its_node() {
+    assert_seeds_pass(Scenario::SaturatedLink, 10);
+}
+
+#[test]
 fn isolated_watcher_does_not_fence_a_node_with_late_heartbeats() {
     assert_seeds_pass(Scenario::IsolatedWatcher, 10);
 }

@@ -81,6 +81,24 @@ pub async fn run_overloaded_node() -> Result<(), Failure> {
     .await
 }
 
+/// A node's store requests queue, and then none completes for 1.5 s. It must keep its incarnation.
+pub async fn run_saturated_link() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let Owner { machine, index, incarnation } = cluster.find_owner(0)?;
+        sleep(Duration::from_secs(4)).await;
+        for effect in [Effect::Delay(Duration::from_millis(50)), Effect::Hold] {
+            let _fault = cluster
+                .intercept_store(Phase::Request, effect, move |request| request.machine == index);
+            sleep(Duration::from_millis(1500)).await;
+        }
+        sleep(Duration::from_secs(3)).await;
+        require(machine.get_incarnation() == Some(incarnation), || {
+            "the node on the saturated link was fenced".to_owned()
+        })
+    })
+    .await
+}
+
 /// Three nodes drain into the fourth, whose fetches do not complete for a while. Together they must
 /// keep to its limit on concurrent moves.
 pub async fn run_concurrent_drains() -> Result<(), Failure> {

@@ -63,6 +63,8 @@ pub enum Scenario {
     IsolatedWatcher,
     /// A node answers late, and then stalls.
     OverloadedNode,
+    /// A node's store requests queue, and then stall.
+    SaturatedLink,
     /// Three nodes drain into one at once.
     ConcurrentDrains,
     /// A node drains into one that cannot fetch pages.
@@ -100,6 +102,7 @@ impl Scenario {
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
             Self::IsolatedWatcher => congestion::run_isolated_watcher().await,
             Self::OverloadedNode => congestion::run_overloaded_node().await,
+            Self::SaturatedLink => congestion::run_saturated_link().await,
             Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
             Self::SlowReceiver => congestion::run_slow_receiver().await,
             Self::LostReservations => congestion::run_lost_reservations().await,
