@@ -57,7 +57,16 @@ has the runs.
 
 These were measured together with the [download window](congestion.md).
 
+## A load move that was undone
+
+On a node with one dominant shard, the next busiest was an ordinary one. A load move gave it away, and a count move
+returned its like, every 10 s. This first showed on a node with a low [weight](congestion.md), and the scenario
+`dominant-database` then had 12 useless moves a minute with equal weights. A load move now needs a shard with 1.5 times
+the mean load.
+
 ## Open
+
+The giver's limit on concurrent moves holds for each offer, not for the node, and a load move takes no reservation.
 
 Load is counted in requests, so a database of slow queries or large commits weighs too little. One
 database cannot be split, and neither can two busy databases that hash to the same shard.

@@ -48,12 +48,70 @@ none starts over 500 ms late. The same six machines ran each version for 45 s, t
 Pacing shortened the queue on five nodes in both rounds, and retransmissions fell from 3-15 a second to 0-2. The
 third node was worse in the first round, for no known reason.
 
-**Not settled:** most clusters that ran a paced build had one or two nodes whose tunnel to the store was saturated at
-20-45 MB/s, and p99 at 10 and 40 nodes was 236 and 791 ms, where earlier unpaced runs had 55 and 144 ms. Those ran
-on other machines and days, and the worst node's latency rose and fell with its CPU steal (0.3-1.3 vCPUs). But the
-comparison above had no such link, so it does not exclude that pacing harms one. Repeat it on such a machine.
+Most clusters that ran this build had one or two nodes whose tunnel to the store was saturated at 20-45 MB/s, and p99
+at 10 and 40 nodes was 236 and 791 ms, where earlier unpaced runs on other machines had 55 and 144 ms. So pacing was
+suspected of harming such a link.
+
+## Slow links on one machine
+
+Network namespaces with a token bucket in a router reproduce that tail in two minutes, without further machines
+(`bench/fleet/run-on-slow-links`). They should have come before the 40-node runs. Four nodes had the standard load, which
+uploads about 220 Mbit/s each. Cells are commit p99 in ms, from one run each on a shared machine with floors of 11-17 ms.
+Shard placement differs between runs. Links that are not named have 1 Gbit/s.
+
+| Version; each adds to the previous | 280 and 480 Mbit/s | 200 and 480 | 120 |
+|---|---|---|---|
+| Unpaced | 343 | | |
+| 13-40 MB/s for each upload, as above | 106 | | |
+| One adaptive rate for the node (`e2bafb9`) | 22.5 | 333 | |
+| No eager repeats while delayed (`f5f01ad`) | | 35 | |
+| Weights, adjusted in the balancing loop | | 68, without the second slow link | 8% refused |
+| Weights in their own task; fewer batches and longer move pauses while delayed | | | 29 |
+| After the review below | 20.3 | | |
+
+So the suspicion was wrong: pacing helped, but too little. Segments and packs had separate schedules, several uploads
+overlapped, and blobs and the snapshots of moves were not paced at all.
+
+**The rate** falls by a quarter when the log queues during an upload, and doubles in 15 s. It settles at 70-150 MB/s on
+1 Gbit/s. Its floor is the demand of checkpoints, because a busy processor or a slow store gives the same signal. The cost
+falls on imports. In a rolling restart of five nodes on 400 Mbit/s, commit p99 went from 637 to 45 ms, but the median
+import from 0.8 to 1.2 s and the longest drain from 21 to 33 s.
+
+**The log alone can collapse a link.** At 120 Mbit/s, the node sent twice what the link carried, and uploads took 20 s.
+Any success opens the slot window again, so it does not limit the connections in flight. Eight batches per round trip do.
+In that run the weight even rose, because the balancing loop was waiting for its moves and had counted no slow round.
+
+**Weights** have no gain of their own in the table. They are what ends the overload of a link with less than its node's
+demand: the 120 Mbit/s node kept 3-6 of 26 shards. A shard limit was rejected without a measurement, because the last
+unlimited node could give nothing back. The first reduction came after 5 s, which a takeover reached, and now takes 10 s.
+
+Three alternating runs on an idle machine, before (`4b39f1c`) and after (`75dbcab`):
+
+| | Before | After |
+|---|---|---|
+| One of four links at 200 Mbit/s: failed commits of 360,000 | 45,467; 11,762; 12,198 | None |
+| Its commit p99 (ms) | Over 1% failed | 18.3, 27.0, 21.5 |
+| Three nodes on loopback (ms) | 15.5, 14.4, 14.4 | 14.2, 14.3, 14.3 |
+| One node at 15,000 commits/s (ms) | 14.5, 13.9, 14.3 | 14.9, 15.1, 14.5 |
+
+The last row also uploads 4.0 instead of 3.7 bytes per payload byte, probably because faster snapshots run more often.
+
+### What a review found
+
+| Fault | Change |
+|---|---|
+| The rate grew only with uploaded bytes, so a light node stayed slow for over 10 minutes | It grows with time. Commits of up to 512 KiB do not wait for a turn |
+| If a store reads faster than it writes, a change from reads to writes looked like a queue for 50 s | Only writes are the signal |
+| Imports could use up the hedges of page reads | They have their own |
+| A node that is merely 9 ms farther from the store lost most of its shards | It must also be slower than its own best |
+| After a slow day, a short delay kept the weight low for hours | The backoff is bounded, and is reset |
+
+The second change at first left the pacer without any signal, and all tests passed. Only the benchmark showed it.
+`crates/store/tests/pacing.rs` now does.
 
 ## Open
 
-A node whose link cannot carry its load keeps its shards and accepts more. Balancing should weigh log latency. On
-such a link, the log should also stop its eager repeats, which are a fifth of a node's uploads.
+- Warming fills the downlink of a joining node with up to 2 MB: on 400 Mbit/s, a third of its log uploads take over 20 ms.
+- A takeover gives a node with a low weight as many shards as any other.
+- A link that is only just too slow keeps a p90 below the threshold for weights, and a p99 of 35 ms.
+- None of this has run on separate machines, or with another TCP algorithm than BBR.

@@ -53,6 +53,8 @@ Not changed: 600 ms for a silent node. It is also the longest freeze of a proces
 The cost is that a pause of an overloaded node is detected 1.9 s later. Afterwards, 40 nodes of 6 vCPUs had no false
 takeover in any fault, and 10 had none in a rolling restart. Forty overloaded nodes of 1 vCPU had three in 270 s: two
 reported that no write had succeeded, and one stopped answering. Tolerating that needs a silence above the 2 s target.
+But a cut comes without warning, and a saturated link queues first. So a node whose last writes were late now reports
+itself healthy for 2 s longer. `saturated-link` fenced it on 10 of 10 seeds before, and on none after.
 
 ## Known weakness
 
