@@ -129,6 +129,11 @@ fn node_has_fewer_shards_while_it_alone_is_slow() {
 }
 
 #[test]
+fn distant_node_keeps_its_shards() {
+    assert_seeds_pass(Scenario::DistantNode, 1);
+}
+
+#[test]
 fn joining_node_gets_its_share_of_the_active_databases() {
     assert_seeds_pass(Scenario::JoiningNode, 4);
 }

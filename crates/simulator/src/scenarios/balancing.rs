@@ -18,6 +18,7 @@ use crate::statistics::get_statistics;
 
 const MACHINE_COUNT: usize = 4;
 const JOINING_NODE: usize = 0;
+const SLOW_NODE: usize = 1;
 
 /// One busy database for each node starts on one node. They must spread, and then stay.
 pub async fn run_busy_databases() -> Result<(), Failure> {
@@ -54,7 +55,6 @@ pub async fn run_dominant_database() -> Result<(), Failure> {
 
 /// A slow store moves no shard. A node that alone is slow gives shards away, and later gets them back.
 pub async fn run_slow_link() -> Result<(), Failure> {
-    const SLOW_NODE: usize = 1;
     run_script(ClusterConfig::new(MACHINE_COUNT, 32, 256), async |cluster| {
         let databases = cluster.list_one_database_per_shard();
         let interval = Duration::from_millis(40);
@@ -75,6 +75,22 @@ pub async fn run_slow_link() -> Result<(), Failure> {
         require(counts[SLOW_NODE] >= 7, || format!("shards after the recovery: {counts:?}"))
     })
     .await
+}
+
+/// A node that has always been slower than its peers has no queue, and must keep its shards.
+pub async fn run_distant_node() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 32, 256);
+    config.workload = config.workload.with_single_request_operations();
+    let cluster = Cluster::new(config);
+    let delay = Effect::Delay(Duration::from_millis(20));
+    let _distance =
+        cluster.intercept_store(Phase::Request, delay, |request| request.machine == SLOW_NODE);
+    cluster.start_machines(MACHINE_COUNT).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    sleep(Duration::from_secs(10)).await;
+    let databases = cluster.list_one_database_per_shard();
+    cluster.require_stable_placement(Write, &databases, Duration::from_millis(40)).await?;
+    cluster.verify().await
 }
 
 /// The load is too low for load moves, so the moves that even out shard counts must spread it.

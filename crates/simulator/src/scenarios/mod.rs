@@ -53,6 +53,8 @@ pub enum Scenario {
     DominantDatabase,
     /// The store is slow for all nodes, and then for one.
     SlowLink,
+    /// One node is farther from the store than the others.
+    DistantNode,
     /// A node joins while most shards are idle.
     JoiningNode,
     /// A node joins a cluster that has no databases.
@@ -97,6 +99,7 @@ impl Scenario {
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,
             Self::SlowLink => balancing::run_slow_link().await,
+            Self::DistantNode => balancing::run_distant_node().await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::EmptyShards => balancing::run_empty_shards().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
