@@ -97,3 +97,14 @@ Mistakes in the rig:
 - A 3 s test of CPU steal did not predict which machines would have a slow link.
 - The 10-node final check had reached 10% of the databases when its 95 s ended. Six nodes needed 40 s for all,
   with less data. The nodes were not restarted at the same moment, so one may have claimed most shards.
+
+## Forty network namespaces
+
+The whole list of faults then ran twice on one machine, with the changes of [Congestion](congestion.md). `docs/fleet.md`
+has the second run. The first had 9,000 commits a second, which saturated the machine, and its load ended before the
+last restarts. Its longest commits were 1.3 s after the kill and the pause, 1.9 s after the cut from the store, and 5.3 s
+after 13 kills. Neither run fenced a healthy node or lost a commit.
+
+The false takeovers of the 1-vCPU machines did not reproduce. In a rolling restart of five nodes on 130 Mbit/s at 3,000
+commits a second, the old build failed 9% of the commits and one drain timed out, but it fenced nobody. The new build
+failed none, with a p99 of 3.9 s. So the longer grace period rests on those machines' logs and on the simulator.
