@@ -111,6 +111,9 @@ The second change at first left the pacer without any signal, and all tests pass
 
 ## Open
 
+- After the review's changes (`3b204a9`), the 200 Mbit/s benchmark had p99 27.6, 4,440 and 24.3 ms, without failures. The bad run
+  left no logs. Check whether its node had more than its share of the load, or whether those changes weakened the weights.
+- One of three loopback runs, on a noisy host, had an import of 1.03 s instead of 0.17 s. Blobs may need a minimum rate.
 - Warming fills the downlink of a joining node with up to 2 MB: on 400 Mbit/s, a third of its log uploads take over 20 ms.
 - A takeover gives a node with a low weight as many shards as any other.
 - A link that is only just too slow keeps a p90 below the threshold for weights, and a p99 of 35 ms.
