@@ -171,8 +171,9 @@ mod tests {
     #[test]
     fn rate_follows_the_capacity_and_rarely_exceeds_it() {
         let mut control = RateControl::default();
-        for capacity in [30e6, 120e6, 50e6] {
-            run_uploads(&mut control, 1000, capacity);
+        // A fourfold increase takes twice `DOUBLING_TIME`, which is about 500 uploads.
+        for (capacity, warm_up_count) in [(30e6, 200), (120e6, 500), (50e6, 200)] {
+            run_uploads(&mut control, warm_up_count, capacity);
             let rates = run_uploads(&mut control, 200, capacity);
             assert!(rates.iter().all(|rate| (0.7..1.02).contains(&(rate / capacity))), "{rates:?}");
             assert!(rates.iter().filter(|rate| **rate > capacity).count() <= 10, "{rates:?}");

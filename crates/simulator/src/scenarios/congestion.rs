@@ -52,15 +52,20 @@ async fn commit_without_heartbeats(
         require_success("a write", [write.await])?;
         sleep(Duration::from_millis(20)).await;
     }
+    require_same_incarnation("the node whose log advanced", owner)
+}
+
+fn require_same_incarnation(description: &str, owner: &Owner) -> Result<(), Failure> {
     require(owner.machine.get_incarnation() == Some(owner.incarnation), || {
-        "the node was fenced while its log advanced".to_owned()
+        format!("{description} was fenced")
     })
 }
 
 /// A node answers its peers late, and then stalls for 1.5 s. It must keep its incarnation.
 pub async fn run_overloaded_node() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
-        let Owner { machine, index, incarnation } = cluster.find_owner(0)?;
+        let owner = cluster.find_owner(0)?;
+        let index = owner.index;
         let delay = Effect::Delay(Duration::from_millis(150));
         let late_replies =
             cluster
@@ -69,14 +74,12 @@ pub async fn run_overloaded_node() -> Result<(), Failure> {
                 .add_rule(Phase::Response, delay, move |call| call.target == index);
         sleep(Duration::from_secs(1)).await;
         drop(late_replies);
-        let process = machine.get_process().ok_or("the node has no process".to_owned())?;
+        let process = owner.machine.get_process().ok_or("the node has no process".to_owned())?;
         process.id.pause_after(0);
         sleep(Duration::from_millis(1500)).await;
         process.id.resume();
         sleep(Duration::from_secs(3)).await;
-        require(machine.get_incarnation() == Some(incarnation), || {
-            "the overloaded node was fenced".to_owned()
-        })
+        require_same_incarnation("the overloaded node", &owner)
     })
     .await
 }
@@ -84,7 +87,8 @@ pub async fn run_overloaded_node() -> Result<(), Failure> {
 /// A node's store requests queue, and then none completes for 1.5 s. It must keep its incarnation.
 pub async fn run_saturated_link() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
-        let Owner { machine, index, incarnation } = cluster.find_owner(0)?;
+        let owner = cluster.find_owner(0)?;
+        let index = owner.index;
         sleep(Duration::from_secs(4)).await;
         for effect in [Effect::Delay(Duration::from_millis(50)), Effect::Hold] {
             let _fault = cluster
@@ -92,9 +96,7 @@ pub async fn run_saturated_link() -> Result<(), Failure> {
             sleep(Duration::from_millis(1500)).await;
         }
         sleep(Duration::from_secs(3)).await;
-        require(machine.get_incarnation() == Some(incarnation), || {
-            "the node on the saturated link was fenced".to_owned()
-        })
+        require_same_incarnation("the node on the saturated link", &owner)
     })
     .await
 }
