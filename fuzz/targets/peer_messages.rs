@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/peer/src/frame.rs"]
+#[path = "../../crates/coordination/peer/src/frame.rs"]
 mod frame;
 
 use std::sync::{Arc, Mutex};
