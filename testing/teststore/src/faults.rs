@@ -9,6 +9,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::counters::RequestKind;
 use crate::key_class::{KeyClass, strip_bucket};
+use crate::link::{Direction, LinkQueue};
+use crate::rate_limit::RateLimiter;
 
 const MAX_FAULT_COUNT: usize = 1_000;
 const MAX_DELAY_MS: u64 = 86_400_000;
@@ -39,6 +41,15 @@ pub enum FaultEffect {
     Delay { delay_ms: u64 },
     /// Limits the total bandwidth of all matching requests.
     Throttle { bytes_per_second: u64 },
+    /// Passes the requests of `caller` through a link with this rate in each direction, as their
+    /// bytes arrive. It takes no other filter.
+    Link { bytes_per_second: u64 },
+    /// Answers 503 to the requests above this rate. Each key of a bulk deletion is a request.
+    RateLimit { requests_per_second: u32 },
+    /// Like `RateLimit`, for each key by itself.
+    KeyRateLimit { requests_per_second: u32 },
+    /// Reports an error for this share of a bulk deletion's keys, and deletes the others.
+    FailKeys { percent: u32 },
     /// Suspends the request until the fault is removed, then applies it, even if the caller has
     /// disconnected.
     Hold,
@@ -123,6 +134,18 @@ impl Fault {
             FaultEffect::Throttle { bytes_per_second } => {
                 ensure!(bytes_per_second > 0, "bytes_per_second must be positive");
             }
+            FaultEffect::Link { bytes_per_second } => {
+                ensure!(bytes_per_second > 0, "bytes_per_second must be positive");
+                let link = Self { caller: self.caller.clone(), ..Self::new(self.effect) };
+                ensure!(*self == link, "a link takes no filter other than caller");
+            }
+            FaultEffect::RateLimit { requests_per_second }
+            | FaultEffect::KeyRateLimit { requests_per_second } => {
+                ensure!(requests_per_second > 0, "requests_per_second must be positive");
+            }
+            FaultEffect::FailKeys { percent } => {
+                ensure!(percent <= 100, "percent {percent} exceeds 100");
+            }
             FaultEffect::ShuffleListing { page_size } => {
                 ensure!(page_size > 0, "page_size must be positive");
             }
@@ -135,6 +158,7 @@ impl Fault {
         let is_applicable = match self.effect {
             FaultEffect::Conflict | FaultEffect::IgnoreConditions => request.is_conditional_put,
             FaultEffect::ShuffleListing { .. } => request.kind == RequestKind::List,
+            FaultEffect::FailKeys { .. } => request.kind == RequestKind::Delete,
             _ => true,
         };
         is_applicable
@@ -176,7 +200,27 @@ struct InstalledFault {
     trigger_count: u64,
     /// For `Throttle`: the end of the last reserved transfer.
     busy_until: Instant,
+    /// For `Link`, by `Direction`.
+    link_queues: [LinkQueue; 2],
+    rate_limiter: RateLimiter,
+    installation_time: Instant,
     removal: DropGuard,
+}
+
+impl InstalledFault {
+    /// Charges `request` to the fault's rate limit, if it has one.
+    fn is_within_rate_limit(&mut self, request: &RequestSummary) -> bool {
+        let paths = request.paths;
+        match self.fault.effect {
+            FaultEffect::RateLimit { requests_per_second } => {
+                self.rate_limiter.try_acquire("", paths.len(), requests_per_second)
+            }
+            FaultEffect::KeyRateLimit { requests_per_second } => {
+                paths.iter().all(|path| self.rate_limiter.try_acquire(path, 1, requests_per_second))
+            }
+            _ => false,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -199,6 +243,9 @@ impl FaultTable {
             match_count: 0,
             trigger_count: 0,
             busy_until: Instant::now(),
+            link_queues: Default::default(),
+            rate_limiter: RateLimiter::default(),
+            installation_time: Instant::now(),
             removal: CancellationToken::new().drop_guard(),
         });
         Ok(())
@@ -222,10 +269,11 @@ impl FaultTable {
     pub fn trigger_faults(&self, request: &RequestSummary) -> Vec<TriggeredFault> {
         let mut triggered = Vec::new();
         for installed in self.faults.lock().iter_mut() {
-            let fault = &installed.fault;
-            if !fault.matches_request(request) {
+            if !installed.fault.matches_request(request) || installed.is_within_rate_limit(request)
+            {
                 continue;
             }
+            let fault = &installed.fault;
             installed.match_count += 1;
             if installed.match_count > fault.skip_count
                 && fault.max_count.is_none_or(|max_count| installed.trigger_count < max_count)
@@ -237,6 +285,24 @@ impl FaultTable {
             }
         }
         triggered
+    }
+
+    /// Queues bytes on the link of `caller`, if it has one, and returns the time until they have passed.
+    pub fn enqueue_on_link(
+        &self,
+        caller: &str,
+        direction: Direction,
+        byte_count: usize,
+    ) -> Option<Duration> {
+        self.faults.lock().iter_mut().find_map(|installed| {
+            let FaultEffect::Link { bytes_per_second } = installed.fault.effect else {
+                return None;
+            };
+            installed.fault.caller.as_deref().is_none_or(|name| name == caller).then(|| {
+                let now = installed.installation_time.elapsed();
+                installed.link_queues[direction as usize].enqueue(now, byte_count, bytes_per_second)
+            })
+        })
     }
 
     /// Queues a transfer of `duration` on the throttle `id`, and returns the time of its end.

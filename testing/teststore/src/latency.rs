@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const STALL_DURATION: Duration = Duration::from_millis(300);
+const SLOW_PUT_DELAY: Duration = Duration::from_millis(30);
 const CORRELATED_STALL_PERIOD_MS: u64 = 10_000;
 /// 100 MB/s.
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 10;
@@ -24,6 +25,8 @@ pub enum LatencyProfile {
     CorrelatedStalls,
     /// Uniform in 40-60 ms
     Slow,
+    /// Standard, and a PUT takes 30 ms longer
+    SlowWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,9 +57,9 @@ impl Latency {
     pub fn sample_duration(&self, rng: &mut impl Rng, unix_time: Duration) -> Duration {
         let seconds: f64 = match self.profile {
             LatencyProfile::None => 0.0,
-            LatencyProfile::Standard | LatencyProfile::CorrelatedStalls => {
-                rng.random_range(0.005..0.010)
-            }
+            LatencyProfile::Standard
+            | LatencyProfile::CorrelatedStalls
+            | LatencyProfile::SlowWrites => rng.random_range(0.005..0.010),
             LatencyProfile::LongTailed => (0.005 * rng.random::<f64>().powf(-0.4)).min(2.0),
             LatencyProfile::Slow => rng.random_range(0.040..0.060),
         };
@@ -68,6 +71,11 @@ impl Latency {
             duration += STALL_DURATION;
         }
         duration
+    }
+
+    /// Returns how much longer than other requests a PUT takes.
+    pub fn get_put_delay(&self) -> Duration {
+        if self.profile == LatencyProfile::SlowWrites { SLOW_PUT_DELAY } else { Duration::ZERO }
     }
 
     pub fn get_transfer_time(&self, byte_count: usize) -> Duration {

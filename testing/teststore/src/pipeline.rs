@@ -6,10 +6,11 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::cluster::Cluster;
-use crate::counters::{RequestRecorder, RequestTotals};
+use crate::counters::{RequestKind, RequestRecorder, RequestTotals};
 use crate::faults::{FaultEffect, FaultTable, RequestSummary, TriggeredFault};
 use crate::key_class::KeyClass;
 use crate::latency::{Latency, get_unix_time};
+use crate::link::{Direction, HEADER_BYTES, split_into_windows};
 use crate::object_map::Condition;
 use crate::s3::{Action, MultipartUploads, Response, S3Error, S3Request, apply_action};
 use crate::timer::{sleep_until, sleep_until_approximately};
@@ -66,7 +67,8 @@ impl Pipeline {
         let started_at = arrived_at + self.wait_for_faults(&faults, upload_size).await;
         let latency = *self.latency.lock();
         let duration = latency.sample_duration(&mut rand::rng(), get_unix_time())
-            + latency.get_transfer_time(upload_size);
+            + latency.get_transfer_time(upload_size)
+            + if kind == RequestKind::Put { latency.get_put_delay() } else { Duration::ZERO };
 
         // If several faults determine the outcome, the first one that was installed applies.
         let failure = faults.iter().find_map(|fault| Failure::from_effect(fault.effect));
@@ -95,12 +97,31 @@ impl Pipeline {
         for fault in &faults {
             self.throttle_transfer(fault, download_size).await;
         }
+        self.transfer_on_link(&caller, Direction::Download, HEADER_BYTES + download_size).await;
         let result = match failure {
             Some(Failure::LostResponse) => return,
             Some(_) => Err(create_injected_error()),
             None => result,
         };
         let _ = responder.send(result.unwrap_or_else(|error| error.to_response()));
+    }
+
+    /// Waits until the bytes have passed the caller's link, if it has one, and returns the time spent.
+    pub async fn transfer_on_link(
+        &self,
+        caller: &str,
+        direction: Direction,
+        byte_count: usize,
+    ) -> Duration {
+        let mut total_delay = Duration::ZERO;
+        for byte_count in split_into_windows(byte_count) {
+            let Some(delay) = self.faults.enqueue_on_link(caller, direction, byte_count) else {
+                break;
+            };
+            sleep_until(Instant::now() + delay).await;
+            total_delay += delay;
+        }
+        total_delay
     }
 
     fn get_forwarding_allowance(&self, action: &Action) -> Duration {
@@ -154,7 +175,9 @@ impl Failure {
             }
             FaultEffect::Conflict => (S3Error::Conflict, None),
             FaultEffect::InternalError => (create_injected_error(), None),
-            FaultEffect::SlowDown => (S3Error::SlowDown, None),
+            FaultEffect::SlowDown
+            | FaultEffect::RateLimit { .. }
+            | FaultEffect::KeyRateLimit { .. } => (S3Error::SlowDown, None),
             _ => return None,
         };
         Some(Self::BeforeApplying { error, apply_delay })
@@ -165,6 +188,9 @@ fn modify_action(action: &mut Action, effect: FaultEffect) {
     match (action, effect) {
         (Action::Put { condition, .. }, FaultEffect::IgnoreConditions) => {
             *condition = Condition::None
+        }
+        (Action::BulkDelete { failure_percent, .. }, FaultEffect::FailKeys { percent }) => {
+            *failure_percent = percent
         }
         (Action::List(request), FaultEffect::ShuffleListing { page_size }) => {
             request.is_shuffled = true;

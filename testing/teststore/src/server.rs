@@ -25,6 +25,7 @@ use crate::control::{
     CONTROL_ROUTE, ControlClient, RELAY_ROUTE, handle_command, handle_relayed_command,
 };
 use crate::latency::Latency;
+use crate::link::{Direction, HEADER_BYTES};
 use crate::pipeline::{Pipeline, Responder};
 use crate::s3::{MAX_OBJECT_SIZE, Response, S3Error, S3Request};
 use crate::storage::Storage;
@@ -175,8 +176,9 @@ async fn handle_request(
     responder: Responder,
 ) {
     let (head, body) = request.into_parts();
-    let body = match read_body(body).await {
-        Ok(body) => body,
+    let (body, link_delay) = match read_body(&pipeline, S3Request::parse_caller(&head), body).await
+    {
+        Ok(result) => result,
         Err(error) => return drop(responder.send(error.to_response())),
     };
     let result = match head.uri.path() {
@@ -185,7 +187,9 @@ async fn handle_request(
         MEMBER_ROUTE => pipeline.cluster.handle_member_request(&body).await,
         _ => {
             return match S3Request::parse(&head, body) {
-                Ok(request) => pipeline.process_request(request, arrived_at, responder).await,
+                Ok(request) => {
+                    pipeline.process_request(request, arrived_at + link_delay, responder).await
+                }
                 Err(error) => drop(responder.send(error.to_response())),
             };
         }
@@ -195,8 +199,16 @@ async fn handle_request(
 }
 
 /// Copies the body into an exact allocation, because a slice of hyper's read buffer would keep the
-/// whole buffer allocated for the lifetime of the object.
-async fn read_body(mut body: Incoming) -> Result<Bytes, S3Error> {
+/// whole buffer allocated for the lifetime of the object. Also returns the time spent on the
+/// caller's link.
+async fn read_body(
+    pipeline: &Pipeline,
+    caller: &str,
+    mut body: Incoming,
+) -> Result<(Bytes, Duration), S3Error> {
+    let mut link_delay = Duration::ZERO;
+    // The headers share a window with the first frame.
+    let mut header_bytes = HEADER_BYTES;
     let declared_size = body.size_hint().lower();
     if declared_size > MAX_OBJECT_SIZE as u64 {
         return Err(S3Error::EntityTooLarge);
@@ -210,8 +222,11 @@ async fn read_body(mut body: Incoming) -> Result<Bytes, S3Error> {
             return Err(S3Error::EntityTooLarge);
         }
         content.extend_from_slice(&data);
+        let byte_count = std::mem::take(&mut header_bytes) + data.len();
+        link_delay += pipeline.transfer_on_link(caller, Direction::Upload, byte_count).await;
     }
-    Ok(content.into())
+    link_delay += pipeline.transfer_on_link(caller, Direction::Upload, header_bytes).await;
+    Ok((content.into(), link_delay))
 }
 
 fn encode_command_error(error: anyhow::Error) -> Response {

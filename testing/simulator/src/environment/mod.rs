@@ -2,6 +2,7 @@
 
 mod disk;
 mod interception;
+mod link;
 mod network;
 mod platform;
 mod store;
@@ -9,6 +10,7 @@ mod store_request;
 
 pub use disk::Disk;
 pub use interception::{Effect, Interception, Phase};
+pub use link::Link;
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform};
 pub use store::{Store, StoreProfile};

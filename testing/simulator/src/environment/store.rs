@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use bytes::Bytes;
 use flotilla_store::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
+use flotilla_teststore::link::Direction;
 use flotilla_teststore::object_map::{
     ByteRange, Condition, ListQuery, Metadata, Object, ObjectMap,
 };
@@ -14,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::interception::{Interceptor, Phase};
-use super::{Method, StoreRequest};
+use super::{Link, Method, StoreRequest};
 use crate::executor::{self, ProcessId, random, sleep};
 use crate::statistics::count_event;
 
@@ -27,6 +29,8 @@ const LATE_LANDING_RANGE_MS: Range<u64> = 4..32_768;
 #[derive(Clone, Debug)]
 pub struct StoreProfile {
     pub latency: Range<Duration>,
+    /// How much longer than other requests a PUT takes.
+    pub put_delay: Duration,
     pub stall_probability: f64,
     /// The request fails without effect: status 503, or 409 for a conditional write.
     pub refusal_probability: f64,
@@ -40,6 +44,7 @@ impl Default for StoreProfile {
     fn default() -> Self {
         Self {
             latency: Duration::from_millis(5)..Duration::from_millis(10),
+            put_delay: Duration::ZERO,
             stall_probability: 0.001,
             refusal_probability: 0.0,
             lost_response_probability: 0.0,
@@ -53,12 +58,17 @@ pub struct Store {
     pub profile: Mutex<StoreProfile>,
     pub interceptor: Interceptor<StoreRequest>,
     objects: Mutex<ObjectMap>,
+    links: Mutex<BTreeMap<usize, Arc<Link>>>,
 }
 
 impl Store {
     pub fn connect(self: &Arc<Self>, machine: usize, process: ProcessId) -> StoreBackends {
         let client = Arc::new(Client { store: self.clone(), machine, process });
         StoreBackends { log: client.clone(), background: client }
+    }
+
+    pub fn get_link(&self, machine: usize) -> Arc<Link> {
+        self.links.lock().entry(machine).or_default().clone()
     }
 
     /// Reads an object at once, for checks and scripts.
@@ -141,10 +151,26 @@ impl Client {
         StoreRequest { machine: self.machine, method, key: key.to_owned(), body }
     }
 
+    async fn send_put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacing_duration: Duration,
+    ) -> Result<ObjectVersion, StoreError> {
+        let request = self.describe_request(Method::Put, key, bytes.clone());
+        let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
+        let refusal = if is_conflict { StoreError::Rejected } else { create_error("status 503") };
+        let (store, key) = (self.store.clone(), key.to_owned());
+        let effect = async move { store.put_object(&key, bytes, condition) };
+        self.send_request(request, pacing_duration, refusal, effect).await
+    }
+
     /// Sends `request`, whose `effect` happens in a task that outlives the caller and its process.
-    async fn send_request<T: Send + 'static>(
+    async fn send_request<T: ResponseBody + Send + 'static>(
         &self,
         request: StoreRequest,
+        pacing_duration: Duration,
         refusal: StoreError,
         effect: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
@@ -153,13 +179,35 @@ impl Client {
         }
         count_event(&format!("store.{}.{}", request.method, request.get_directory()));
         executor::record_event(&request);
-        let (sender, receiver) = oneshot::channel();
-        let exchange = Exchange { store: self.store.clone(), process: self.process, request };
-        executor::spawn(exchange.run(refusal, effect, sender));
-        match executor::run_with_timeout(CLIENT_TIMEOUT, receiver).await {
-            Some(response) => response.unwrap_or_else(|_| Err(create_error("connection reset"))),
-            None => Err(create_error("timed out")),
-        }
+        let link = self.store.get_link(self.machine);
+        // The transfers are in the caller's task, because a cancelled request stops using the link.
+        let round_trip = async {
+            link.transfer(Direction::Upload, request.body.len(), pacing_duration).await;
+            let (sender, receiver) = oneshot::channel();
+            let exchange = Exchange { store: self.store.clone(), process: self.process, request };
+            executor::spawn(exchange.run(refusal, effect, sender));
+            let response = receiver.await.map_err(|_| create_error("connection reset"))?;
+            let body_bytes = response.as_ref().map_or(0, T::get_size);
+            link.transfer(Direction::Download, body_bytes, Duration::ZERO).await;
+            response
+        };
+        let response = executor::run_with_timeout(CLIENT_TIMEOUT, round_trip).await;
+        response.unwrap_or_else(|| Err(create_error("timed out")))
+    }
+}
+
+trait ResponseBody {
+    fn get_size(&self) -> usize {
+        0
+    }
+}
+
+impl ResponseBody for () {}
+impl ResponseBody for ObjectVersion {}
+impl ResponseBody for Vec<ObjectEntry> {}
+impl ResponseBody for StoredObject {
+    fn get_size(&self) -> usize {
+        self.bytes.len()
     }
 }
 
@@ -182,6 +230,9 @@ impl Exchange {
         let profile = store.profile.lock().clone();
         let mut latency = random::generate_duration(profile.latency)
             + TRANSFER_TIME_PER_BYTE * request.body.len() as u32;
+        if request.method == Method::Put {
+            latency += profile.put_delay;
+        }
         if draw_fault("fault.store_stall", profile.stall_probability) {
             latency += STALL_DURATION;
         }
@@ -232,26 +283,30 @@ impl StoreBackend for Client {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError> {
-        let request = self.describe_request(Method::Put, key, bytes.clone());
-        let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
-        let refusal = if is_conflict { StoreError::Rejected } else { create_error("status 503") };
-        let (store, key) = (self.store.clone(), key.to_owned());
-        let effect = async move { store.put_object(&key, bytes, condition) };
-        self.send_request(request, refusal, effect).await
+        self.send_put(key, bytes, condition, Duration::ZERO).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        duration: Duration,
+    ) -> Result<ObjectVersion, StoreError> {
+        self.send_put(key, bytes, PutCondition::None, duration).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
         let request = self.describe_request(Method::Get, key, Bytes::new());
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.get_range(&key, range) };
-        self.send_request(request, create_error("status 503"), effect).await
+        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
         let request = self.describe_request(Method::List, prefix, Bytes::new());
         let (store, prefix) = (self.store.clone(), prefix.to_owned());
         let effect = async move { Ok(store.list_in_pages(&prefix).await) };
-        self.send_request(request, create_error("status 503"), effect).await
+        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
@@ -269,6 +324,6 @@ impl StoreBackend for Client {
             keys.iter().for_each(|key| drop(store.objects.lock().delete(key)));
             if is_partial { Err(create_error("some keys were not deleted")) } else { Ok(()) }
         };
-        self.send_request(request, create_error("status 503"), effect).await
+        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
     }
 }

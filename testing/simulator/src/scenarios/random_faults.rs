@@ -104,6 +104,7 @@ fn draw_background_faults(cluster: &Cluster) {
         refusal_probability: draw_probability(),
         lost_response_probability: draw_probability(),
         late_landing_probability: draw_probability(),
+        put_delay: Duration::from_millis(choose_item(&[0, 0, 0, 30])),
     };
     let network_profile = NetworkProfile {
         delay_probability: draw_probability(),

@@ -36,8 +36,10 @@ pub(crate) async fn apply_action(
             cluster.delete(vec![path]).await?;
             response::encode_no_content()
         }
-        Action::BulkDelete { paths } => {
-            let response = response::encode_bulk_delete(&paths);
+        Action::BulkDelete { paths, failure_percent } => {
+            let (failed_paths, paths): (Vec<_>, Vec<_>) =
+                paths.into_iter().partition(|_| rand::random_ratio(failure_percent, 100));
+            let response = response::encode_bulk_delete(&paths, &failed_paths);
             cluster.delete(paths).await?;
             response
         }

@@ -31,7 +31,7 @@ pub(crate) enum Action {
     Put { path: String, content: Bytes, condition: Condition },
     Get { path: String, range: Option<ByteRange>, condition: Condition, is_head: bool },
     Delete { path: String },
-    BulkDelete { paths: Vec<String> },
+    BulkDelete { paths: Vec<String>, failure_percent: u32 },
     List(PageRequest),
     CreateUpload { path: String },
     UploadPart { path: String, upload_id: u64, part_number: u16, content: Bytes },
@@ -57,7 +57,7 @@ impl Action {
     /// Returns at least one path. For a listing it is the prefix.
     pub fn get_paths(&self) -> &[String] {
         match self {
-            Self::BulkDelete { paths } => paths,
+            Self::BulkDelete { paths, .. } => paths,
             Self::List(PageRequest { query: ListQuery { prefix: path, .. }, .. })
             | Self::Put { path, .. }
             | Self::Get { path, .. }
@@ -79,10 +79,15 @@ impl Action {
 
 impl S3Request {
     pub fn parse(head: &Parts, body: Bytes) -> Result<Self, S3Error> {
-        let caller = get_header(&head.headers, header::AUTHORIZATION)?
+        Ok(Self { caller: Self::parse_caller(head).to_owned(), action: parse_action(head, body)? })
+    }
+
+    /// Returns the access key id.
+    pub fn parse_caller(head: &Parts) -> &str {
+        let authorization = get_header(&head.headers, header::AUTHORIZATION).ok().flatten();
+        authorization
             .and_then(|value| value.split_once("Credential=")?.1.split('/').next())
-            .unwrap_or("anonymous");
-        Ok(Self { caller: caller.to_owned(), action: parse_action(head, body)? })
+            .unwrap_or("anonymous")
     }
 }
 
@@ -144,7 +149,7 @@ fn parse_bucket_action(
             let DeleteBody { objects } = parse_xml(body)?;
             check_length("key list", objects.len(), MAX_BULK_DELETE_KEY_COUNT)?;
             let paths = objects.iter().map(|entry| join_path(bucket, &entry.key));
-            Ok(Action::BulkDelete { paths: paths.collect::<Result<_, _>>()? })
+            Ok(Action::BulkDelete { paths: paths.collect::<Result<_, _>>()?, failure_percent: 0 })
         }
         _ => Err(S3Error::NotImplemented(format!("{} {}", head.method, head.uri))),
     }

@@ -95,10 +95,13 @@ pub(super) fn encode_no_content() -> Response {
     response
 }
 
-pub(super) fn encode_bulk_delete(paths: &[String]) -> Response {
-    let entries =
-        paths.iter().map(|path| encode_element("Deleted", &encode_text("Key", strip_bucket(path))));
-    encode_xml("DeleteResult", &entries.collect::<String>())
+pub(super) fn encode_bulk_delete(deleted_paths: &[String], failed_paths: &[String]) -> Response {
+    let encode_key = |path: &String| encode_text("Key", strip_bucket(path));
+    let cause = encode_text("Code", "InternalError") + &encode_text("Message", "injected fault");
+    let deletions = deleted_paths.iter().map(|path| encode_element("Deleted", &encode_key(path)));
+    let errors =
+        failed_paths.iter().map(|path| encode_element("Error", &(encode_key(path) + &cause)));
+    encode_xml("DeleteResult", &deletions.chain(errors).collect::<String>())
 }
 
 pub(super) fn encode_list(page: &Page) -> Response {

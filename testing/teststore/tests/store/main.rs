@@ -4,5 +4,6 @@ mod distributed;
 mod durability;
 mod faults;
 mod latency;
+mod limits;
 mod protocol;
 mod support;
