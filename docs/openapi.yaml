@@ -164,7 +164,7 @@ paths:
       summary: Get this node's view of the cluster
       responses:
         "200":
-          description: The members and their shard counts
+          description: The members
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: *error
   /v1/drain:
@@ -343,8 +343,15 @@ components:
           type: array
           items:
             type: object
-            required: [incarnation, peer_address, shard_count]
+            required:
+              [incarnation, peer_address, url, version, health, shard_count, requests_per_second]
             properties:
               incarnation: { type: string }
               peer_address: { type: string }
+              url: { type: [string, "null"], description: The URL of its client port }
+              version: { type: [string, "null"] }
+              health:
+                enum: [ready, not_ready, unreachable]
+                description: What its /health says, unless it does not reply within 1 s
               shard_count: { type: integer }
+              requests_per_second: { type: integer, description: Those that it executes as owner }

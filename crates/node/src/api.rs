@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use flotilla_format::{DatabaseId, DatabaseName, IncarnationId};
+use flotilla_format::{DatabaseId, DatabaseName};
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
@@ -132,19 +132,4 @@ impl NodeError {
     pub fn new(status: u16, code: &str, message: impl Into<String>) -> Self {
         Self { status, code: code.to_owned(), message: message.into() }
     }
-}
-
-/// One node's view of the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClusterStatus {
-    pub incarnation: IncarnationId,
-    pub shard_count: u32,
-    pub members: Vec<MemberStatus>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MemberStatus {
-    pub incarnation: IncarnationId,
-    pub peer_address: String,
-    pub shard_count: u32,
 }

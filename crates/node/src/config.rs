@@ -7,6 +7,8 @@ use flotilla_engine::EngineConfig;
 pub struct NodeConfig {
     /// The address at which peers reach this node, which is also its stable name.
     pub peer_address: String,
+    /// The URL at which clients and load balancers reach this node, without a final slash.
+    pub client_url: String,
     /// The mean time between log uploads under load, unless batches are full.
     pub batch_interval: Duration,
     /// How many later batches repeat a record before it is overdue. 0 halves the log's bytes, and lets a
@@ -34,6 +36,7 @@ impl NodeConfig {
     pub fn new(peer_address: String) -> Self {
         Self {
             peer_address,
+            client_url: String::new(),
             batch_interval: Duration::from_millis(3),
             eager_repeat_count: 1,
             read_lease: Duration::ZERO,

@@ -11,9 +11,11 @@ mod node;
 mod ownership;
 mod protocol;
 mod routing;
+mod status;
 
 pub use api::*;
 pub use bootstrap::{StartError, open_cluster};
 pub use config::NodeConfig;
 pub use listing::{DatabasePage, ListQuery};
 pub use node::{Node, NodeServices};
+pub use status::{ClusterStatus, MemberHealth, MemberStatus};

@@ -1,7 +1,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use flotilla_cluster::{Cluster, ClusterServices};
+use flotilla_cluster::{Cluster, ClusterServices, MemberProfile};
 use flotilla_engine::Engine;
 use flotilla_format::{ClusterRecord, IncarnationId};
 use flotilla_log::{Log, LogConfig};
@@ -12,10 +12,10 @@ use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{Store, StoreBackends};
 use parking_lot::Mutex;
 
+use crate::NodeConfig;
 use crate::execution::{Duplicates, Transfers};
 use crate::ownership::Ownership;
 use crate::routing::OpenRequests;
-use crate::{ClusterStatus, MemberStatus, NodeConfig};
 
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -76,6 +76,10 @@ impl Node {
         let sealing_store = bulk_store.create_client_on(services.runtime);
         let context = ShardContext::new(log.clone(), page_store, bulk_store, shard_config);
         let cluster_services = ClusterServices {
+            profile: MemberProfile {
+                client_url: config.client_url.clone().into(),
+                version: env!("CARGO_PKG_VERSION").to_owned(),
+            },
             log,
             transport: services.transport,
             control_store: log_store,
@@ -109,17 +113,6 @@ impl Node {
 
     pub(crate) fn get_arc(&self) -> Arc<Self> {
         self.this.upgrade().expect("a node exists only inside an Arc")
-    }
-
-    pub fn get_status(&self) -> ClusterStatus {
-        let view = self.cluster.get_view();
-        let members = view.get_members().map(|member| MemberStatus {
-            incarnation: member.incarnation,
-            peer_address: member.address.clone(),
-            shard_count: view.get_shard_count(member.incarnation),
-        });
-        let members = members.collect();
-        ClusterStatus { incarnation: self.incarnation, shard_count: self.shard_count, members }
     }
 
     /// Returns whether the node has joined, is not draining, and reaches the store and its peers.

@@ -25,6 +25,8 @@ pub(crate) enum PeerRequest {
     Abandon(ShardId, u64),
     /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
     WarmCache(ShardId),
+    /// The reply is `Node::is_ready`.
+    CheckReadiness,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +106,7 @@ async fn dispatch_request(
             node.warm_cache(shard, body).await;
             encode_reply(&(), Bytes::new())
         }
+        PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
         PeerRequest::OfferShards(offer) => encode_reply(&node.accept_offer(&offer), Bytes::new()),
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())

@@ -1,7 +1,7 @@
 //! The response bodies of the admin API, in which a database is called a namespace, as in sqld.
 
 use flotilla_format::DatabaseName;
-use flotilla_node::{ClusterStatus, DatabaseInfo, DatabasePage};
+use flotilla_node::{ClusterStatus, DatabaseInfo, DatabasePage, MemberHealth};
 use serde::{Deserialize, Serialize};
 
 #[derive(Deserialize, Serialize)]
@@ -63,15 +63,24 @@ pub struct Status {
 pub struct Member {
     pub incarnation: String,
     pub peer_address: String,
+    pub url: Option<String>,
+    pub version: Option<String>,
+    pub health: MemberHealth,
     pub shard_count: u32,
+    pub requests_per_second: u32,
 }
 
-impl From<ClusterStatus> for Status {
-    fn from(status: ClusterStatus) -> Self {
-        let members = status.members.into_iter().map(|member| Member {
+impl Status {
+    /// `health` has the order of `status.members`.
+    pub(crate) fn new(status: ClusterStatus, health: Vec<MemberHealth>) -> Self {
+        let members = status.members.into_iter().zip(health).map(|(member, health)| Member {
             incarnation: member.incarnation.to_string(),
             peer_address: member.peer_address,
+            url: member.client_url,
+            version: member.version,
+            health,
             shard_count: member.shard_count,
+            requests_per_second: member.requests_per_second,
         });
         Self {
             incarnation: status.incarnation.to_string(),

@@ -13,9 +13,10 @@ use tokio::sync::Notify;
 
 use crate::heartbeat::StoreHealth;
 use crate::membership::{PendingAnnouncement, Phase};
-use crate::{Member, Route, View};
+use crate::{Member, MemberProfile, Route, View};
 
 pub struct ClusterServices {
+    pub profile: MemberProfile,
     pub log: Arc<Log>,
     pub transport: Arc<dyn Transport>,
     /// On `Pool::Log`, for heartbeats and for watching other members.
@@ -51,8 +52,10 @@ impl Cluster {
         let now = runtime.get_monotonic_time();
         let mut view = View::new(shard_count, now);
         let own = view.add_member(services.log.get_incarnation(), address);
+        let own = own.expect("an empty view has no sealed incarnation");
+        own.profile.get_or_init(|| services.profile.clone());
         let cluster = Arc::new(Self {
-            own: own.expect("an empty view has no sealed incarnation"),
+            own,
             runtime: runtime.clone(),
             services,
             view: RwLock::new(view),

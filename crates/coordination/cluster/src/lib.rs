@@ -15,4 +15,4 @@ mod view;
 
 pub use cluster::{Cluster, ClusterServices};
 pub use protocol::{CallError, Received, encode_reply};
-pub use view::{Member, Route, View};
+pub use view::{Member, MemberProfile, Route, View};

@@ -154,7 +154,8 @@ impl Cluster {
     }
 
     fn create_announcement(&self, shards: Vec<(ShardId, Epoch)>) -> Announcement {
-        Announcement { address: self.own.address.clone(), state: *self.own.state.lock(), shards }
+        let (address, profile) = (self.own.address.clone(), self.services.profile.clone());
+        Announcement { address, profile, state: *self.own.state.lock(), shards }
     }
 
     pub(crate) fn create_full_announcement(&self) -> Announcement {
@@ -167,6 +168,7 @@ impl Cluster {
         let mut view = self.view.write();
         let mut is_new = false;
         if let Some(member) = view.add_member(sender, &announcement.address) {
+            member.profile.get_or_init(|| announcement.profile);
             let mut state = member.state.lock();
             if announcement.state.counter > state.counter {
                 is_new = announcement.state.is_accepting != state.is_accepting;

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::view::MemberState;
-use crate::{Cluster, Member};
+use crate::{Cluster, Member, MemberProfile};
 
 #[derive(Serialize, Deserialize)]
 struct RequestHeader<T> {
@@ -47,6 +47,7 @@ pub(crate) enum ControlRequest {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Announcement {
     pub address: String,
+    pub profile: MemberProfile,
     pub state: MemberState,
     /// All of the member's shards, or those that it has just claimed.
     pub shards: Vec<(ShardId, Epoch)>,

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::{Epoch, IncarnationId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,14 @@ pub(crate) struct MemberState {
     pub weight_reduction_count: u8,
 }
 
+/// What a member says of itself, and never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberProfile {
+    /// `Bytes`, so that each response can name it without a copy.
+    pub client_url: Bytes,
+    pub version: String,
+}
+
 #[derive(Default)]
 pub(crate) struct ContactTimes {
     pub last_request: Duration,
@@ -52,6 +61,7 @@ pub(crate) struct ContactTimes {
 pub struct Member {
     pub incarnation: IncarnationId,
     pub address: String,
+    pub(crate) profile: OnceLock<MemberProfile>,
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
     pub(crate) link: Mutex<Link>,
@@ -59,6 +69,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// Returns `None` until the member's first announcement has arrived.
+    pub fn get_profile(&self) -> Option<&MemberProfile> {
+        self.profile.get()
+    }
+
     /// Returns whether the member takes shards: it has joined, and is not draining.
     pub fn is_accepting(&self) -> bool {
         self.state.lock().is_accepting
@@ -191,6 +206,7 @@ impl View {
         let create_member = || Member {
             incarnation,
             address: address.to_owned(),
+            profile: OnceLock::new(),
             state: Mutex::default(),
             contact_times: Mutex::default(),
             link: Mutex::default(),

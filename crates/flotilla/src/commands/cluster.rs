@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use flotilla_node::MemberHealth;
 use flotilla_server::responses::Status;
 use serde_json::{Value, json};
 
@@ -27,16 +28,30 @@ pub async fn print_status(api: &ApiArguments) -> Result<()> {
 }
 
 fn format_status(status: &Status) -> String {
-    let header = ["PEER ADDRESS", "INCARNATION", "SHARDS", ""].map(String::from);
+    let header =
+        ["PEER ADDRESS", "URL", "INCARNATION", "VERSION", "HEALTH", "SHARDS", "REQUESTS/S", ""];
     let rows = status.members.iter().map(|member| {
-        let note = if member.incarnation == status.incarnation { "(this node)" } else { "" };
-        let shard_count = member.shard_count.to_string();
-        [&member.peer_address, &member.incarnation, &shard_count, note].map(String::from)
+        let health = match member.health {
+            MemberHealth::Ready => "ready",
+            MemberHealth::NotReady => "not ready",
+            MemberHealth::Unreachable => "unreachable",
+        };
+        [
+            member.peer_address.as_str(),
+            member.url.as_deref().unwrap_or("-"),
+            &member.incarnation,
+            member.version.as_deref().unwrap_or("-"),
+            health,
+            &member.shard_count.to_string(),
+            &member.requests_per_second.to_string(),
+            if member.incarnation == status.incarnation { "(this node)" } else { "" },
+        ]
+        .map(String::from)
     });
     let owned_count: u32 = status.members.iter().map(|member| member.shard_count).sum();
     format!(
         "{}\n\nNodes: {}. Shards with an owner: {owned_count} of {}.",
-        format_columns(std::iter::once(header).chain(rows)),
+        format_columns(std::iter::once(header.map(String::from)).chain(rows)),
         status.members.len(),
         status.shard_count
     )

@@ -2,11 +2,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use flotilla_format::DEFAULT_SHARD_COUNT;
 use flotilla_node::NodeConfig;
 use humantime::Duration as DurationText;
+use reqwest::Url;
 
 use super::logging::LogArguments;
 
@@ -35,6 +36,11 @@ pub struct NodeArguments {
     /// Address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_host_and_port)]
     pub advertise: Option<String>,
+
+    /// URL at which clients reach this node, for the header Flotilla-Owner [default: --listen, with
+    /// the host of --advertise if it listens on all addresses]
+    #[arg(long, value_name = "URL", value_parser = parse_origin)]
+    pub advertise_url: Option<String>,
 
     /// Directory for the disk cache, which holds nothing durable
     #[arg(long, value_name = "DIR")]
@@ -149,13 +155,14 @@ pub struct TuningArguments {
 }
 
 impl TuningArguments {
-    pub fn build_config(&self, peer_address: String) -> Result<NodeConfig> {
+    pub fn build_config(&self, peer_address: String, client_url: String) -> Result<NodeConfig> {
         ensure!(self.max_backlog.as_u64() > 0, "--max-backlog must be greater than 0");
         let mut defaults = NodeConfig::new(peer_address);
         defaults.engine.statement_timeout = self.statement_timeout.into();
         defaults.engine.transaction_timeout = self.transaction_timeout.into();
         defaults.engine.idle_timeout = self.stream_idle_timeout.into();
         Ok(NodeConfig {
+            client_url,
             batch_interval: self.batch_interval.into(),
             eager_repeat_count: self.eager_repeat_count,
             read_lease: self.read_lease.into(),
@@ -189,6 +196,16 @@ fn parse_period(text: &str) -> Result<DurationText> {
 fn resolve_address(text: &str) -> Result<SocketAddr> {
     let mut addresses = std::net::ToSocketAddrs::to_socket_addrs(text)?;
     addresses.next().ok_or_else(|| anyhow::anyhow!("the host has no IP address"))
+}
+
+fn parse_origin(text: &str) -> Result<String> {
+    let is_origin = |url: &Url| {
+        matches!(url.scheme(), "http" | "https")
+            && url.as_str().strip_suffix('/') == Some(&url.origin().ascii_serialization())
+    };
+    let url = Url::parse(text).ok().filter(is_origin);
+    let url = url.context("expected http://HOST:PORT or https://HOST:PORT, without a path")?;
+    Ok(url.origin().ascii_serialization())
 }
 
 fn parse_host_and_port(text: &str) -> Result<String> {

@@ -85,15 +85,19 @@ async fn serve_node(
     let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;
     let bound_peer_address = peer_listener.local_addr()?.to_string();
     let peer_address = arguments.advertise.clone().unwrap_or(bound_peer_address);
-    let node_config = arguments.tuning.build_config(peer_address)?;
+    let scheme = if tls_acceptor.is_some() { "https" } else { "http" };
+    let client_address = client_listener.local_addr()?;
+    let client_url = arguments.advertise_url.clone();
+    let client_url =
+        client_url.unwrap_or_else(|| derive_client_url(scheme, client_address, &peer_address));
+    let node_config = arguments.tuning.build_config(peer_address, client_url)?;
 
     let opening = open_cluster(runtime, &store, arguments.shard_count);
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
     let cluster = cluster
         .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
 
-    let scheme = if tls_acceptor.is_some() { "https" } else { "http" };
-    let url = format!("{scheme}://{}", client_listener.local_addr()?);
+    let url = format!("{scheme}://{client_address}");
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         url,
@@ -137,6 +141,14 @@ async fn serve_node(
     supervisor.run_incarnations(client_listener).await
 }
 
+/// A node that listens on all addresses is reachable at the host by which its peers reach it.
+fn derive_client_url(scheme: &str, client_address: SocketAddr, peer_address: &str) -> String {
+    match peer_address.rsplit_once(':').filter(|_| client_address.ip().is_unspecified()) {
+        Some((peer_host, _)) => format!("{scheme}://{peer_host}:{}", client_address.port()),
+        None => format!("{scheme}://{client_address}"),
+    }
+}
+
 fn read_admin_token() -> Result<AdminToken> {
     let token = read_variable(ADMIN_TOKEN_VARIABLE).with_context(|| {
         format!("{ADMIN_TOKEN_VARIABLE} is not set: generate a token with `openssl rand -hex 32`")
@@ -146,4 +158,21 @@ fn read_admin_token() -> Result<AdminToken> {
 
 fn bind_port(flag: &str, address: SocketAddr) -> Result<TcpListener> {
     bind_listener(address).with_context(|| format!("cannot listen on {flag} {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_url_has_the_peer_host_only_for_a_wildcard_address() {
+        for (client_address, peer_address, expected) in [
+            ("192.0.2.1:80", "10.0.0.1:7070", "http://192.0.2.1:80"),
+            ("0.0.0.0:8080", "node-1.internal:7070", "http://node-1.internal:8080"),
+            ("[::]:8080", "[fd00::1]:7070", "http://[fd00::1]:8080"),
+        ] {
+            let url = derive_client_url("http", client_address.parse().unwrap(), peer_address);
+            assert_eq!(url, expected);
+        }
+    }
 }

@@ -142,7 +142,9 @@ async fn revoke_tokens(
 }
 
 async fn get_cluster_status(_: Admin, State(state): SharedState) -> Json<Status> {
-    Json(state.node.get_status().into())
+    let status = state.node.get_status();
+    let health = state.node.check_members(&status.members).await;
+    Json(Status::new(status, health))
 }
 
 async fn request_drain(_: Admin, State(state): SharedState) -> Json<Value> {
