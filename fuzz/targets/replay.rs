@@ -8,7 +8,6 @@ use flotilla_format::keys::{
 };
 use flotilla_format::*;
 use flotilla_fuzz::{MemoryStore, PLATFORM, create_runtime};
-use flotilla_runtime::Pool;
 use flotilla_shard::inspect::BucketReader;
 use flotilla_store::Store;
 use xxhash_rust::xxh3::xxh3_64;
@@ -91,7 +90,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some(objects) = build_objects(input) else { return };
     let runtime = create_runtime();
     let backends = MemoryStore::create_backends(objects);
-    let store = Store::new(runtime.clone(), &backends, Pool::Background);
+    let store = Store::new(runtime.clone(), &backends);
     PLATFORM.run_main(async {
         let reader = BucketReader::open(store).await.unwrap();
         for database in reader.read_shard(SHARD).await.unwrap_or_default().values() {

@@ -33,7 +33,7 @@ pub async fn open_cluster(
             "shard count {shard_count} is outside {SHARD_COUNT_RANGE:?}"
         )));
     }
-    let store = Store::new(runtime.clone(), backends, Pool::Background);
+    let store = Store::new(runtime.clone(), backends);
     let opening = async move {
         check_store(&store).await.map_err(StartError)?;
         read_or_initialize(&store, shard_count).await

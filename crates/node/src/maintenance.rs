@@ -15,7 +15,7 @@ impl Node {
     /// Each log is deleted twice, a snapshot period apart, which also removes what requests that were
     /// in flight at its owner's death have stored.
     pub(crate) async fn collect_sealed_logs(self: Arc<Self>) {
-        let (store, period) = (&self.context.low_priority_store, self.config.snapshot_period);
+        let (store, period) = (&self.context.checkpoint_store, self.config.snapshot_period);
         let mut first_deletion_times = BTreeMap::new();
         loop {
             self.runtime.sleep_with_jitter(period / 4).await;
@@ -29,7 +29,7 @@ impl Node {
                 match collect_sealed_log(store, self.incarnation, target).await {
                     Ok(false) => {}
                     Ok(true) if first_time.is_some() => {
-                        store.delete(vec![format_heartbeat_key(target)]).await
+                        store.enqueue_deletion(vec![format_heartbeat_key(target)])
                     }
                     Ok(true) => {
                         first_deletion_times.insert(target, self.runtime.get_monotonic_time());

@@ -9,7 +9,7 @@ use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
-use flotilla_store::{Store, StoreBackends};
+use flotilla_store::{Store, StoreBackends, TrafficClass};
 use parking_lot::Mutex;
 
 use crate::NodeConfig;
@@ -55,8 +55,7 @@ impl Node {
     /// background. Pass peer messages to the result from then on.
     pub async fn start(services: NodeServices, config: NodeConfig) -> Arc<Self> {
         let runtime = services.runtime.create_child();
-        let log_store = Store::new(runtime.clone(), &services.store, Pool::Log);
-        let bulk_store = log_store.create_bulk_client(&services.store);
+        let store = Store::new(runtime.clone(), &services.store);
         let log_config = LogConfig {
             peer_address: config.peer_address.clone(),
             batch_interval: config.batch_interval,
@@ -65,16 +64,16 @@ impl Node {
             segment_period: config.segment_period,
             max_unsegmented_bytes: config.max_backlog_bytes / 6,
         };
-        let log = Log::start(log_store.clone(), bulk_store.clone(), log_config).await;
+        let log = Log::start(&store, log_config).await;
         let cache_config = CacheConfig {
             memory_bytes: config.memory_cache_bytes,
             disk_bytes: config.disk_cache_bytes,
         };
-        let page_store = PageStore::new(bulk_store.clone(), services.cache_device, cache_config);
+        let page_store = PageStore::new(store.clone(), services.cache_device, cache_config);
         let NodeConfig { snapshot_period, max_backlog_bytes, .. } = config;
         let shard_config = ShardConfig { snapshot_period, max_backlog_bytes };
-        let sealing_store = bulk_store.create_client_on(services.runtime);
-        let context = ShardContext::new(log.clone(), page_store, bulk_store, shard_config);
+        let sealing_store = store.with_runtime(services.runtime);
+        let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {
             profile: MemberProfile {
                 client_url: config.client_url.clone().into(),
@@ -82,7 +81,7 @@ impl Node {
             },
             log,
             transport: services.transport,
-            control_store: log_store,
+            control_store: store.with_class(TrafficClass::Control),
             sealing_store,
         };
         let shard_count = services.cluster.shard_count;

@@ -9,7 +9,7 @@ use flotilla_checker::{Workload, WorkloadConfig, get_database_name};
 use flotilla_format::keys::{format_manifest_key, format_node_key};
 use flotilla_format::{DatabaseName, IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
 use flotilla_node::{NodeConfig, NodeError};
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::Runtime;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
@@ -117,7 +117,7 @@ impl Cluster {
         let process = ProcessId::create("tool".to_owned());
         let runtime = Runtime::new(Arc::new(SimulatedPlatform::new(process)));
         let backends = self.store.connect(TOOL_MACHINE, process);
-        let store = flotilla_store::Store::new(runtime, &backends, Pool::Background);
+        let store = flotilla_store::Store::new(runtime, &backends);
         run_in_process(process, tool(store)).await.expect("no fault kills a tool")
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use flotilla_format::keys::format_heartbeat_key;
 use flotilla_format::{Heartbeat, IncarnationId, StoredFormat};
 use flotilla_runtime::Pool;
-use flotilla_store::PutCondition;
 
 use crate::Cluster;
 
@@ -51,12 +50,9 @@ impl Cluster {
     async fn write_heartbeat(self: Arc<Self>, counter: u64) {
         let (store, key) =
             (&self.services.control_store, format_heartbeat_key(self.own.incarnation));
-        let start_time = self.runtime.get_monotonic_time();
-        let put = store.get_backend().put(&key, Heartbeat(counter).encode(), PutCondition::None);
-        if put.await.is_ok() {
+        if store.try_put(&key, Heartbeat(counter).encode()).await.is_ok() {
             let (was_healthy, now) =
                 (self.has_recent_heartbeat(), self.runtime.get_monotonic_time());
-            store.record_write_latency(now.saturating_sub(start_time));
             let mut health = self.health.lock();
             health.last_success_time = now;
             if !was_healthy {

@@ -26,6 +26,8 @@ const DELAY_AVERAGING_COUNT: u32 = 32;
 struct PendingEntry {
     entry: LogEntry,
     first_slot: Slot,
+    /// When the first entry of its first batch was appended.
+    append_time: Duration,
     send_count: u32,
     overdue_count: u32,
     overdue_time: Duration,
@@ -100,6 +102,12 @@ impl Batcher {
     /// Returns the lowest slot that holds, or will hold, an entry that is not durable yet.
     pub fn get_first_pending_slot(&self) -> Slot {
         self.sent.front().map_or(self.next_slot, |pending| pending.first_slot)
+    }
+
+    /// Returns when the oldest entry that is not durable was appended.
+    pub fn get_first_pending_time(&self) -> Option<Duration> {
+        let unsent_time = self.unsent.front().map(|_| self.first_unsent_time);
+        self.sent.front().map(|pending| pending.append_time).or(unsent_time)
     }
 
     pub fn is_window_closed(&self) -> bool {
@@ -180,6 +188,7 @@ impl Batcher {
             self.sent.push_back(PendingEntry {
                 entry,
                 first_slot: slot,
+                append_time: self.first_unsent_time,
                 send_count: 1,
                 overdue_count: 0,
                 overdue_time: now + overdue_delay,

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use flotilla_format::keys::format_blob_keys;
-use flotilla_format::{BlobPart, BlobRef, Payload, StoredFormat};
-use flotilla_store::{ObjectError, Store};
+use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, StoredFormat};
+use flotilla_store::{ObjectError, Store, TrafficClass};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
@@ -27,12 +27,16 @@ impl Log {
     }
 
     /// Call it on `Pool::Background`.
-    pub async fn upload_blob(&self, blob: BlobRef, record_bytes: Bytes) {
+    pub async fn upload_blob(&self, database_id: DatabaseId, blob: BlobRef, record_bytes: Bytes) {
+        let store = &self
+            .log_store
+            .with_class(TrafficClass::Awaited)
+            .with_fairness_key(database_id.0 as u64);
         stream::iter(format_blob_keys(blob).enumerate())
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);
                 let part = BlobPart(record_bytes.slice(index * PART_BYTES..end));
-                async move { self.bulk_store.put(&key, part.encode()).await }
+                async move { store.put(&key, part.encode()).await }
             })
             .await;
     }

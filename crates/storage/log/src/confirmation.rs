@@ -155,8 +155,7 @@ impl Log {
 
     async fn read_own_record(self: Arc<Self>, ticket: ConfirmationTicket, send_time: Duration) {
         let key = format_node_key(self.incarnation);
-        let Ok(object) = self.log_store.get_backend().get(&key, None).await else { return };
-        self.log_store.record_latency(self.runtime.get_elapsed_time(send_time));
+        let Ok(object) = self.log_store.try_get(&key).await else { return };
         match NodeRecord::decode(&object.bytes).map(|record| record.status) {
             Ok(NodeStatus::Live) => {
                 let mut state = self.confirmations.state.lock();

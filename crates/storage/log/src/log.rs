@@ -6,7 +6,7 @@ use std::time::Duration;
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{Store, SwapOutcome};
+use flotilla_store::{Store, SwapOutcome, TrafficClass};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -52,10 +52,7 @@ pub struct Log {
     pub(crate) runtime: Runtime,
     pub(crate) incarnation: IncarnationId,
     pub(crate) config: LogConfig,
-    /// On `Pool::Log`.
     pub(crate) log_store: Store,
-    /// On `Pool::Background`.
-    pub(crate) bulk_store: Store,
     pub(crate) state: Mutex<LogState>,
     pub(crate) confirmations: Confirmations,
     pub(crate) durable_lsn: AtomicU64,
@@ -69,7 +66,8 @@ pub struct Log {
 
 impl Log {
     /// Registers a new incarnation and starts its tasks.
-    pub async fn start(log_store: Store, bulk_store: Store, config: LogConfig) -> Arc<Self> {
+    pub async fn start(store: &Store, config: LogConfig) -> Arc<Self> {
+        let log_store = store.with_class(TrafficClass::Log);
         let runtime = log_store.get_runtime().clone();
         let (incarnation, record) = loop {
             let incarnation = IncarnationId(runtime.generate_random_u64());
@@ -101,7 +99,6 @@ impl Log {
             incarnation,
             config,
             log_store,
-            bulk_store: bulk_store.create_paced_client(),
             confirmations: Confirmations::default(),
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),
@@ -175,6 +172,14 @@ impl Log {
             return Duration::ZERO;
         }
         self.runtime.get_elapsed_time(state.progress_time)
+    }
+
+    /// Returns the latency that a commit would have now. It follows a change within a few uploads, and
+    /// heartbeats keep it current on a node without commits.
+    pub fn get_latency(&self) -> Duration {
+        let first_pending_time = self.state.lock().batcher.get_first_pending_time();
+        let pending_age = first_pending_time.map(|time| self.runtime.get_elapsed_time(time));
+        self.log_store.get_recent_write_latency().max(pending_age.unwrap_or_default())
     }
 
     /// Returns how many more bytes may be appended before segments are too far behind.

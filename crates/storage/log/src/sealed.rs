@@ -47,7 +47,9 @@ pub async fn read_unsealed_entries(
 
 /// Deletes the batches, segments and blobs of a sealed incarnation whose record lists no segment.
 /// Seals stay forever: without them, a paused owner could acknowledge commits again.
-pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) {
+///
+/// Returns whether none was left. Otherwise their deletion is only queued.
+pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) -> bool {
     let slots = list_slots(store, incarnation).await.into_iter();
     let mut keys: Vec<_> = slots
         .filter(|(_, size)| is_batch_size(*size) || is_mutated(Mutation::DeleteSeals))
@@ -56,7 +58,9 @@ pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) {
     for prefix in [format_segment_prefix(incarnation), format_blob_prefix(incarnation)] {
         keys.extend(store.list(&prefix).await.into_iter().map(|entry| entry.key));
     }
-    store.delete(keys).await;
+    let is_deleted = keys.is_empty();
+    store.enqueue_deletion(keys);
+    is_deleted
 }
 
 /// Returns the listed slots, each with its size.

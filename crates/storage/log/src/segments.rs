@@ -13,7 +13,7 @@ use flotilla_format::{
     BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, encode_segments,
 };
 use flotilla_runtime::Pool;
-use flotilla_store::{Store, SwapOutcome, Versioned};
+use flotilla_store::{Store, SwapOutcome, TrafficClass, Versioned};
 use futures::future::{join_all, select};
 
 use crate::Log;
@@ -50,7 +50,7 @@ pub(crate) async fn write_segments(
 
 impl Log {
     pub(crate) async fn maintain_segments(self: Arc<Self>, mut record: Versioned<NodeRecord>) {
-        let store = self.bulk_store.create_low_priority_client();
+        let store = self.log_store.with_class(TrafficClass::Checkpoint);
         let mut groups = VecDeque::new();
         let mut sweep_time = self.runtime.get_monotonic_time();
         let mut timer = self.runtime.sleep(self.config.segment_period);
@@ -115,7 +115,11 @@ impl Log {
             ..record.value.clone()
         };
         let key = format_node_key(self.incarnation);
-        match self.bulk_store.swap_value(&key, Some(&record.version), next_record).await {
+        match store
+            .with_class(TrafficClass::Control)
+            .swap_value(&key, Some(&record.version), next_record)
+            .await
+        {
             Ok(SwapOutcome::Stored(stored)) => *record = stored,
             Ok(SwapOutcome::Superseded(_)) | Err(_) => return false,
         }
@@ -131,8 +135,7 @@ impl Log {
                 self.discard_blob(blob);
             }
         }
-        let store = store.clone();
-        self.runtime.spawn(Pool::Background, async move { store.delete(keys).await });
+        store.enqueue_deletion(keys);
         true
     }
 
@@ -155,7 +158,7 @@ impl Log {
         ];
         let current = store.read_value::<NodeRecord>(&format_node_key(self.incarnation)).await;
         if current.is_ok_and(|current| current.value == *record) {
-            store.delete(orphans.concat()).await;
+            store.enqueue_deletion(orphans.concat());
         }
     }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use flotilla_format::keys::format_slot_key;
 use flotilla_format::{Lsn, Slot, SlotContent, StoredFormat};
 use flotilla_runtime::Pool;
-use flotilla_store::{PutCondition, PutOutcome, try_put_if};
+use flotilla_store::{PutCondition, PutOutcome};
 use futures::future::select;
 
 use crate::batcher::{Batch, Step};
@@ -73,8 +73,7 @@ impl Log {
     async fn upload_slot(self: Arc<Self>, upload: Arc<Upload>) {
         let key = format_slot_key(self.incarnation, upload.slot);
         let start_time = self.runtime.get_monotonic_time();
-        let backend = &**self.log_store.get_backend();
-        match try_put_if(backend, &key, upload.bytes.clone(), PutCondition::Absent).await {
+        match self.log_store.try_put_if(&key, upload.bytes.clone(), PutCondition::Absent).await {
             Ok(PutOutcome::Stored(_)) => {}
             Ok(PutOutcome::Superseded(_)) => return self.stop_as_fenced("a log slot is sealed"),
             Err(error) => {
@@ -88,7 +87,6 @@ impl Log {
         if latency > 4 * self.get_overdue_delay() {
             metrics::counter!("flotilla_log_stalls_total").increment(1);
         }
-        self.log_store.record_write_latency(latency);
     }
 
     fn record_upload(&self, upload: &Upload) {

@@ -25,14 +25,14 @@ struct OpenPack {
 pub struct PackWriter<'a> {
     packs: &'a PackSet,
     epoch: Epoch,
-    store: &'a Store,
+    store: Store,
     open_pack: Option<OpenPack>,
     uploads: VecDeque<BoxFuture<'static, ()>>,
 }
 
 impl<'a> PackWriter<'a> {
-    pub fn new(packs: &'a PackSet, epoch: Epoch, store: &'a Store) -> Self {
-        Self { packs, epoch, store, open_pack: None, uploads: VecDeque::new() }
+    pub fn new(packs: &'a PackSet, epoch: Epoch, store: &Store) -> Self {
+        Self { packs, epoch, store: store.clone(), open_pack: None, uploads: VecDeque::new() }
     }
 
     pub(crate) fn get_page_store(&self) -> &'a Arc<PageStore> {

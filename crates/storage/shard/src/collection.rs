@@ -10,7 +10,7 @@ use crate::claim::read_sealed_sections;
 
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// Returns whether the log of `target` is deleted, or else is still needed.
+/// Returns whether the log of `target` is deleted, or else is still needed or queued for deletion.
 pub async fn collect_sealed_log(
     store: &Store,
     writer: IncarnationId,
@@ -34,6 +34,5 @@ pub async fn collect_sealed_log(
         let emptied = NodeRecord { version, writer, segments: Vec::new(), ..record.value };
         record = store.swap_value(&key, Some(&record.version), emptied).await?.into_current();
     }
-    delete_log_objects(store, target).await;
-    Ok(true)
+    Ok(delete_log_objects(store, target).await)
 }

@@ -127,7 +127,7 @@ impl Shard {
         blob: BlobRef,
         record_bytes: Bytes,
     ) {
-        self.context.log.upload_blob(blob, record_bytes).await;
+        self.context.log.upload_blob(id, blob, record_bytes).await;
         let mut state = self.state.lock();
         let Ok(database) = state.get_database(&name, id) else { return };
         for commit in &mut database.unlogged {

@@ -5,7 +5,7 @@ use flotilla_format::IncarnationId;
 use flotilla_log::Log;
 use flotilla_pages::PageStore;
 use flotilla_runtime::Runtime;
-use flotilla_store::Store;
+use flotilla_store::{Store, TrafficClass};
 use tokio::sync::Semaphore;
 
 use crate::backlog::{Backlog, compute_free_bytes};
@@ -30,12 +30,10 @@ pub struct ShardContext {
     pub incarnation: IncarnationId,
     pub log: Arc<Log>,
     pub page_store: Arc<PageStore>,
-    /// On `Pool::Background`, for work that a request waits for.
+    /// Of `TrafficClass::Awaited`.
     pub store: Store,
-    /// On `Pool::Background`, for the layers of imports.
-    pub(crate) import_store: Store,
-    /// On `Pool::Background`, for all other work.
-    pub low_priority_store: Store,
+    /// Of `TrafficClass::Checkpoint`.
+    pub checkpoint_store: Store,
     pub senders: SenderProgress,
     pub(crate) config: ShardConfig,
     /// From this incarnation's own records.
@@ -57,8 +55,7 @@ impl ShardContext {
             incarnation: log.get_incarnation(),
             log,
             page_store,
-            import_store: store.create_low_priority_client().create_paced_client(),
-            low_priority_store: store.create_low_priority_client(),
+            checkpoint_store: store.with_class(TrafficClass::Checkpoint),
             store,
             senders: SenderProgress::default(),
             config,

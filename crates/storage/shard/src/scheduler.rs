@@ -116,7 +116,7 @@ impl OwnedShards {
     }
 
     fn get_concurrency_limit(&self) -> usize {
-        match self.context.low_priority_store.has_overdue_operation() {
+        match self.context.checkpoint_store.has_overdue_operation() {
             true => MAX_CONGESTED_SNAPSHOTS,
             false => MAX_CONCURRENT_SNAPSHOTS,
         }

@@ -200,7 +200,12 @@ impl Shard {
 
     /// Returns a writer for the layers of an import.
     pub fn create_pack_writer(&self) -> PackWriter<'_> {
-        PackWriter::new(&self.packs, self.epoch, &self.context.import_store)
+        let fairness_key = self.context.runtime.generate_random_u64();
+        PackWriter::new(
+            &self.packs,
+            self.epoch,
+            &self.context.store.with_fairness_key(fairness_key),
+        )
     }
 
     /// Logs the creation of a database. It is durable after `wait_until_durable`.

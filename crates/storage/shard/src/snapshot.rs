@@ -90,7 +90,7 @@ impl Shard {
             keys.extend(self.list_orphans().await);
         }
         drop(stored);
-        self.context.low_priority_store.delete(keys).await;
+        self.context.store.enqueue_deletion(keys);
         Ok(())
     }
 
@@ -128,7 +128,7 @@ impl Shard {
         let senders = &self.context.senders;
         let stale_senders = self.state.lock().contents.receipts.remove_expired(&self.context);
         for sender in stale_senders {
-            senders.check_sender_is_live(&self.context.low_priority_store, sender).await;
+            senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
     }
 
@@ -142,7 +142,7 @@ impl Shard {
         }
         let context = &self.context;
         let store = match purpose {
-            Purpose::Periodic | Purpose::BeginRelease => &context.low_priority_store,
+            Purpose::Periodic | Purpose::BeginRelease => &context.checkpoint_store,
             Purpose::PrepareRelease | Purpose::Release => &context.store,
         };
         let cut = self.take_cut();
@@ -228,7 +228,7 @@ impl Shard {
 
     /// This owner knows every pack of its own or an earlier epoch that any later owner can need.
     async fn list_orphans(&self) -> Vec<String> {
-        let entries = self.context.low_priority_store.list(&format_pack_prefix(self.id)).await;
+        let entries = self.context.checkpoint_store.list(&format_pack_prefix(self.id)).await;
         let is_orphan = |id: PackId| id.epoch <= self.epoch && !self.packs.contains(id);
         let keys = entries.into_iter().map(|entry| entry.key);
         keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan)).collect()

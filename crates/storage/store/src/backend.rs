@@ -47,6 +47,9 @@ pub enum StoreError {
     /// Like `Failed`, with a cause that suggests a wrong endpoint, bucket, region or credentials.
     #[error("the store request failed: {0}")]
     Misconfigured(String),
+    /// A bulk deletion has deleted all keys except `failed_keys`.
+    #[error("the store did not delete {} keys: {cause}", failed_keys.len())]
+    PartiallyDeleted { failed_keys: Vec<String>, cause: String },
 }
 
 /// Sends single requests, without retries. Keys are relative to the cluster's prefix.
@@ -74,6 +77,18 @@ pub trait StoreBackend: Send + Sync + 'static {
 
     /// Returns every object under `prefix`, which ends in `/`, in any order.
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError>;
+
+    /// Like `list`, for the keys after `start_after`. A store that can skip the others does not scan
+    /// their delete markers.
+    async fn list_after(
+        &self,
+        prefix: &str,
+        start_after: &str,
+    ) -> Result<Vec<ObjectEntry>, StoreError> {
+        let mut entries = self.list(prefix).await?;
+        entries.retain(|entry| entry.key.as_str() > start_after);
+        Ok(entries)
+    }
 
     /// Deletes `keys` in bulk. A missing key is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;

@@ -14,11 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use self::hedging::HedgeBudget;
+use crate::deletion::DeletionQueue;
 use crate::pacing::{Uplink, UploadPacer};
 use crate::window::{CompletedTransfer, TransferWindow, WindowPermit};
 use crate::{
-    LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
-    StoreError, StoredObject,
+    LatencyTracker, LinkStatus, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
+    StoreBackends, StoreError, StoredObject, TrafficClass,
 };
 
 const MAX_CONCURRENT_OPERATIONS: usize = 384;
@@ -39,127 +40,162 @@ pub enum PutOutcome {
     Superseded(Option<StoredObject>),
 }
 
-/// A client that runs its requests on one pool. Operations never give up; dropping one cancels it.
+/// What all clients of an incarnation share.
+pub(crate) struct SharedState {
+    pub runtime: Runtime,
+    pub backends: StoreBackends,
+    pub deletions: Mutex<DeletionQueue>,
+    /// These have an element for each `TrafficClass`.
+    permits: [Semaphore; 6],
+    hedge_budgets: [HedgeBudget; 6],
+    overdue_counts: [AtomicUsize; 6],
+    pacers: [UploadPacer; 6],
+    bulk_latency: Mutex<LatencyTracker>,
+    /// The latency of the requests that bulk transfers must not delay.
+    log_latency: Mutex<LatencyTracker>,
+    /// That of the log's writes alone. A store reads faster, so fewer reads would look like a queue.
+    write_latency: Mutex<LatencyTracker>,
+    download_window: TransferWindow,
+}
+
+/// A client whose requests have one `TrafficClass`. Operations never give up; dropping one cancels it.
 #[derive(Clone)]
 pub struct Store {
+    pub(crate) shared: Arc<SharedState>,
     runtime: Runtime,
-    pool: Pool,
-    backend: Arc<dyn StoreBackend>,
-    latency: Arc<Mutex<LatencyTracker>>,
-    permits: Arc<Semaphore>,
-    hedge_budget: Arc<HedgeBudget>,
-    min_hedge_delay: Duration,
-    overdue_count: Arc<AtomicUsize>,
-    /// The latency of the requests that bulk transfers must not delay.
-    log_latency: Arc<Mutex<LatencyTracker>>,
-    /// That of the log's writes alone. A store reads faster, so fewer reads would look like a queue.
-    write_latency: Arc<Mutex<LatencyTracker>>,
-    download_window: Arc<TransferWindow>,
-    uplink: Arc<Uplink>,
-    pacer: Option<Arc<UploadPacer>>,
+    class: TrafficClass,
+    #[expect(dead_code)]
+    fairness_key: u64,
 }
 
 impl Store {
-    pub fn new(runtime: Runtime, backends: &StoreBackends, pool: Pool) -> Self {
-        let backend = match pool {
-            Pool::Foreground => panic!("pool must be Log or Background, not Foreground"),
-            Pool::Log => &backends.log,
-            Pool::Background => &backends.background,
+    /// Returns a client of `TrafficClass::Awaited`. Derive all other clients of the node from it, so
+    /// that they share the link.
+    pub fn new(runtime: Runtime, backends: &StoreBackends) -> Self {
+        let uplink = Arc::<Uplink>::default();
+        let shared = SharedState {
+            runtime: runtime.clone(),
+            backends: backends.clone(),
+            deletions: Mutex::default(),
+            permits: std::array::from_fn(|_| Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
+            hedge_budgets: Default::default(),
+            overdue_counts: Default::default(),
+            pacers: std::array::from_fn(|index| {
+                UploadPacer::new(uplink.clone(), index == TrafficClass::Checkpoint as usize)
+            }),
+            bulk_latency: Mutex::default(),
+            log_latency: Mutex::default(),
+            write_latency: Mutex::default(),
+            download_window: TransferWindow::default(),
         };
-        let latency: Arc<Mutex<LatencyTracker>> = Arc::default();
-        Self {
-            runtime,
-            pool,
-            backend: backend.clone(),
-            latency: latency.clone(),
-            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
-            hedge_budget: Arc::default(),
-            min_hedge_delay: Duration::from_millis(5),
-            overdue_count: Arc::default(),
-            log_latency: latency,
-            write_latency: Arc::default(),
-            download_window: Arc::default(),
-            uplink: Arc::default(),
-            pacer: None,
-        }
+        Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
     }
 
-    /// Returns a client on `Pool::Background` whose transfers slow down when they delay this client.
-    pub fn create_bulk_client(&self, backends: &StoreBackends) -> Self {
-        let client = Self::new(self.runtime.clone(), backends, Pool::Background);
-        Self {
-            log_latency: self.latency.clone(),
-            write_latency: self.write_latency.clone(),
-            ..client
-        }
+    pub fn with_class(&self, class: TrafficClass) -> Self {
+        Self { class, ..self.clone() }
     }
 
-    /// Returns a client whose large uploads get only the bandwidth that the log leaves.
-    pub fn create_paced_client(&self) -> Self {
-        Self { pacer: Some(Arc::new(UploadPacer::new(self.uplink.clone(), false))), ..self.clone() }
+    /// Transfers of one class with different keys, such as database ids, get equal shares of the link.
+    pub fn with_fairness_key(&self, fairness_key: u64) -> Self {
+        Self { fairness_key, ..self.clone() }
     }
 
-    /// Returns a client for checkpoints and other work that nobody waits for: it hedges late, paces its
-    /// uploads without falling behind, and has its own concurrency limit.
-    pub fn create_low_priority_client(&self) -> Self {
-        Self {
-            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
-            hedge_budget: Arc::default(),
-            min_hedge_delay: Duration::from_secs(2),
-            overdue_count: Arc::default(),
-            pacer: Some(Arc::new(UploadPacer::new(self.uplink.clone(), true))),
-            ..self.clone()
-        }
-    }
-
-    /// Returns a client whose requests belong to the task group `runtime`, and whose downloads do not
-    /// queue behind those of this client.
-    pub fn create_client_on(&self, runtime: Runtime) -> Self {
-        Self { runtime, download_window: Arc::default(), ..self.clone() }
+    /// Returns a client whose requests belong to the task group `runtime`.
+    pub fn with_runtime(&self, runtime: Runtime) -> Self {
+        Self { runtime, ..self.clone() }
     }
 
     pub fn get_runtime(&self) -> &Runtime {
         &self.runtime
     }
 
-    /// Returns the backend, for single requests from a task on this client's pool.
-    pub fn get_backend(&self) -> &Arc<dyn StoreBackend> {
-        &self.backend
+    pub(crate) fn get_backend(&self) -> &Arc<dyn StoreBackend> {
+        match self.class.get_pool() {
+            Pool::Log => &self.shared.backends.log,
+            _ => &self.shared.backends.background,
+        }
+    }
+
+    fn get_latency_tracker(&self) -> &Mutex<LatencyTracker> {
+        match self.class.get_pool() {
+            Pool::Log => &self.shared.log_latency,
+            _ => &self.shared.bulk_latency,
+        }
+    }
+
+    pub fn get_link_status(&self) -> LinkStatus {
+        LinkStatus { is_saturated: self.has_delayed_writes(), ..LinkStatus::default() }
+    }
+
+    /// Returns the latency of the latest few log uploads and heartbeats.
+    pub fn get_recent_write_latency(&self) -> Duration {
+        self.shared.write_latency.lock().get_recent_median()
+    }
+
+    /// Sends one PUT, without repeats. Call it on the pool of this client's class.
+    pub async fn try_put(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
+        let start_time = self.runtime.get_monotonic_time();
+        let version = self.get_backend().put(key, bytes, PutCondition::None).await?;
+        self.record_write_latency(self.runtime.get_elapsed_time(start_time));
+        Ok(version)
+    }
+
+    /// Like `try_put`, with a condition. After an error the outcome is unknown.
+    pub async fn try_put_if(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<PutOutcome, StoreError> {
+        let start_time = self.runtime.get_monotonic_time();
+        let outcome = try_put_if(&**self.get_backend(), key, bytes, condition).await?;
+        self.record_write_latency(self.runtime.get_elapsed_time(start_time));
+        Ok(outcome)
+    }
+
+    /// Sends one GET, without repeats. Call it on the pool of this client's class.
+    pub async fn try_get(&self, key: &str) -> Result<StoredObject, StoreError> {
+        let start_time = self.runtime.get_monotonic_time();
+        let object = self.get_backend().get(key, None).await?;
+        self.record_latency(self.runtime.get_elapsed_time(start_time));
+        Ok(object)
     }
 
     /// Returns a time that 90% of small requests stay within.
     pub fn get_typical_latency(&self) -> Duration {
-        self.latency.lock().get_percentile()
+        self.get_latency_tracker().lock().get_percentile()
     }
 
     /// Like `get_typical_latency`, for log uploads and heartbeats only.
     pub fn get_typical_write_latency(&self) -> Duration {
-        self.write_latency.lock().get_percentile()
+        self.shared.write_latency.lock().get_percentile()
     }
 
     /// Returns whether the latest log uploads have waited in a queue.
     pub fn has_delayed_writes(&self) -> bool {
-        self.write_latency.lock().is_delayed()
+        self.shared.write_latency.lock().is_delayed()
     }
 
     /// Returns whether an operation in progress has needed a hedge.
     pub fn has_overdue_operation(&self) -> bool {
-        self.overdue_count.load(Ordering::Relaxed) > 0
+        self.shared.overdue_counts[self.class as usize].load(Ordering::Relaxed) > 0
     }
 
     pub fn record_latency(&self, latency: Duration) {
-        self.latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
+        self.get_latency_tracker()
+            .lock()
+            .record_latency(latency, self.runtime.get_monotonic_time());
     }
 
     /// Like `record_latency`, for a log upload or a heartbeat.
     pub fn record_write_latency(&self, latency: Duration) {
         self.record_latency(latency);
-        self.write_latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
+        self.shared.write_latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
     }
 
     /// Returns how many bytes may be downloaded at once. Further downloads wait in order.
     pub fn get_download_window(&self) -> usize {
-        self.download_window.get_size()
+        self.shared.download_window.get_size()
     }
 
     /// Returns `None` if the object does not exist.
@@ -182,21 +218,22 @@ impl Store {
         if size < MIN_BULK_DOWNLOAD_BYTES {
             return download.await;
         }
-        let permit = self.download_window.acquire_permit(size).await;
+        let permit = self.shared.download_window.acquire_permit(size).await;
         self.run_in_window(permit, compute_transfer_time(size), download).await
     }
 
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let Some(pacer) = self.pacer.as_deref().filter(|_| size > MAX_SAMPLED_BYTES) else {
+        if size <= MAX_SAMPLED_BYTES || self.class <= TrafficClass::Log {
             return self.upload_object(key, bytes, Duration::ZERO).await;
-        };
+        }
+        let pacer = &self.shared.pacers[self.class as usize];
         let (permit, duration) = pacer.wait_for_turn(&self.runtime, size).await;
         let start_time = self.runtime.get_monotonic_time();
         let upload = pin!(self.upload_object(key, bytes, duration));
         self.run_in_window(permit, duration + compute_transfer_time(size), upload).await;
-        let queueing_time = self.write_latency.lock().get_last_queueing_time();
+        let queueing_time = self.shared.write_latency.lock().get_last_queueing_time();
         pacer.record_queueing(start_time, queueing_time);
     }
 
@@ -221,32 +258,23 @@ impl Store {
         .await
     }
 
+    /// Returns the objects under `prefix`, sorted by key.
     pub async fn list(&self, prefix: &str) -> Vec<ObjectEntry> {
+        self.list_after(prefix, "").await
+    }
+
+    /// Like `list`, for the keys after `start_after`.
+    pub async fn list_after(&self, prefix: &str, start_after: &str) -> Vec<ObjectEntry> {
         // A listing may take several requests.
         let size = 16 * MAX_SAMPLED_BYTES;
         let mut entries = self
-            .run_hedged("list", prefix, size, Duration::ZERO, |backend, prefix| async move {
-                backend.list(&prefix).await
+            .run_hedged("list", prefix, size, Duration::ZERO, |backend, prefix| {
+                let start_after = start_after.to_owned();
+                async move { backend.list_after(&prefix, &start_after).await }
             })
             .await;
         entries.sort_by(|left, right| left.key.cmp(&right.key));
         entries
-    }
-
-    pub async fn delete(&self, keys: Vec<String>) {
-        let keys: Arc<[String]> = keys.into();
-        let Some(first_key) = keys.first() else { return };
-        self.run_hedged(
-            "delete",
-            first_key,
-            16 * MAX_SAMPLED_BYTES,
-            Duration::ZERO,
-            |backend, _| {
-                let keys = keys.clone();
-                async move { backend.delete(&keys).await }
-            },
-        )
-        .await;
     }
 
     async fn run_in_window<T>(
@@ -259,7 +287,7 @@ impl Store {
         let output = self.runtime.run_with_timeout(WINDOW_PERMIT_TIMEOUT, &mut transfer).await;
         let end_time = self.runtime.get_monotonic_time();
         let (base_latency, is_log_delayed) = {
-            let latency = self.log_latency.lock();
+            let latency = self.shared.log_latency.lock();
             (latency.get_base_latency(), latency.is_delayed())
         };
         permit.record_transfer(CompletedTransfer {

@@ -77,6 +77,14 @@ impl LatencyTracker {
         self.percentile
     }
 
+    /// Returns the median of the latest three samples, which one stall does not raise.
+    pub fn get_recent_median(&self) -> Duration {
+        let indexes = self.recorded_count.saturating_sub(3)..self.recorded_count;
+        let mut samples: Vec<_> = indexes.map(|index| self.samples[index % SAMPLE_COUNT]).collect();
+        samples.sort();
+        samples.get(samples.len() / 2).copied().unwrap_or_default()
+    }
+
     /// Returns the percentile as it is without queues.
     pub fn get_base_latency(&self) -> Duration {
         self.min_percentiles.into_iter().fold(self.percentile, Duration::min)

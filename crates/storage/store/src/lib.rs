@@ -2,12 +2,14 @@
 
 mod backend;
 mod client;
+mod deletion;
 mod latency;
 mod objects;
 mod paced_http;
 mod pacing;
 mod probe;
 mod s3;
+mod traffic;
 mod window;
 
 pub use backend::{
@@ -18,3 +20,4 @@ use latency::LatencyTracker;
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
+pub use traffic::{LinkStatus, TrafficClass};

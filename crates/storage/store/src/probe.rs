@@ -25,7 +25,8 @@ pub async fn check_store(store: &Store) -> Result<(), String> {
     let key = generate_key();
     let probe = async {
         let result = check_semantics(store, &key).await;
-        store.delete(vec![key.clone()]).await;
+        let keys = [key.clone()];
+        wait_for_answer(store, "DELETE", || store.get_backend().delete(&keys)).await?;
         result
     };
     let result = runtime.run_with_timeout(OUTAGE_TIMEOUT, probe).await;

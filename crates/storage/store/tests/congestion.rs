@@ -10,7 +10,7 @@ use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{
     ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
-    StoredObject,
+    StoredObject, TrafficClass,
 };
 use flotilla_system::SystemPlatform;
 use futures::future::join_all;
@@ -67,8 +67,8 @@ fn burst_of_downloads_builds_no_long_queue_and_is_rarely_hedged() {
         sent_bytes: AtomicU64::default(),
     });
     let backends = StoreBackends { log: backend.clone(), background: backend.clone() };
-    let log_store = Store::new(runtime.clone(), &backends, Pool::Log);
-    let bulk_store = log_store.create_bulk_client(&backends);
+    let log_store = Store::new(runtime.clone(), &backends).with_class(TrafficClass::Log);
+    let bulk_store = log_store.with_class(TrafficClass::Awaited);
     (0..256).for_each(|_| log_store.record_latency(STORE_LATENCY));
     for _ in 0..8 {
         let log_store = log_store.clone();

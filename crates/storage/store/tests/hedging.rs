@@ -57,7 +57,7 @@ fn only_32_small_uploads_and_8_mib_of_large_ones_are_hedged_at_once() {
     let runtime = Runtime::new(platform.clone());
     let backend = Arc::new(HangingBackend::default());
     let backends = StoreBackends { log: backend.clone(), background: backend.clone() };
-    let store = Store::new(runtime.clone(), &backends, Pool::Background);
+    let store = Store::new(runtime.clone(), &backends);
     for (prefix, size) in [("large", 1 << 20), ("small", 1 << 10)] {
         for index in 0..64 {
             let (store, key) = (store.clone(), format!("{prefix}/{index}"));

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::Runtime;
 use flotilla_store::{
     ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
-    StoredObject,
+    StoredObject, TrafficClass,
 };
 use flotilla_system::SystemPlatform;
 use parking_lot::Mutex;
@@ -61,16 +61,16 @@ fn checkpoints_that_delay_the_log_lower_the_rate_of_all_clients() {
     let platform = SystemPlatform::new().unwrap();
     let backend = Arc::new(DelayingBackend::default());
     let backends = StoreBackends { log: backend.clone(), background: backend.clone() };
-    let log_store = Store::new(Runtime::new(platform.clone()), &backends, Pool::Log);
+    let log_store =
+        Store::new(Runtime::new(platform.clone()), &backends).with_class(TrafficClass::Log);
     let log_store = backend.log_store.get_or_init(|| log_store);
     (0..256).for_each(|_| log_store.record_write_latency(BASE_LATENCY));
-    let bulk_store = log_store.create_bulk_client(&backends);
     let content = Bytes::from(vec![0; 4_000_000]);
     platform.run_main(async {
         for _ in 0..6 {
-            bulk_store.create_low_priority_client().put("checkpoint", content.clone()).await;
+            log_store.with_class(TrafficClass::Checkpoint).put("checkpoint", content.clone()).await;
         }
-        bulk_store.create_paced_client().put("blob", content.clone()).await;
+        log_store.with_class(TrafficClass::Awaited).put("blob", content.clone()).await;
     });
     let durations = backend.durations.lock();
     assert!(durations[durations.len() - 1] > 2 * durations[0], "{durations:?}");

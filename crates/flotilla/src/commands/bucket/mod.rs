@@ -85,7 +85,7 @@ fn run_on_bucket(
     let runtime = Runtime::new(platform.clone());
     platform.run_main(run_until_signal(async {
         let backends = connect_store(&arguments.store, arguments.instance_credentials)?;
-        let store = Store::new(runtime.clone(), &backends, Pool::Background);
+        let store = Store::new(runtime.clone(), &backends);
         let reader = runtime.run_on(Pool::Background, open_reader(store.clone())).await;
         let reader =
             reader.with_context(|| format!("cannot read {}", describe_store(&arguments.store)))?;
@@ -95,7 +95,7 @@ fn run_on_bucket(
 
 async fn open_reader(store: Store) -> Result<BucketReader> {
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
-    match store.get_backend().get(CLUSTER_KEY, None).await {
+    match store.try_get(CLUSTER_KEY).await {
         Err(StoreError::NotFound) => {
             bail!("it has no cluster: the object {CLUSTER_KEY:?} does not exist")
         }

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, Either, select};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{MAX_SAMPLED_BYTES, Store, compute_transfer_time};
-use crate::{StoreBackend, StoreError};
+use crate::{StoreBackend, StoreError, TrafficClass};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -71,7 +71,7 @@ impl Store {
         self.runtime.sleep(delay).await;
         let mut extension = Duration::ZERO;
         let get_queueing_delay =
-            || self.download_window.get_queueing_delay(self.runtime.get_monotonic_time());
+            || self.shared.download_window.get_queueing_delay(self.runtime.get_monotonic_time());
         while extension + delay / 2 < HEDGE_QUEUEING_FACTOR * get_queueing_delay() {
             self.runtime.sleep(delay).await;
             extension += delay;
@@ -91,9 +91,11 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let _permit = self.permits.acquire().await;
+        let _permit = self.shared.permits[self.class as usize].acquire().await;
         let transfer_time = pacing_time + compute_transfer_time(size);
         let latency = self.get_typical_latency();
+        let min_hedge_delay =
+            Duration::from_millis(if self.class <= TrafficClass::Awaited { 5 } else { 2000 });
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
         let mut overdue_marker = None;
@@ -103,10 +105,10 @@ impl Store {
                 // The oldest attempt stays, because a slow store may be about to complete it.
                 attempts.remove(1);
             }
-            let attempt = create_attempt(self.backend.clone(), key.to_owned());
+            let attempt = create_attempt(self.get_backend().clone(), key.to_owned());
             attempts.push_back(self.run_attempt(operation, size, attempt).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-            let mut hedge_delay = backoff.max(self.min_hedge_delay) + transfer_time;
+            let mut hedge_delay = backoff.max(min_hedge_delay) + transfer_time;
             // If a large upload is slow for lack of bandwidth, each hedge makes it slower still.
             if operation == "put" && size > MAX_SAMPLED_BYTES {
                 let extended_delay = hedge_delay * (1 << hedge_count.min(8));
@@ -118,7 +120,9 @@ impl Store {
                 let hedge_turn = pin!(async {
                     self.wait_until_overdue(hedge_delay).await;
                     if hedge_permit.is_none() {
-                        hedge_permit = self.hedge_budget.acquire_permit(size).await;
+                        hedge_permit = self.shared.hedge_budgets[self.class as usize]
+                            .acquire_permit(size)
+                            .await;
                     }
                 });
                 match select(first_result, hedge_turn).await {
@@ -137,7 +141,9 @@ impl Store {
                 Some(Err(_)) => {}
                 None => {
                     hedge_count += 1;
-                    overdue_marker.get_or_insert_with(|| OverdueMarker::new(&self.overdue_count));
+                    overdue_marker.get_or_insert_with(|| {
+                        OverdueMarker::new(&self.shared.overdue_counts[self.class as usize])
+                    });
                     metrics::counter!("flotilla_store_hedges_total").increment(1);
                 }
             }
@@ -152,7 +158,7 @@ impl Store {
     ) -> Result<T, StoreError> {
         let start_time = self.runtime.get_monotonic_time();
         metrics::counter!("flotilla_store_requests_total", "operation" => operation).increment(1);
-        let result = self.runtime.run_until_dropped(self.pool, attempt).await;
+        let result = self.runtime.run_until_dropped(self.class.get_pool(), attempt).await;
         if result.is_err() {
             metrics::counter!("flotilla_store_errors_total").increment(1);
         } else if size <= MAX_SAMPLED_BYTES {
