@@ -1,15 +1,18 @@
 //! Opens a cluster's prefix, and initializes an empty one.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
-use flotilla_format::{ClusterRecord, Manifest, ShardId};
+use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, format_manifest_key};
+use flotilla_format::{ClusterRecord, FORMAT_VERSION, Manifest, ShardId, get_format_version};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{ObjectError, Store, StoreBackends, check_store};
+use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_object};
 use futures::future::try_join_all;
 
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
 const MANIFESTS_PER_STEP: usize = 128;
+/// Ten heartbeat intervals.
+const HEARTBEAT_OBSERVATION_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -41,11 +44,41 @@ pub async fn open_cluster(
     runtime.run_until_dropped(Pool::Background, opening).await
 }
 
-async fn read_cluster(store: &Store) -> Result<Option<ClusterRecord>, ObjectError> {
-    match store.read_value(CLUSTER_KEY).await {
-        Err(ObjectError::Missing(_)) => Ok(None),
-        result => Ok(Some(result?.value)),
+/// Raises the format version of the record, after which nodes of an earlier version refuse to start.
+async fn read_cluster(store: &Store) -> Result<Option<ClusterRecord>, StartError> {
+    let Some(object) = store.get(CLUSTER_KEY, None).await else { return Ok(None) };
+    let cluster: ClusterRecord = decode_object(CLUSTER_KEY, &object.bytes)?;
+    if has_earlier_format(&object.bytes) {
+        check_earlier_nodes_are_stopped(store).await?;
+        store.swap_value(CLUSTER_KEY, Some(&object.version), cluster.clone()).await?;
+        tracing::info!("raised the cluster's format version to {FORMAT_VERSION}");
     }
+    Ok(Some(cluster))
+}
+
+fn has_earlier_format(bytes: &[u8]) -> bool {
+    get_format_version(bytes).is_some_and(|version| version < FORMAT_VERSION)
+}
+
+/// Only availability depends on this check: a node that it misses is fenced like any failed one.
+async fn check_earlier_nodes_are_stopped(store: &Store) -> Result<(), StartError> {
+    let checks = store.list(HEARTBEAT_PREFIX).await.into_iter().map(|entry| async move {
+        let read_heartbeat = async || store.get(&entry.key, None).await.map(|object| object.bytes);
+        let Some(heartbeat) = read_heartbeat().await.filter(|bytes| has_earlier_format(bytes))
+        else {
+            return Ok(());
+        };
+        store.get_runtime().sleep(HEARTBEAT_OBSERVATION_TIME).await;
+        if read_heartbeat().await.is_none_or(|current| current == heartbeat) {
+            return Ok(());
+        }
+        Err(StartError(format!(
+            "a node of an earlier release is running (it writes {}), and cannot read format version \
+             {FORMAT_VERSION}: stop all such nodes, and then start this one",
+            entry.key
+        )))
+    });
+    try_join_all(checks).await.map(drop)
 }
 
 /// Every manifest exists before the cluster record does, so a missing one is never an empty shard.

@@ -37,7 +37,7 @@ impl ConnectionKind {
     /// Returns the bytes that precede the TLS handshake: a magic number, the protocol version and
     /// the kind, by which the server selects the pool.
     pub fn get_preamble(self) -> [u8; 6] {
-        [b'F', b'L', b'P', b'R', 1, self as u8]
+        [b'F', b'L', b'P', b'R', 2, self as u8]
     }
 
     pub fn get_pool(self) -> Pool {

@@ -19,6 +19,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
+pub const NEWEST_FIXTURE_VERSION: u16 = 1;
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.
@@ -75,7 +76,7 @@ pub async fn load_fixture(format_version: u16) -> (Harness, BTreeMap<String, Byt
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bucket_of_every_format_version_opens() {
-    for format_version in 1..=FORMAT_VERSION {
+    for format_version in 1..=NEWEST_FIXTURE_VERSION {
         let (harness, _) = load_fixture(format_version).await;
         let report = harness.run_command("verify --store STORE --json").await.expect_json();
         assert_eq!(report["database_count"], DATABASE_NAMES.len());

@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 
 const MAGIC: [u8; 4] = *b"FLOT";
 const HEADER_LENGTH: usize = 10;
@@ -17,6 +17,8 @@ pub enum FormatError {
         "the data has format version {0}, but this release reads version {FORMAT_VERSION}: upgrade Flotilla"
     )]
     UnsupportedVersion(u16),
+    #[error("the data has the required field {0}, which this release lacks: upgrade Flotilla")]
+    UnsupportedField(u32),
     #[error("the data is corrupt: {0}")]
     Corrupt(String),
 }
@@ -28,6 +30,11 @@ pub(crate) fn create_corruption_error(cause: impl ToString) -> FormatError {
 /// A value that is stored in an envelope, with its fields in Postcard encoding.
 pub trait StoredFormat: Serialize + DeserializeOwned {
     const KIND: [u8; 4];
+
+    /// Decodes a payload of format version 1. A kind whose fields have changed overrides it.
+    fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible(payload)
+    }
 
     fn encode(&self) -> Bytes {
         let mut bytes = serialize_after(
@@ -46,10 +53,11 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         if xxh3_64(content).to_le_bytes() != *checksum {
             return Err(create_corruption_error("the checksum does not match"));
         }
-        let version = u16::from_le_bytes([content[8], content[9]]);
-        if version != FORMAT_VERSION {
-            return Err(FormatError::UnsupportedVersion(version));
-        }
+        let decode_payload = match get_format_version(content).unwrap_or_default() {
+            1 => Self::decode_v1,
+            FORMAT_VERSION => decode_extensible,
+            version => return Err(FormatError::UnsupportedVersion(version)),
+        };
         if content[4..8] != Self::KIND {
             let (actual, expected) = (content[4..8].escape_ascii(), Self::KIND);
             let expected = expected.escape_ascii();
@@ -57,8 +65,29 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
                 "the kind is {actual}, expected {expected}"
             )));
         }
-        postcard::from_bytes_exact(&content[HEADER_LENGTH..]).map_err(create_corruption_error)
+        decode_payload(&content[HEADER_LENGTH..])
     }
+}
+
+/// Returns the format version in the header of an envelope.
+pub fn get_format_version(bytes: &[u8]) -> Option<u16> {
+    bytes.get(..HEADER_LENGTH)?.last_chunk().copied().map(u16::from_le_bytes)
+}
+
+/// Decodes a Postcard value that a later release may have followed by tagged fields, each a `u32`
+/// tag and a byte string. A field with an odd tag is optional and is skipped. One with an even tag
+/// changes the meaning of the value, and is an error.
+pub fn decode_extensible<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    let (value, mut fields) = postcard::take_from_bytes(bytes).map_err(create_corruption_error)?;
+    while !fields.is_empty() {
+        let ((tag, _), remainder): ((u32, &[u8]), _) =
+            postcard::take_from_bytes(fields).map_err(create_corruption_error)?;
+        if tag.is_multiple_of(2) {
+            return Err(FormatError::UnsupportedField(tag));
+        }
+        fields = remainder;
+    }
+    Ok(value)
 }
 
 /// Returns `prefix` followed by `value`, with spare capacity for a checksum.

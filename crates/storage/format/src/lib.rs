@@ -9,10 +9,13 @@ mod log;
 mod metadata;
 mod record;
 mod segment;
+mod v1;
 mod validation;
 
 pub use diff::{PageDiff, hash_page};
-pub use envelope::{FORMAT_VERSION, FormatError, StoredFormat};
+pub use envelope::{
+    FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, get_format_version,
+};
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
 pub use log::{BlobPart, BlobRef, LogEntry, Payload, SlotContent};

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
-    DatabaseId, DatabaseName, Epoch, IncarnationId, LayerRef, Lsn, PackId, Receipt, SectionRef,
-    SegmentRef, Sequence, Slot, StoredFormat,
+    DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId, Receipt,
+    SectionRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
-/// The `cluster` object, which is written once.
+/// The `cluster` object, which is rewritten only to raise its format version.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     #[serde(deserialize_with = "decode_shard_count")]
@@ -111,4 +111,8 @@ pub struct Manifest {
 
 impl StoredFormat for Manifest {
     const KIND: [u8; 4] = *b"SHRD";
+
+    fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible::<v1::Manifest>(payload).map(Self::from)
+    }
 }

@@ -5,10 +5,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{FormatError, create_corruption_error, serialize_after};
 use crate::validation::decode_page_size;
-use crate::{DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff};
+use crate::{
+    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff,
+    decode_extensible, v1,
+};
 
 /// LZ4 cannot expand its input by more than this factor.
 const MAX_EXPANSION: usize = 256;
+/// Set in the length prefix of a record, except in format version 1.
+const VERSION_2_FLAG: u32 = 1 << 31;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -62,19 +67,25 @@ pub enum ReceiptKey {
 impl Record {
     pub fn encode(&self) -> Bytes {
         let mut bytes = lz4_flex::block::compress_prepend_size(&serialize_after(&[], self));
+        bytes[3] |= VERSION_2_FLAG.to_le_bytes()[3];
         bytes.shrink_to_fit();
         bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (length, compressed) = bytes
-            .split_first_chunk()
-            .map(|(length, compressed)| (u32::from_le_bytes(*length) as usize, compressed))
-            .filter(|(length, compressed)| *length <= compressed.len() * MAX_EXPANSION)
-            .ok_or_else(|| create_corruption_error("the length of a record is invalid"))?;
+        let create_error = || create_corruption_error("the length of a record is invalid");
+        let (prefix, compressed) = bytes.split_first_chunk().ok_or_else(create_error)?;
+        let prefix = u32::from_le_bytes(*prefix);
+        let length = (prefix & !VERSION_2_FLAG) as usize;
+        if length > compressed.len() * MAX_EXPANSION {
+            return Err(create_error());
+        }
         let mut serialized = vec![0; length];
         let length = lz4_flex::block::decompress_into(compressed, &mut serialized)
             .map_err(create_corruption_error)?;
-        postcard::from_bytes_exact(&serialized[..length]).map_err(create_corruption_error)
+        match prefix & VERSION_2_FLAG {
+            0 => decode_extensible::<v1::Record>(&serialized[..length]).map(Self::from),
+            _ => decode_extensible(&serialized[..length]),
+        }
     }
 }

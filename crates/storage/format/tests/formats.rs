@@ -139,42 +139,69 @@ fn create_node_record() -> NodeRecord {
     }
 }
 
-/// With `WRITE_GOLDEN_FILES=1`, a missing file is written. An existing one is never replaced.
-fn read_golden_file(name: &str, encoded: &[u8]) -> Vec<u8> {
+/// With `WRITE_GOLDEN_FILES=1`, a missing file of the current version is written. An existing one is
+/// never replaced: delete it only if its version was never released.
+fn read_golden_file(name: &str, version: u16, encoded: &[u8]) -> Vec<u8> {
     let directory = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
-    let path = directory.join(format!("{name}-v{FORMAT_VERSION}.bin"));
-    if std::env::var_os("WRITE_GOLDEN_FILES").is_some() && !path.exists() {
+    let path = directory.join(format!("{name}-v{version}.bin"));
+    let is_writable = version == FORMAT_VERSION && std::env::var_os("WRITE_GOLDEN_FILES").is_some();
+    if is_writable && !path.exists() {
         std::fs::write(&path, encoded).unwrap();
     }
     std::fs::read(&path).unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()))
 }
 
-fn check_golden_file<T: StoredFormat + PartialEq>(name: &str, value: T) {
-    let golden = read_golden_file(name, &value.encode());
-    assert!(T::decode(&golden).unwrap() == value, "{name} decodes to another value");
-    assert_eq!(value.encode(), golden, "{name} encodes to other bytes");
+fn check_golden_file<T: StoredFormat + PartialEq>(name: &str, version: u16, value: T) {
+    let golden = read_golden_file(name, version, &value.encode());
+    assert!(T::decode(&golden).unwrap() == value, "{name}-v{version} decodes to another value");
+    assert!(version < FORMAT_VERSION || value.encode() == golden, "{name} encodes to other bytes");
+}
+
+fn check_golden_files(version: u16) {
+    check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
+    check_golden_file("heartbeat", version, Heartbeat(42));
+    check_golden_file("node", version, create_node_record());
+    check_golden_file("batch", version, SlotContent::Batch((20..).zip(create_entries()).collect()));
+    check_golden_file("seal", version, SlotContent::Seal);
+    check_golden_file("blob", version, BlobPart(Bytes::from_static(b"part")));
+    let (segment, index_length) = encode_segments(create_entries(), 1 << 20).next().unwrap();
+    let golden = read_golden_file("segment", version, &segment);
+    assert_eq!(read_segment(&golden, index_length), create_entries());
+
+    // The hash of a layer's index covers its format version.
+    let (mut layer, bytes) = create_layer(&create_sample_pages());
+    let golden = read_golden_file("layer", version, &bytes);
+    layer.index_hash = xxh3_64(&golden[..layer.index_length as usize]);
+    assert_eq!(read_layer(&layer, &golden), Ok(create_sample_pages()));
+    let mut manifest = create_manifest();
+    manifest.databases[0].layers = vec![layer];
+    check_golden_file("manifest", version, manifest);
+    for (index, mut record) in create_records().into_iter().enumerate() {
+        if let Change::Create { layers, .. } = &mut record.change {
+            *layers = vec![layer];
+        }
+        let golden = read_golden_file(&format!("record{index}"), version, &record.encode());
+        assert_eq!(Record::decode(&golden).unwrap(), record);
+    }
 }
 
 #[test]
-fn golden_files_decode_to_the_same_values() {
-    check_golden_file("cluster", ClusterRecord { shard_count: 1024, secret: [7; 32] });
-    check_golden_file("heartbeat", Heartbeat(42));
-    check_golden_file("node", create_node_record());
-    check_golden_file("manifest", create_manifest());
-    check_golden_file("batch", SlotContent::Batch((20..).zip(create_entries()).collect()));
-    check_golden_file("seal", SlotContent::Seal);
-    check_golden_file("blob", BlobPart(Bytes::from_static(b"part")));
-    for (index, record) in create_records().into_iter().enumerate() {
-        let golden = read_golden_file(&format!("record{index}"), &record.encode());
-        assert_eq!(Record::decode(&golden).unwrap(), record);
-    }
-    let (segment, index_length) = encode_segments(create_entries(), 1 << 20).next().unwrap();
-    assert_eq!(
-        read_segment(&read_golden_file("segment", &segment), index_length),
-        create_entries()
-    );
-    let (layer, bytes) = create_layer(&create_sample_pages());
-    assert_eq!(read_layer(&layer, &read_golden_file("layer", &bytes)), Ok(create_sample_pages()));
+fn golden_files_of_every_version_decode_to_the_same_values() {
+    (1..=FORMAT_VERSION).for_each(check_golden_files);
+}
+
+#[test]
+fn optional_trailing_fields_are_skipped_and_required_ones_are_refused() {
+    let decode_with_fields = |fields: &[u8]| {
+        let mut bytes = create_manifest().encode().to_vec();
+        let checksum_offset = bytes.len() - 8;
+        bytes.splice(checksum_offset..checksum_offset, fields.iter().copied());
+        repair_checksum(&mut bytes);
+        Manifest::decode(&bytes)
+    };
+    assert_eq!(decode_with_fields(&[1, 2, 0xaa, 0xbb, 7, 0]), Ok(create_manifest()));
+    assert_eq!(decode_with_fields(&[1, 0, 4, 1, 0xaa]), Err(FormatError::UnsupportedField(4)));
+    assert!(matches!(decode_with_fields(&[1, 2, 0xaa]), Err(FormatError::Corrupt(_))));
 }
 
 #[test]
@@ -196,9 +223,9 @@ fn repair_checksum(bytes: &mut [u8]) {
 fn newer_version_and_wrong_kind_are_named() {
     let mut bytes = Heartbeat(1).encode().to_vec();
     assert!(Manifest::decode(&bytes).unwrap_err().to_string().contains("BEAT, expected SHRD"));
-    bytes[8] = 2;
+    bytes[8] = 3;
     repair_checksum(&mut bytes);
-    assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(2)));
+    assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(3)));
 }
 
 #[test]

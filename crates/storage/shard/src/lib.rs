@@ -9,6 +9,7 @@ mod context;
 mod database;
 pub mod inspect;
 mod receipts;
+mod release;
 mod scheduler;
 mod sections;
 mod shard;

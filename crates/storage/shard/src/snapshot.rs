@@ -1,8 +1,7 @@
-//! Folds a shard's records into layers and a manifest, and releases the shard in the same way.
+//! Folds a shard's records into layers and a manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
@@ -18,8 +17,6 @@ use crate::Shard;
 const SPARSE_PACK_FACTOR: u32 = 2;
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
-/// A release is abandoned if the snapshot before it, which is of similar size, takes longer.
-const MAX_RELEASE_PAUSE: Duration = Duration::from_millis(500);
 
 /// What the owner knows of the manifest that it loaded or last wrote.
 ///
@@ -45,7 +42,7 @@ impl StoredSnapshot {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Purpose {
+pub(crate) enum Purpose {
     Periodic,
     /// Has the whole backlog, and so is the only large snapshot of a release.
     BeginRelease,
@@ -94,36 +91,6 @@ impl Shard {
         Ok(())
     }
 
-    /// Stops the shard once `warm_next_owner` and `wait_until_idle` have completed, and stores all of it
-    /// in a manifest without an owner. Returns false, and still serves, if uploads are too slow for that.
-    ///
-    /// After an error it still serves, unless `is_serving` says otherwise. Call it on
-    /// `Pool::Background`, and do not cancel it.
-    pub async fn release(
-        &self,
-        warm_next_owner: impl Future<Output = ()>,
-        wait_until_idle: impl Future<Output = ()>,
-    ) -> Result<bool, PageError> {
-        let mut stored = self.stored.lock().await;
-        self.write_snapshot(&mut stored, Purpose::BeginRelease).await?;
-        warm_next_owner.await;
-        let start_time = self.context.runtime.get_monotonic_time();
-        self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
-        // On a saturated link, commits wait as long as the pause would last, and only a move helps.
-        let max_time = MAX_RELEASE_PAUSE + 4 * self.context.log.get_overdue_delay();
-        if self.context.runtime.get_elapsed_time(start_time) > max_time {
-            return Ok(false);
-        }
-        wait_until_idle.await;
-        {
-            let mut state = self.state.lock();
-            state.is_serving = is_mutated(Mutation::ServeDuringRelease);
-            state.contents.databases.values_mut().for_each(|d| self.drop_unlogged_commits(d));
-        }
-        // The shard never resumes in this epoch, so a write with an unknown outcome is harmless.
-        self.write_snapshot(&mut stored, Purpose::Release).await.map(|()| true)
-    }
-
     async fn remove_expired_receipts(&self) {
         let senders = &self.context.senders;
         let stale_senders = self.state.lock().contents.receipts.remove_expired(&self.context);
@@ -132,7 +99,7 @@ impl Shard {
         }
     }
 
-    async fn write_snapshot(
+    pub(crate) async fn write_snapshot(
         &self,
         stored: &mut StoredSnapshot,
         purpose: Purpose,

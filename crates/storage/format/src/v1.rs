@@ -1,0 +1,55 @@
+//! The layouts of format version 1, and their conversion to the current types.
+//!
+//! A type that is imported from the crate has the same layout in both versions. Before changing such
+//! a type, copy its definition to this file.
+
+use serde::Deserialize;
+
+use crate::{
+    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, PackId, Receipt,
+    SectionRef, Sequence,
+};
+
+#[derive(Deserialize)]
+pub(crate) struct Manifest {
+    version: u64,
+    writer: Option<IncarnationId>,
+    owner: Option<IncarnationId>,
+    epoch: Epoch,
+    checkpoint: Sequence,
+    inherited: Vec<SectionRef>,
+    databases: Vec<DatabaseEntry>,
+    pack_sizes: Vec<(PackId, u32)>,
+    receipts: Vec<Receipt>,
+}
+
+impl From<Manifest> for crate::Manifest {
+    fn from(manifest: Manifest) -> Self {
+        Self {
+            version: manifest.version,
+            writer: manifest.writer,
+            owner: manifest.owner,
+            epoch: manifest.epoch,
+            checkpoint: manifest.checkpoint,
+            inherited: manifest.inherited,
+            databases: manifest.databases,
+            pack_sizes: manifest.pack_sizes,
+            receipts: manifest.receipts,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Record {
+    name: DatabaseName,
+    database_id: DatabaseId,
+    unix_time_ms: u64,
+    change: Change,
+    receipt: Option<Receipt>,
+}
+
+impl From<Record> for crate::Record {
+    fn from(Record { name, database_id, unix_time_ms, change, receipt }: Record) -> Self {
+        Self { name, database_id, unix_time_ms, change, receipt }
+    }
+}
