@@ -28,6 +28,18 @@ async fn takeover_scenario_measures_a_kill_and_verifies_through_empty_caches() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn application_scenario_commits_interactive_transactions() {
+    let arguments = "application --local 2 --route-to-owner --node-flags=--shard-count=32";
+    let report = execute_load(arguments, ["--binary", BINARY]).await;
+    assert_eq!(report.violations.count, 0, "{report}");
+    for class in ["commit", "transaction", "read"] {
+        let latencies = &report.latencies[class];
+        assert!(latencies.count > latencies.get_failure_count(), "{report}");
+    }
+    assert_eq!(report.verification.unwrap().commit_count, report.commit_count + 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn final_check_reports_each_damaged_database() {
     let cluster = Cluster::start(ClusterConfig::new_small(BINARY, 1)).await.unwrap();
     let client = cluster.get_client(0);

@@ -8,6 +8,8 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum, value_parser};
 use humantime::parse_duration;
 
+use crate::data::further_tables::{BASE_TABLE_COUNT, FurtherTables};
+
 #[derive(Clone, Debug, Args)]
 pub struct Options {
     #[command(flatten)]
@@ -43,7 +45,7 @@ pub struct ClusterOptions {
     /// With --local: the CPUs of the store
     #[arg(long, value_name = "CPUS")]
     pub store_cpus: Option<String>,
-    /// With --local: keep logs and caches here instead of in a temporary directory
+    /// Keep the nodes' metrics here, and with --local their logs and caches
     #[arg(long, value_name = "DIR")]
     pub output_directory: Option<PathBuf>,
     /// The client URLs of running nodes, separated by commas
@@ -76,6 +78,28 @@ pub struct WorkloadOptions {
     pub commit_rate: u32,
     #[arg(long, value_name = "PER_SECOND", default_value_t = 150)]
     pub read_rate: u32,
+    /// The skew over the active set; 0 is uniform
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
+    pub zipf_exponent: f64,
+    /// The share of commits that are inserts. Of the others, two thirds are updates and a third batches
+    #[arg(long, value_name = "PERCENT", default_value_t = 40, value_parser = value_parser!(u32).range(..=100))]
+    pub insert_percent: u32,
+    /// The share of commits that are interactive transactions of three requests
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
+    pub interactive_percent: u32,
+    /// Send an Idempotency-Key with the commits that are not interactive
+    #[arg(long)]
+    pub idempotency_keys: bool,
+    /// Tables in each database, with two indexes on each beyond the first two
+    #[arg(long, value_name = "COUNT", default_value_t = BASE_TABLE_COUNT)]
+    #[arg(value_parser = value_parser!(u32).range(i64::from(BASE_TABLE_COUNT)..=10_000))]
+    pub tables: u32,
+    /// The number of different schemas among the databases, if they have more than two tables
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = value_parser!(u32).range(1..))]
+    pub schemas: u32,
+    /// Send each request to the node that the database's last response named as its owner
+    #[arg(long)]
+    pub route_to_owner: bool,
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_period)]
     pub import_period: Duration,
     /// Imports that start together, in databases of one owner; 0 disables imports
@@ -111,7 +135,7 @@ pub enum Phase {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Run")]
 pub struct RunOptions {
-    /// The measured time [default: 180s; 30m for soak]
+    /// The measured time [default: 180s; 320s for degraded-node; 30m for soak]
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     pub duration: Option<Duration>,
     /// A pause before the run, in which the nodes write the set-up's data to snapshots
@@ -160,6 +184,10 @@ pub fn parse_period(text: &str) -> anyhow::Result<Duration> {
 impl WorkloadOptions {
     pub fn get_scale(&self, node_count: usize) -> u32 {
         self.scale.unwrap_or(node_count as u32)
+    }
+
+    pub fn get_further_tables(&self, database_seed: u64) -> FurtherTables {
+        FurtherTables::new(database_seed, self.tables, self.schemas)
     }
 
     pub fn get_active_count(&self) -> u32 {

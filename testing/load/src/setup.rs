@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::client::Client;
-use crate::client::hrana::encode_sql;
+use crate::client::hrana::{encode_sql, encode_statements};
 use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES};
 use crate::data::dataset::{Database, GroupSpec, derive_database_seed};
+use crate::data::further_tables::FurtherTables;
 use crate::data::ledger::{Effect, Ledger};
-use crate::data::schema::{CREATE_SCHEMA, encode_commit};
+use crate::data::schema::{CREATE_SCHEMA, build_statements};
 use crate::options::WorkloadOptions;
 use crate::progress::Progress;
 
@@ -39,10 +40,22 @@ pub async fn create_group(
     let tasks = stream::iter(0..spec.database_count).map(|index| {
         let name = format!("{}-{}-{index}", spec.name, options.generator_index);
         let seed = derive_database_seed(options.seed, &name);
-        let database = Database { name, seed, token: None, ledger: Mutex::new(Ledger::new(seed)) };
+        let database = Database {
+            name,
+            seed,
+            token: None,
+            ledger: Mutex::new(Ledger::new(seed)),
+            owner_index: Mutex::default(),
+        };
         let row_count = spec.choose_row_count(seed);
-        let creation =
-            create_database(client.clone(), database, row_count, !options.use_admin_token);
+        let further_tables = options.get_further_tables(seed);
+        let creation = create_database(
+            client.clone(),
+            database,
+            further_tables,
+            row_count,
+            !options.use_admin_token,
+        );
         tokio::spawn(async move { anyhow::Ok((index, creation.await?)) })
     });
     let mut tasks = tasks
@@ -69,6 +82,7 @@ pub async fn create_group(
 async fn create_database(
     client: Arc<Client>,
     mut database: Database,
+    further_tables: FurtherTables,
     row_count: u32,
     needs_token: bool,
 ) -> Result<Database> {
@@ -80,7 +94,7 @@ async fn create_database(
         let token = create_token(&client, &name).await;
         database.token = Some(token.with_context(|| format!("cannot create a token for {name}"))?);
     }
-    let filling = fill_database(&client, &database, row_count).await;
+    let filling = fill_database(&client, &database, &further_tables, row_count).await;
     filling.with_context(|| format!("cannot fill database {name}"))?;
     Ok(database)
 }
@@ -95,13 +109,22 @@ async fn create_token(client: &Client, name: &str) -> Result<String> {
     Ok(serde_json::from_slice::<TokenResponse>(&response)?.token)
 }
 
-async fn fill_database(client: &Client, database: &Database, row_count: u32) -> Result<()> {
-    client.execute_with_retries(database, encode_sql(&CREATE_SCHEMA), false).await?;
+async fn fill_database(
+    client: &Client,
+    database: &Database,
+    further_tables: &FurtherTables,
+    row_count: u32,
+) -> Result<()> {
+    let further_statements = further_tables.list_creation_statements(&database.name);
+    let statements: Vec<_> =
+        CREATE_SCHEMA.into_iter().chain(further_statements.iter().map(String::as_str)).collect();
+    client.execute_with_retries(database, encode_sql(&statements), false).await?;
     let first_rows = stream::iter((0..row_count).step_by(ROWS_PER_COMMIT as usize)).map(Ok);
     let insert_rows = |first_row: u32| async move {
         let insert_count = ROWS_PER_COMMIT.min(row_count - first_row);
         let commit = database.ledger.lock().begin_commit(insert_count, &[]);
-        let body = encode_commit(database.seed, &commit, &STANDARD_PAYLOAD_BYTES).body;
+        let body =
+            encode_statements(&build_statements(database.seed, &commit, &STANDARD_PAYLOAD_BYTES).0);
         client.execute_with_retries(database, body, false).await?;
         database.ledger.lock().finish_commit(commit, Effect::Applied);
         Ok(())

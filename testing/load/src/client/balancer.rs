@@ -16,6 +16,7 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Node {
+    url: String,
     pub address: SocketAddr,
     /// For the admin API and metrics, outside the measurement.
     pub admin_client: flotilla_testkit::Client,
@@ -62,6 +63,7 @@ impl Balancer {
         let create_node = |url: &String| {
             let address = resolve_url(url)?;
             Ok(Node {
+                url: url.trim_end_matches('/').to_owned(),
                 address,
                 admin_client: flotilla_testkit::Client::new(
                     format!("http://{address}"),
@@ -88,6 +90,10 @@ impl Balancer {
             return first_choice;
         }
         usable_nodes[(derive_seed(random_value, 0) % usable_nodes.len() as u64) as usize]
+    }
+
+    pub fn find_node(&self, url: &[u8]) -> Option<usize> {
+        self.nodes.iter().position(|node| node.url.as_bytes() == url)
     }
 
     pub async fn check_nodes(&self) {

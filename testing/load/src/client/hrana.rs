@@ -39,12 +39,33 @@ pub fn encode_statements(statements: &[Statement]) -> Bytes {
     body.into()
 }
 
+/// Encodes `statements` as separate requests on the stream of `baton`, or on a new one.
+pub fn encode_stream_request(
+    baton: Option<&str>,
+    statements: &[Statement],
+    closes_stream: bool,
+) -> Bytes {
+    let encode_execute = |statement| {
+        let mut request = String::new();
+        write_execute(&mut request, statement).expect("writing to a String cannot fail");
+        request
+    };
+    let close = closes_stream.then(|| r#"{"type":"close"}"#.to_owned());
+    let requests = statements.iter().map(encode_execute).chain(close).collect::<Vec<_>>().join(",");
+    let baton = baton.map_or_else(|| "null".to_owned(), quote_text);
+    format!(r#"{{"baton":{baton},"requests":[{requests}]}}"#).into()
+}
+
+fn write_execute(body: &mut String, statement: &Statement) -> std::fmt::Result {
+    write!(body, r#"{{"type":"execute","stmt":{{"sql":{},"#, quote_text(statement.sql))?;
+    write_arguments(body, &statement.arguments)?;
+    body.write_str("}}")
+}
+
 fn write_pipeline(body: &mut String, statements: &[Statement]) -> std::fmt::Result {
     body.push_str(r#"{"requests":["#);
     if let [statement] = statements {
-        write!(body, r#"{{"type":"execute","stmt":{{"sql":{},"#, quote_text(statement.sql))?;
-        write_arguments(body, &statement.arguments)?;
-        body.push_str("}}");
+        write_execute(body, statement)?;
     } else {
         write_batch(body, statements)?;
     }
@@ -168,6 +189,7 @@ impl ErrorBody {
 
 #[derive(Deserialize)]
 struct PipelineResponse {
+    baton: Option<String>,
     results: Vec<RequestResult>,
 }
 
@@ -182,12 +204,34 @@ struct RequestResponse {
     result: Option<StatementResult>,
 }
 
+fn create_malformed_failure(message: impl ToString) -> Failure {
+    Failure::new(Outcome::Wrong, "malformed", message)
+}
+
+type StreamResults = (Option<String>, Result<Vec<StatementResult>, Failure>);
+
+/// Returns the baton, and the results of the statements that were given to `encode_stream_request`.
+pub fn decode_stream_results(
+    body: &[u8],
+    statement_count: usize,
+) -> Result<StreamResults, Failure> {
+    let PipelineResponse { baton, results } =
+        serde_json::from_slice(body).map_err(create_malformed_failure)?;
+    let mut results = results.into_iter();
+    let decode_result = |_| match results.next() {
+        Some(RequestResult { error: Some(error), .. }) => Err(error.into_failure(200)),
+        request => request
+            .and_then(|request| request.response?.result)
+            .ok_or_else(|| create_malformed_failure("a statement has no result")),
+    };
+    Ok((baton, (0..statement_count).map(decode_result).collect()))
+}
+
 /// Returns one result for each statement that was given to `encode_statements`. There is at least
 /// one.
 pub fn decode_results(body: &[u8]) -> Result<Vec<StatementResult>, Failure> {
-    let report_malformed = |message: String| Failure::new(Outcome::Wrong, "malformed", message);
     let response: PipelineResponse =
-        serde_json::from_slice(body).map_err(|error| report_malformed(error.to_string()))?;
+        serde_json::from_slice(body).map_err(create_malformed_failure)?;
     for request in response.results {
         if let Some(error) = request.error {
             return Err(error.into_failure(200));
@@ -207,12 +251,12 @@ pub fn decode_results(body: &[u8]) -> Result<Vec<StatementResult>, Failure> {
             || steps.pop().flatten().is_some()
             || steps.iter().any(|step| step.is_none())
         {
-            return Err(report_malformed("a batch without errors skipped a step".to_owned()));
+            return Err(create_malformed_failure("a batch without errors skipped a step"));
         }
         steps.pop();
         return Ok(steps.into_iter().skip(1).flatten().collect());
     }
-    Err(report_malformed("the response has no statement result".to_owned()))
+    Err(create_malformed_failure("the response has no statement result"))
 }
 
 #[cfg(test)]

@@ -54,8 +54,11 @@ impl Failure {
         Self::new(Outcome::TimedOut, "timeout", "no response before the deadline")
     }
 
-    pub fn get_effect(&self) -> Effect {
-        if self.outcome == Outcome::Refused { Effect::NotApplied } else { Effect::Unknown }
+    /// Adds the effect on the database of the failed request, if that request could commit.
+    pub fn pair_with_effect(self) -> (Self, Effect) {
+        let effect =
+            if self.outcome == Outcome::Refused { Effect::NotApplied } else { Effect::Unknown };
+        (self, effect)
     }
 }
 
@@ -85,6 +88,25 @@ pub struct Route {
     pub deadline: Instant,
     /// Set to the index of the node that the request went to.
     pub node: usize,
+    pub idempotency_key: Option<u64>,
+    /// Whether the request goes to the database's last known owner, if that is healthy.
+    pub prefers_owner: bool,
+    /// The index of that node. A response that names an owner replaces it.
+    owner_index: Option<usize>,
+}
+
+impl Route {
+    pub fn new(random_value: u64, deadline: Instant) -> Self {
+        Self {
+            random_value,
+            excluded_node: None,
+            deadline,
+            node: 0,
+            idempotency_key: None,
+            prefers_owner: false,
+            owner_index: None,
+        }
+    }
 }
 
 /// The connections of one tokio runtime.
@@ -129,8 +151,17 @@ impl Client {
                 self.pools[first_choice].close_idle_connections();
             }
             for _ in 0..self.pools.len() {
-                route.node = self.balancer.choose_node(route.random_value, route.excluded_node);
-                let request = hyper::Request::post(path)
+                let is_usable = |&index: &usize| {
+                    self.balancer.nodes[index].is_healthy() && Some(index) != route.excluded_node
+                };
+                route.node = route.owner_index.filter(is_usable).unwrap_or_else(|| {
+                    self.balancer.choose_node(route.random_value, route.excluded_node)
+                });
+                let mut request = hyper::Request::post(path);
+                if let Some(key) = route.idempotency_key {
+                    request = request.header("idempotency-key", format!("{key:032x}"));
+                }
+                let request = request
                     .header(AUTHORIZATION, &authorization)
                     .header(CONTENT_TYPE, "application/json")
                     .body(Full::new(body.clone()))
@@ -146,7 +177,12 @@ impl Client {
             Err(Failure::new(Outcome::Refused, "no connection", "no node accepts connections"))
         };
         let result = tokio::time::timeout_at(deadline, exchange).await;
-        match result.unwrap_or_else(|_| Err(Failure::from_timeout()))? {
+        let response = result.unwrap_or_else(|_| Err(Failure::from_timeout()))?;
+        if route.prefers_owner {
+            let owner_url = response.headers().get("flotilla-owner");
+            route.owner_index = owner_url.and_then(|url| self.balancer.find_node(url.as_bytes()));
+        }
+        match (response.status().as_u16(), response.into_body()) {
             (200, body) => Ok(body),
             (status, body) => Err(serde_json::from_slice::<ErrorBody>(&body)
                 .unwrap_or_default()
@@ -161,8 +197,24 @@ impl Client {
         database: &Database,
         body: Bytes,
     ) -> Result<Vec<StatementResult>, Failure> {
+        decode_results(&self.post_pipeline(route, database, body).await?)
+    }
+
+    pub async fn post_pipeline(
+        &self,
+        route: &mut Route,
+        database: &Database,
+        body: Bytes,
+    ) -> Result<Bytes, Failure> {
         let path = format!("/db/{}/v2/pipeline", database.name);
-        decode_results(&self.post(route, &path, database.token.as_deref(), body).await?)
+        if route.prefers_owner {
+            route.owner_index = *database.owner_index.lock();
+        }
+        let result = self.post(route, &path, database.token.as_deref(), body).await;
+        if route.prefers_owner {
+            *database.owner_index.lock() = route.owner_index;
+        }
+        result
     }
 
     /// For requests outside the measurement. Repeats the request while the cluster is unavailable
@@ -176,8 +228,7 @@ impl Client {
     ) -> Result<Bytes, Failure> {
         let deadline = Instant::now() + UNMEASURED_TIMEOUT;
         loop {
-            let mut route =
-                Route { random_value: rand::random(), excluded_node: None, deadline, node: 0 };
+            let mut route = Route::new(rand::random(), deadline);
             let failure = match self.post(&mut route, path, token, body.clone()).await {
                 Ok(body) => return Ok(body),
                 Err(failure) => failure,

@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::Request;
 use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::header::{HOST, HeaderValue};
+use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -61,11 +61,11 @@ impl ConnectionPool {
         Ok(connection)
     }
 
-    /// Returns the status and the body. Dropping the future closes its connection.
+    /// Dropping the future closes its connection.
     pub async fn send_request(
         &self,
         mut request: Request<Full<Bytes>>,
-    ) -> Result<(u16, Bytes), SendError> {
+    ) -> Result<Response<Bytes>, SendError> {
         request.headers_mut().insert(HOST, self.host.clone());
         let _permit = self.request_permits.acquire().await;
         loop {
@@ -88,11 +88,11 @@ impl ConnectionPool {
                     None => return Err(SendError::Broken(error.into_error().into())),
                 },
             };
-            let status = response.status().as_u16();
-            let body = response.into_body().collect().await;
+            let (head, body) = response.into_parts();
+            let body = body.collect().await;
             let body = body.map_err(|error| SendError::Broken(error.into()))?.to_bytes();
             self.idle_connections.lock().push_back(connection);
-            return Ok((status, body));
+            return Ok(Response::from_parts(head, body));
         }
     }
 }

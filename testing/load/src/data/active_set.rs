@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::RngExt;
 use rand_distr::{Distribution, Zipf};
 
@@ -28,8 +28,10 @@ impl ActiveSet {
         group_size: u32,
         rank_count: u32,
         drift_period: Duration,
+        zipf_exponent: f64,
     ) -> Result<Self> {
-        let ranks = Zipf::new(f64::from(rank_count), 1.0)?;
+        let ranks = Zipf::new(f64::from(rank_count), zipf_exponent)
+            .context("--zipf-exponent is invalid")?;
         Ok(Self { seed, group_count, group_size, rank_count, drift_period, ranks })
     }
 
@@ -67,7 +69,7 @@ mod tests {
 
     #[test]
     fn active_set_keeps_its_size_and_drifts_gradually() {
-        let active_set = ActiveSet::new(1, 2, 1050, 200, PERIOD).unwrap();
+        let active_set = ActiveSet::new(1, 2, 1050, 200, PERIOD, 1.0).unwrap();
         let collect = |time| BTreeSet::from_iter(active_set.list_databases(time));
         let (first, later) = (collect(Duration::ZERO), collect(PERIOD / 4));
         assert_eq!((first.len(), later.len()), (400, 400));
@@ -78,7 +80,7 @@ mod tests {
 
     #[test]
     fn first_rank_receives_its_zipf_share() {
-        let active_set = ActiveSet::new(1, 1, 10_000, 2000, PERIOD).unwrap();
+        let active_set = ActiveSet::new(1, 1, 10_000, 2000, PERIOD, 1.0).unwrap();
         let mut rng = create_rng(1, 1);
         let choices = (0..100_000).map(|_| active_set.choose_skewed(&mut rng, Duration::ZERO));
         let count = choices.filter(|&database| database == 0).count();

@@ -52,6 +52,9 @@ pub struct Database {
     /// The database's own token. Without one, requests use the admin token.
     pub token: Option<String>,
     pub ledger: Mutex<Ledger>,
+    /// The index of the node that the last response named as the owner.
+    #[serde(skip)]
+    pub owner_index: Mutex<Option<usize>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -3,5 +3,6 @@
 pub mod active_set;
 pub mod content;
 pub mod dataset;
+pub mod further_tables;
 pub mod ledger;
 pub mod schema;

@@ -25,13 +25,13 @@ const INSERT_EVENT: &str = "INSERT INTO events (id, item_id) VALUES (?, ?)";
 const SELECT_ITEMS: &str = "SELECT items.id, version, history, write_number, size, tag, payload, \
     item_id FROM items LEFT JOIN events USING (id) WHERE items.id >= ? ORDER BY items.id LIMIT ?";
 
-pub struct EncodedCommit {
-    pub body: Bytes,
-    pub payload_bytes: u32,
-}
-
-/// Every statement of the result changes exactly one row. Each payload's size is in `sizes`.
-pub fn encode_commit(seed: u64, commit: &Commit, sizes: &RangeInclusive<u32>) -> EncodedCommit {
+/// Returns statements that each change exactly one row, and the sum of their payloads' sizes, each
+/// of which is in `sizes`.
+pub fn build_statements(
+    seed: u64,
+    commit: &Commit,
+    sizes: &RangeInclusive<u32>,
+) -> (Vec<Statement<'static>>, u32) {
     use Argument::Number;
     let mut payload_bytes = 0;
     let mut build_content = |key: WriteKey| {
@@ -57,7 +57,7 @@ pub fn encode_commit(seed: u64, commit: &Commit, sizes: &RangeInclusive<u32>) ->
         let arguments = vec![Number(commit.inserted_rows.start.into()), Number(target.into())];
         statements.push(Statement::new(INSERT_EVENT, arguments));
     }
-    EncodedCommit { body: encode_statements(&statements), payload_bytes }
+    (statements, payload_bytes)
 }
 
 pub fn encode_select(first_row: u32, row_limit: u32) -> Bytes {

@@ -149,6 +149,7 @@ impl Report {
         }
 
         let commit_count = self.commit_count as f64;
+        let read_count = self.latencies.get("read").map_or(0.0, |reads| reads.count as f64);
         let get_p99 =
             |name| self.latencies.get(name).map_or(f64::NAN, |latencies| latencies.p99_ms);
         let usages = &self.resources.store_usage;
@@ -176,6 +177,11 @@ impl Report {
                 sum_usage(|usage| usage.uploaded_bytes) / self.payload_bytes as f64,
             ),
             ("node_cpu_us_per_commit", self.resources.node_cpu_s * 1e6 / commit_count),
+            (
+                "node_cpu_us_per_request",
+                self.resources.node_cpu_s * 1e6 / (commit_count + read_count),
+            ),
+            ("store_requests_per_s", request_count / self.duration_s),
             ("generator_cpu_cores", self.resources.generator_cpu_s / self.duration_s),
         ];
         let values = values.into_iter().filter(|(_, value)| value.is_finite());

@@ -1,8 +1,10 @@
 //! The driver of a measured run: the standard workload, with a scenario beside it.
 
+mod metrics_log;
 pub mod monitor;
 pub mod recorder;
 mod timer;
+mod transaction;
 pub mod worker;
 pub mod workload;
 
@@ -73,7 +75,14 @@ impl Run {
             options: options.clone(),
             dataset: dataset.clone(),
             balancer: balancer.clone(),
-            active_set: ActiveSet::new(seed, scale, group_size, rank_count, workload.drift_period)?,
+            active_set: ActiveSet::new(
+                seed,
+                scale,
+                group_size,
+                rank_count,
+                workload.drift_period,
+                workload.zipf_exponent,
+            )?,
             scale,
             seed,
             duration: options.run.duration.unwrap_or(scenario.get_default_duration()),
@@ -157,7 +166,10 @@ impl Run {
         if let Some(start_time) = start_at {
             tokio::time::sleep(get_delay(start_time)?.saturating_sub(SCRAPE_ALLOWANCE)).await;
         }
-        let monitor = Monitor::new(self.balancer.clone(), environment.get_store_control()).await?;
+        let output_directory = self.options.cluster.output_directory.as_deref();
+        let monitor =
+            Monitor::new(self.balancer.clone(), environment.get_store_control(), output_directory)
+                .await?;
         let start_time = start_at.unwrap_or_else(|| SystemTime::now() + START_DELAY);
         let delay = get_delay(start_time)?;
         self.start.get_or_init(|| Instant::now() + delay);

@@ -1,6 +1,7 @@
 //! Samples the nodes' metrics and the store's counters during a run.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio_util::sync::CancellationToken;
 
 use super::Run;
+use super::metrics_log::MetricsLog;
 use super::workload::FLOOR_CALLER;
 use crate::client::balancer::Balancer;
 use crate::report::{NodeSample, ResourceSample, Resources, StoreUsage};
@@ -27,11 +29,16 @@ pub struct Monitor {
     /// The last successful scrape of each node.
     node_metrics: Vec<Option<Metrics>>,
     resources: Resources,
+    metrics_log: Option<MetricsLog>,
 }
 
 impl Monitor {
     /// Reads the initial values of all counters.
-    pub async fn new(balancer: Arc<Balancer>, store: Option<ControlClient>) -> Result<Self> {
+    pub async fn new(
+        balancer: Arc<Balancer>,
+        store: Option<ControlClient>,
+        output_directory: Option<&Path>,
+    ) -> Result<Self> {
         let initial_counters = match &store {
             Some(store) => {
                 store.get_counters().await.context("cannot read the store's counters")?
@@ -45,6 +52,7 @@ impl Monitor {
             store,
             initial_counters,
             resources: Resources::default(),
+            metrics_log: output_directory.map(MetricsLog::create).transpose()?,
         })
     }
 
@@ -68,6 +76,12 @@ impl Monitor {
                 shard_count: metrics.get_value("flotilla_owned_shards") as u64,
             }));
             let Some(metrics) = metrics else { continue };
+            if let Some(log) = &mut self.metrics_log
+                && let Err(error) =
+                    log.append_changes(time, nodes.len() - 1, &metrics, previous.as_ref())
+            {
+                eprintln!("cannot write metrics.jsonl: {error}");
+            }
             // Less CPU time than before means a new process, whose counters started at zero.
             let previous_metrics = previous
                 .take()

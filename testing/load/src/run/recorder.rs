@@ -17,6 +17,7 @@ const MAX_FAILURE_KIND_COUNT: usize = 100;
 #[serde(rename_all = "snake_case")]
 pub enum Class {
     Commit,
+    Transaction,
     Read,
     Import,
     Floor,

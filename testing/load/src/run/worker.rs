@@ -14,11 +14,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::Run;
 use super::recorder::{Class, Sample};
 use super::timer::Timer;
-use crate::client::hrana::StatementResult;
+use super::transaction::execute_transaction;
+use crate::client::hrana::{Statement, StatementResult, encode_statements};
 use crate::client::{Client, Failure, Outcome, Route};
 use crate::data::content::{SeededRng, create_rng};
+use crate::data::further_tables::check_selected_row;
 use crate::data::ledger::{Commit, Effect};
-use crate::data::schema::{EncodedCommit, decode_row, encode_commit, encode_select};
+use crate::data::schema::{build_statements, decode_row, encode_select};
 
 /// One measured request.
 pub struct Request {
@@ -37,7 +39,13 @@ pub enum RowChoice {
 
 pub struct PreparedCommit {
     pub commit: Commit,
-    encoded: EncodedCommit,
+    requests: CommitRequests,
+    payload_bytes: u32,
+}
+
+enum CommitRequests {
+    Single(Bytes),
+    Interactive(Vec<Statement<'static>>),
 }
 
 /// The thread ends when this value is dropped.
@@ -127,7 +135,8 @@ impl Worker {
     ) -> Request {
         let scheduled = self.run.get_instant(scheduled_time);
         let deadline = scheduled + self.run.options.run.timeout;
-        let route = Route { random_value: rng.next_u64(), excluded_node: None, deadline, node: 0 };
+        let mut route = Route::new(rng.next_u64(), deadline);
+        route.prefers_owner = self.run.options.workload.route_to_owner;
         Request { class, database, route, scheduled_time, lag: scheduled.elapsed() }
     }
 
@@ -168,13 +177,35 @@ impl Worker {
     }
 
     pub async fn send_commit(&self, mut request: Request, prepared: PreparedCommit) -> bool {
-        let PreparedCommit { commit, encoded } = prepared;
-        let result = self.execute_pipeline(&mut request, encoded.body).await.and_then(|results| {
-            check_affected_rows(&commit, &results).map_err(Failure::from_wrong_answer)
+        let PreparedCommit { commit, requests, payload_bytes } = prepared;
+        let result = match requests {
+            CommitRequests::Single(body) => {
+                self.execute_pipeline(&mut request, body).await.map_err(Failure::pair_with_effect)
+            }
+            CommitRequests::Interactive(writes) => {
+                execute_transaction(self, &mut request, &writes).await
+            }
+        };
+        let result = result.and_then(|results| {
+            let check = check_affected_rows(&commit, &results);
+            check.map_err(|error| Failure::from_wrong_answer(error).pair_with_effect())
         });
-        let effect = result.as_ref().map_or_else(Failure::get_effect, |()| Effect::Applied);
+        let effect = result.as_ref().map_or_else(|(_, effect)| *effect, |()| Effect::Applied);
         self.run.dataset.get_database(request.database).ledger.lock().finish_commit(commit, effect);
-        self.finish_request(request, encoded.payload_bytes, result)
+        self.finish_request(request, payload_bytes, result.map_err(|(failure, _)| failure))
+    }
+
+    /// Reads the row of one of the database's further tables by an index, and checks it.
+    pub async fn send_further_read(&self, mut request: Request, rng: &mut SeededRng) -> bool {
+        let database = self.run.dataset.get_database(request.database);
+        let tables = self.run.options.workload.get_further_tables(database.seed);
+        let table_index = rng.random_range(0..tables.table_count);
+        let body = tables.encode_select(table_index, &database.name);
+        let result = self.execute_pipeline(&mut request, body).await.and_then(|results| {
+            check_selected_row(&results[0], table_index, &database.name)
+                .map_err(Failure::from_wrong_answer)
+        });
+        self.finish_request(request, 0, result)
     }
 
     /// Reads one row and checks it.
@@ -211,6 +242,20 @@ impl PreparedCommit {
     pub fn new(
         run: &Run,
         database: u32,
+        row_counts: (u32, u32),
+        sizes: &RangeInclusive<u32>,
+        rng: &mut SeededRng,
+    ) -> Self {
+        let mut prepared = Self::new_interactive(run, database, row_counts, sizes, rng);
+        if let CommitRequests::Interactive(statements) = &prepared.requests {
+            prepared.requests = CommitRequests::Single(encode_statements(statements));
+        }
+        prepared
+    }
+
+    pub fn new_interactive(
+        run: &Run,
+        database: u32,
         (insert_count, update_count): (u32, u32),
         sizes: &RangeInclusive<u32>,
         rng: &mut SeededRng,
@@ -222,7 +267,8 @@ impl PreparedCommit {
                 (0..update_count).map(|_| ledger.choose_existing_row(rng.next_u32())).collect();
             ledger.begin_commit(insert_count, &rows)
         };
-        Self { encoded: encode_commit(database.seed, &commit, sizes), commit }
+        let (statements, payload_bytes) = build_statements(database.seed, &commit, sizes);
+        Self { commit, requests: CommitRequests::Interactive(statements), payload_bytes }
     }
 }
 

@@ -19,6 +19,7 @@ use crate::client::pool::ConnectionPool;
 use crate::client::{Failure, Outcome};
 use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES, SeededRng, create_rng};
 use crate::data::dataset::LARGE_GROUP;
+use crate::data::further_tables::BASE_TABLE_COUNT;
 use crate::data::ledger::Effect;
 
 /// The access key id of the floor's PUTs, by which the report leaves them out of the counts.
@@ -47,16 +48,32 @@ pub fn start_commits(workers: &[Arc<Worker>], stream_id: u64, rate: f64, window:
     }
 }
 
-/// Sends 1-8 KB as an insert (40%), an update (40%) or a batch of both and an event (20%).
-pub async fn send_standard_commit(worker: &Worker, request: Request, rng: &mut SeededRng) -> bool {
+/// Sends 1-8 KB as an insert, an update, or a batch of both and an event.
+pub async fn send_standard_commit(
+    worker: &Worker,
+    mut request: Request,
+    rng: &mut SeededRng,
+) -> bool {
+    let (run, options) = (&worker.run, &worker.run.options.workload);
     let half_sizes = STANDARD_PAYLOAD_BYTES.start() / 2..=STANDARD_PAYLOAD_BYTES.end() / 2;
-    let (row_counts, sizes) = match (rng.random_range(0..5), worker.run.is_update_only) {
-        (0, false) => ((1, 1), half_sizes),
-        (0, true) => ((0, 2), half_sizes),
-        (1 | 2, false) => ((1, 0), STANDARD_PAYLOAD_BYTES),
+    let is_insert = rng.random_ratio(options.insert_percent, 100);
+    let is_batch = !is_insert && rng.random_ratio(1, 3);
+    let (row_counts, sizes) = match (is_batch, run.is_update_only) {
+        (true, false) => ((1, 1), half_sizes),
+        (true, true) => ((0, 2), half_sizes),
+        (false, false) if is_insert => ((1, 0), STANDARD_PAYLOAD_BYTES),
         _ => ((0, 1), STANDARD_PAYLOAD_BYTES),
     };
-    let commit = PreparedCommit::new(&worker.run, request.database, row_counts, &sizes, rng);
+    let commit = if rng.random_ratio(options.interactive_percent, 100) {
+        if request.class == Class::Commit {
+            request.class = Class::Transaction;
+        }
+        PreparedCommit::new_interactive(run, request.database, row_counts, &sizes, rng)
+    } else {
+        // A seeded key would repeat in a second run on the same databases.
+        request.route.idempotency_key = options.idempotency_keys.then(rand::random);
+        PreparedCommit::new(run, request.database, row_counts, &sizes, rng)
+    };
     worker.send_commit(request, commit).await
 }
 
@@ -77,8 +94,12 @@ pub fn start_commits_and_reads(workers: &[Arc<Worker>], window: Range<Duration>)
         let send = |worker: Arc<Worker>, time, mut rng| async move {
             let database = choose_database(&worker.run, time, &mut rng);
             let request = worker.begin_request(Class::Read, database, time, &mut rng);
-            let choice = if rng.random() { RowChoice::LastWritten } else { RowChoice::Random };
-            worker.send_read(request, choice, &mut rng).await;
+            if worker.run.options.workload.tables > BASE_TABLE_COUNT && rng.random() {
+                worker.send_further_read(request, &mut rng).await;
+            } else {
+                let choice = if rng.random() { RowChoice::LastWritten } else { RowChoice::Random };
+                worker.send_read(request, choice, &mut rng).await;
+            }
         };
         worker.start_open_loop(stream_id, read_rate, window.clone(), send);
     }
@@ -174,7 +195,8 @@ async fn put_object(pool: &ConnectionPool, path: &str) -> Result<(), Failure> {
     );
     let request = hyper::Request::put(path).header(hyper::header::AUTHORIZATION, authorization);
     let request = request.body(Full::new(Bytes::from_static(&FLOOR_OBJECT)));
-    match pool.send_request(request.expect("the path and the header are valid")).await? {
+    let response = pool.send_request(request.expect("the path and the header are valid")).await?;
+    match (response.status().as_u16(), response.into_body()) {
         (200, _) => Ok(()),
         (status, body) => {
             Err(Failure::new(Outcome::Refused, status.to_string(), String::from_utf8_lossy(&body)))

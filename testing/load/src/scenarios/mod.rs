@@ -1,6 +1,7 @@
 //! What happens beside the standard workload.
 
 mod cold;
+mod degraded_node;
 mod interference;
 mod misbehaving;
 mod overload;
@@ -35,6 +36,10 @@ pub type Analysis = Box<dyn FnOnce(&[Sample], &mut Report)>;
 pub enum Scenario {
     /// The standard workload alone
     Standard,
+    /// The workload of web frameworks: 60 tables, nine reads a commit, interactive transactions and keys
+    Application,
+    /// Slow down a node's link or processor, and measure the time until the tail has recovered
+    DegradedNode(degraded_node::DegradedNode),
     /// The standard workload with updates only, so that the amount of data is fixed
     Soak,
     /// Fail nodes and measure the time until all of their databases commit again
@@ -71,7 +76,14 @@ impl Scenario {
             workload.large_databases = 4;
             workload.large_size = workload.import_size * 5u64;
         }
+        if matches!(self, Self::Application) {
+            workload.tables = workload.tables.max(60);
+            workload.read_rate = workload.commit_rate * 9;
+            workload.interactive_percent = 33;
+            workload.idempotency_keys = true;
+        }
         let minimum_node_count = match self {
+            Self::DegradedNode(scenario) => scenario.get_minimum_node_count(),
             Self::Takeover(takeover) => takeover.get_minimum_node_count(),
             Self::RollingRestart(_) => 2,
             _ => 0,
@@ -84,7 +96,11 @@ impl Scenario {
     }
 
     pub fn get_default_duration(&self) -> Duration {
-        Duration::from_secs(if matches!(self, Self::Soak) { 1800 } else { 180 })
+        Duration::from_secs(match self {
+            Self::Soak => 1800,
+            Self::DegradedNode(_) => 320,
+            _ => 180,
+        })
     }
 
     /// Otherwise `--duration` is the time before the first fault.
@@ -152,11 +168,14 @@ impl Scenario {
         workers: &[Arc<Worker>],
         environment: &Environment,
     ) -> Result<Analysis> {
+        if let Self::DegradedNode(scenario) = self {
+            return scenario.execute(run, environment).await;
+        }
         // The first and last quarters show the workload without the interference.
         let window = run.duration / 4..run.duration * 3 / 4;
         run.sleep_until(window.start.saturating_sub(PREPARATION_TIME)).await;
         match self {
-            Self::Standard | Self::Soak => {
+            Self::Standard | Self::Application | Self::Soak | Self::DegradedNode(_) => {
                 run.sleep_until(run.duration).await;
                 return Ok(Box::new(|_, _| {}));
             }
@@ -182,8 +201,12 @@ impl Scenario {
 
 /// An interference that runs out of work ends before `window` does.
 fn analyze_interference(samples: &[Sample], report: &mut Report, window: Range<Duration>) {
-    let is_workload =
-        |class| matches!(class, Class::Commit | Class::Read | Class::Import | Class::Floor);
+    let is_workload = |class| {
+        matches!(
+            class,
+            Class::Commit | Class::Transaction | Class::Read | Class::Import | Class::Floor
+        )
+    };
     let interfering_samples = samples.iter().filter(|sample| !is_workload(sample.class));
     let end = interfering_samples.map(Sample::get_end_time).max().unwrap_or(window.end);
     add_window_latencies(samples, report, &(window.start..end));
