@@ -1,7 +1,7 @@
 //! Plain SQLite, with its results in Hrana's encoding.
 
 use base64::Engine as _;
-use base64::engine::general_purpose::STANDARD;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
@@ -51,6 +51,6 @@ fn encode_value(value: ValueRef) -> Value {
         ValueRef::Integer(integer) => json!({"type": "integer", "value": integer.to_string()}),
         ValueRef::Real(float) => json!({"type": "float", "value": float}),
         ValueRef::Text(text) => json!({"type": "text", "value": String::from_utf8_lossy(text)}),
-        ValueRef::Blob(blob) => json!({"type": "blob", "base64": STANDARD.encode(blob)}),
+        ValueRef::Blob(blob) => json!({"type": "blob", "base64": STANDARD_NO_PAD.encode(blob)}),
     }
 }

@@ -2,6 +2,7 @@
 
 mod request;
 mod response;
+mod surrogates;
 mod value;
 
 pub use request::{

@@ -3,6 +3,7 @@
 use serde::Deserialize;
 
 use crate::Value;
+use crate::surrogates::decode_json;
 
 /// The body of a pipeline request, or of a cursor request as a pipeline of one batch.
 #[derive(Debug, Deserialize)]
@@ -13,11 +14,11 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn decode(body: &[u8]) -> serde_json::Result<Self> {
-        serde_json::from_slice(body)
+        decode_json(body)
     }
 
     pub fn decode_cursor(body: &[u8]) -> serde_json::Result<Self> {
-        let CursorFields { baton, batch } = serde_json::from_slice(body)?;
+        let CursorFields { baton, batch } = decode_json(body)?;
         Ok(Self { baton, requests: vec![StreamRequest::Batch(batch.steps)] })
     }
 }

@@ -8,8 +8,9 @@ use serde::Deserialize;
 use serde::de::{self, Deserializer, Visitor};
 
 static BASE64: LazyLock<base64::engine::Simd> = LazyLock::new(|| {
-    // JavaScript clients pad and Rust clients do not. Both read either form.
+    // Clients send both forms. The Go client reads a padded blob as NULL.
     let config = base64::engine::GeneralPurposeConfig::new()
+        .with_encode_padding(false)
         .with_decode_padding_mode(base64::engine::DecodePaddingMode::Indifferent);
     base64::engine::Simd::standard(config)
 });
@@ -77,14 +78,13 @@ impl ValueRef<'_> {
                 output.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
                 output.push(b'"');
             }
+            // JSON has no infinity, and only JavaScript parses an overflowing literal. The float
+            // parsers of all clients' languages accept these texts.
+            Self::Float(f64::INFINITY) => return Self::Text(b"Infinity").encode(output),
+            Self::Float(f64::NEG_INFINITY) => return Self::Text(b"-Infinity").encode(output),
             Self::Float(float) => {
                 output.extend_from_slice(br#"{"type":"float","value":"#);
-                // JSON has no infinity. JavaScript parses an overflowing literal as one.
-                match float {
-                    f64::INFINITY => output.extend_from_slice(b"1e999"),
-                    f64::NEG_INFINITY => output.extend_from_slice(b"-1e999"),
-                    _ => encode_json(output, &float),
-                }
+                encode_json(output, &float);
             }
             Self::Text(text) => {
                 output.extend_from_slice(br#"{"type":"text","value":"#);
@@ -96,7 +96,7 @@ impl ValueRef<'_> {
             Self::Blob(blob) => {
                 output.extend_from_slice(br#"{"type":"blob","base64":""#);
                 let start = output.len();
-                output.resize(start + blob.len().div_ceil(3) * 4, 0);
+                output.resize(start + (blob.len() * 4).div_ceil(3), 0);
                 BASE64.encode_slice(blob, &mut output[start..]).expect("the size is exact");
                 output.push(b'"');
             }

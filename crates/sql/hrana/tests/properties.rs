@@ -1,6 +1,6 @@
 use base64::Engine as _;
-use base64::engine::general_purpose::STANDARD_NO_PAD;
-use flotilla_hrana::{Error, Pipeline, ResponseWriter, StreamRequest, Value, ValueRef};
+use base64::engine::general_purpose::{STANDARD, STANDARD_NO_PAD};
+use flotilla_hrana::{Error, Pipeline, ResponseWriter, SqlSource, StreamRequest, Value, ValueRef};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use serde_json::json;
@@ -54,6 +54,19 @@ fn null_and_unknown_fields_are_ignored() {
     assert_eq!(Pipeline::decode(VALID_BODY.as_bytes()).unwrap().requests.len(), 4);
 }
 
+/// The Go and Rust clients fail on a number that overflows, as `serde_json` does in `encode_row`.
+#[test]
+fn infinite_floats_are_texts() {
+    assert_eq!(
+        encode_row([f64::INFINITY, f64::NEG_INFINITY, f64::MAX].map(ValueRef::Float)),
+        json!([
+            {"type": "text", "value": "Infinity"},
+            {"type": "text", "value": "-Infinity"},
+            {"type": "float", "value": f64::MAX},
+        ])
+    );
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
@@ -63,9 +76,35 @@ proptest! {
     }
 
     #[test]
-    fn unpadded_base64_is_accepted(blob: Vec<u8>) {
-        let arguments = json!([{"type": "blob", "base64": STANDARD_NO_PAD.encode(&blob)}]);
-        prop_assert_eq!(decode_arguments(arguments), [Value::Blob(blob)]);
+    fn base64_is_accepted_with_and_without_padding(blob: Vec<u8>) {
+        for encoding in [STANDARD, STANDARD_NO_PAD] {
+            let arguments = json!([{"type": "blob", "base64": encoding.encode(&blob)}]);
+            prop_assert_eq!(decode_arguments(arguments), [Value::Blob(blob.clone())]);
+        }
+    }
+
+    /// The Go client decodes with `base64.NoPadding`, and returns NULL if that fails.
+    #[test]
+    fn base64_is_written_without_padding(blob: Vec<u8>) {
+        prop_assert_eq!(&encode_row([ValueRef::Blob(&blob)])[0]["base64"], &*STANDARD_NO_PAD.encode(&blob));
+    }
+
+    /// A backslash before `u` must not be taken for the start of an escape.
+    #[test]
+    fn unpaired_surrogates_are_replaced(
+        code_units in prop::collection::vec(prop::sample::select(&[0xd83d_u16, 0xde00, 0xe9, 0x5c]), 0..6),
+    ) {
+        let mut literal = String::new();
+        for code_unit in &code_units {
+            literal += &if *code_unit == 0x5c { r"\\ud83d".to_owned() } else { format!(r"\u{code_unit:04x}") };
+        }
+        let expected = String::from_utf16_lossy(&code_units).replace('\\', r"\ud83d");
+        let statement = format!(r#"{{"sql":"{literal}","args":[{{"type":"text","value":"{literal}"}}]}}"#);
+        let body = format!(r#"{{"requests":[{{"type":"execute","stmt":{statement}}}]}}"#);
+        let requests = Pipeline::decode(body.as_bytes()).unwrap().requests;
+        let [StreamRequest::Execute(statement)] = &requests[..] else { panic!("expected one statement") };
+        prop_assert_eq!(&statement.sql, &SqlSource::Text(expected.as_str().into()));
+        prop_assert_eq!(&statement.arguments[..], [Value::Text(expected)]);
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod error;
 mod functions;
 #[allow(unsafe_code)]
 mod handle;
+pub mod lexer;
 mod memory;
 mod meter;
 mod page_file;

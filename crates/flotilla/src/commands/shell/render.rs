@@ -10,7 +10,10 @@ use super::session::{SqlValue, StatementResult};
 /// Returns the value as JSON. An integer keeps all its digits.
 fn format_json_value(value: &SqlValue) -> String {
     match (&value.value, &value.base64) {
-        (_, Some(base64)) => json!({ "base64": base64 }).to_string(),
+        (_, Some(base64)) => {
+            let padding = "=".repeat(base64.len().next_multiple_of(4) - base64.len());
+            json!({ "base64": format!("{base64}{padding}") }).to_string()
+        }
         (Some(raw), _) if value.kind == "integer" => raw.get().trim_matches('"').to_owned(),
         (Some(raw), _) => raw.get().to_owned(),
         (None, None) => "null".to_owned(),

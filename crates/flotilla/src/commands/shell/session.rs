@@ -39,7 +39,7 @@ pub struct Column {
     pub name: Option<String>,
 }
 
-/// `value` stays raw, because serde_json refuses `1e999`, which stands for infinity.
+/// `value` stays raw, so that a float is printed as the node sent it.
 #[derive(Deserialize)]
 pub struct SqlValue {
     #[serde(rename = "type")]

@@ -1,6 +1,8 @@
 //! libSQL's `ALTER TABLE t ALTER COLUMN c TO c <definition>`, by SQLite's procedure for editing the schema
 //! text. Unlike libSQL, it checks and converts the existing rows, so the database stays consistent.
 
+use std::collections::BTreeMap;
+
 use flotilla_hrana::Error;
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation, Value, ValueRef};
 
@@ -42,7 +44,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let ColumnAlteration { table, column, definition, .. } = alteration;
     let table_name = ValueRef::Text(table.as_bytes());
     let rows = connection.query(
-        "SELECT sql, schema_version, list.wr AND info.pk
+        "SELECT sql, schema_version
          FROM main.sqlite_master AS master, pragma_schema_version, pragma_table_list(?1) AS list,
              pragma_table_xinfo(?1, 'main') AS info
          WHERE master.type = 'table' AND master.name = ?1 COLLATE NOCASE
@@ -51,9 +53,8 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         &[table_name, ValueRef::Text(column.as_bytes())],
     )?;
     let create_not_found_error = || create_error(format!("no such column: {table}.{column}"));
-    let Some(
-        [Value::Text(old_sql), Value::Integer(schema_version), Value::Integer(is_clustered_key)],
-    ) = rows.first().and_then(|row| row.first_chunk())
+    let Some([Value::Text(old_sql), Value::Integer(schema_version)]) =
+        rows.first().and_then(|row| row.first_chunk())
     else {
         return Err(create_not_found_error());
     };
@@ -64,6 +65,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         results.collect::<Result<Vec<_>, _>>()
     };
     let old_structure = get_structure()?;
+    let old_violations = count_foreign_key_violations(connection, table_name)?;
     let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
     let conversion = build_conversion(connection, &table, &column)?;
     connection.run_without_triggers(|| {
@@ -91,10 +93,8 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         connection.query(&reindex, &[])?;
         convert_rows(connection, &conversion)?;
         connection.query(&reindex, &[])?;
-        if *is_clustered_key == 1 {
-            check_key_conversion(connection, table_name)?;
-        }
-        Ok(())
+        check_rows(connection, table_name)?;
+        check_foreign_keys(connection, table_name, &old_violations)
     })?
 }
 
@@ -133,13 +133,68 @@ fn convert_rows(connection: &Connection, conversion: &str) -> Result<(), Failure
     Ok(())
 }
 
-/// An UPDATE looks up each row of a table WITHOUT ROWID by its converted key, and skips it if that differs.
-fn check_key_conversion(connection: &Connection, table_name: ValueRef) -> Result<(), Failure> {
-    let query = "SELECT 1 FROM pragma_quick_check(?1, 'main') WHERE quick_check != 'ok'";
-    if !connection.query(query, &[table_name])?.is_empty() {
-        return Err(create_error(
-            "ALTER COLUMN cannot convert the PRIMARY KEY of a table WITHOUT ROWID",
-        ));
+/// The conversion evaluates only the constraints that mention its column. In a table WITHOUT ROWID it also
+/// skips each row whose converted key differs.
+fn check_rows(connection: &Connection, table_name: ValueRef) -> Result<(), Failure> {
+    const QUERY: &str =
+        "SELECT quick_check, wr FROM pragma_quick_check(?1, 'main'), pragma_table_list(?1) AS list
+         WHERE quick_check != 'ok' AND list.schema = 'main' LIMIT 1";
+    let rows = connection.query(QUERY, &[table_name])?;
+    match rows.first().map(Vec::as_slice) {
+        Some([Value::Text(problem), Value::Integer(1)]) if !problem.starts_with("CHECK") => {
+            Err(create_error(format!(
+                "ALTER COLUMN cannot convert the PRIMARY KEY of a table WITHOUT ROWID: {problem}"
+            )))
+        }
+        Some([Value::Text(problem), _]) => Err(Error::new("SQLITE_CONSTRAINT", problem).into()),
+        _ => Ok(()),
+    }
+}
+
+/// For the altered table and each table that refers to it, the number of references without a parent row,
+/// or `None` if one of its foreign keys has no matching unique index.
+type ViolationCounts = BTreeMap<String, Option<i64>>;
+
+/// Returns no counts if the stream has turned foreign keys off.
+fn count_foreign_key_violations(
+    connection: &Connection,
+    table_name: ValueRef,
+) -> Result<ViolationCounts, SqliteError> {
+    const FIND_TABLES: &str = "SELECT name FROM main.sqlite_master AS master, pragma_foreign_keys
+         WHERE foreign_keys AND type = 'table' AND (name = ?1 COLLATE NOCASE OR EXISTS (
+             SELECT 1 FROM pragma_foreign_key_list(master.name, 'main')
+             WHERE \"table\" = ?1 COLLATE NOCASE))";
+    const COUNT_VIOLATIONS: &str = "SELECT count(*) FROM pragma_foreign_key_check(?1, 'main')";
+    let mut counts = ViolationCounts::new();
+    for name in connection.query(FIND_TABLES, &[table_name])?.into_iter().flatten() {
+        let Value::Text(name) = name else { continue };
+        let count = match connection.query(COUNT_VIOLATIONS, &[ValueRef::Text(name.as_bytes())]) {
+            Ok(rows) if let Value::Integer(count) = rows[0][0] => Some(count),
+            Err(error) if error.get_code_name() != "SQLITE_ERROR" => return Err(error),
+            _ => None,
+        };
+        counts.insert(name, count);
+    }
+    Ok(counts)
+}
+
+/// A new collation or type can separate a reference from its parent row without changing either value.
+/// Violations that predate the alteration do not prevent it.
+fn check_foreign_keys(
+    connection: &Connection,
+    table_name: ValueRef,
+    old_counts: &ViolationCounts,
+) -> Result<(), Failure> {
+    for (name, new_count) in count_foreign_key_violations(connection, table_name)? {
+        let problem = match (old_counts.get(&name).copied().flatten(), new_count) {
+            (Some(_), None) => "a foreign key without a matching unique index",
+            (old_count, Some(new_count)) if new_count > old_count.unwrap_or(0) => {
+                "a reference without a parent row"
+            }
+            _ => continue,
+        };
+        let message = format!("FOREIGN KEY constraint failed: table {name} would have {problem}");
+        return Err(Error::new("SQLITE_CONSTRAINT", message).into());
     }
     Ok(())
 }

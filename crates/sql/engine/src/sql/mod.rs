@@ -2,13 +2,12 @@
 //! depends on the authorizer and the VFS instead.
 
 mod column_definition;
-mod lexer;
 mod statement_kind;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
-pub(crate) use lexer::{quote_identifier, split_statements};
+pub(crate) use flotilla_sqlite::lexer::{quote_identifier, split_statements};
 pub(crate) use statement_kind::StatementKind;
 
 /// Returns whether any statement of `sql` writes.

@@ -1,5 +1,6 @@
+use flotilla_sqlite::lexer::Lexer;
+
 use super::ColumnAlteration;
-use super::lexer::Lexer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StatementKind {

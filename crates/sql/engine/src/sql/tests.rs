@@ -40,6 +40,18 @@ fn open_reference() -> rusqlite::Connection {
     connection
 }
 
+#[test]
+fn whitespace_around_a_statement_is_that_of_sqlite() {
+    let connection = open_reference();
+    for prefix in ["", " ", "/**/", "--\n", "\u{feff}"] {
+        for character in ('\u{1}'..=' ').chain(['\u{7f}', '\u{a0}']) {
+            let sql = format!("{prefix}{character}SELECT 1");
+            let is_skipped = split_statements(&sql).eq(["SELECT 1"]);
+            assert_eq!(is_skipped, connection.prepare(&sql).is_ok(), "{sql:?}");
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 

@@ -17,7 +17,7 @@ fn values_round_trip() {
         {"type": "float", "value": 0.1},
         {"type": "text", "value": "a\"\\\n\u{0}é😀"},
         {"type": "text", "value": ""},
-        {"type": "blob", "base64": "/w=="},
+        {"type": "blob", "base64": "/w"},
         {"type": "blob", "base64": ""},
     ]);
     let statement = json!({"sql": "SELECT ?, ?, ?, ?, ?, ?, ?", "args": values});

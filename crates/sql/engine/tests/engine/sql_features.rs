@@ -179,6 +179,31 @@ fn alter_column_resets_no_reference_to_a_converted_key() {
 }
 
 #[test]
+fn alter_column_orphans_no_reference() {
+    for (index, expected_error) in [
+        ("parent(id)", "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed"),
+        ("parent(id COLLATE NOCASE)", "SQLITE_ERROR: foreign key mismatch"),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE parent(id TEXT COLLATE NOCASE)",
+            &format!("CREATE UNIQUE INDEX parent_id ON {index}"),
+            "CREATE TABLE child(id REFERENCES Parent(id))",
+            "INSERT INTO parent VALUES ('a')",
+            "INSERT INTO child VALUES ('A')",
+        ]);
+        let error = client.execute_error("ALTER TABLE parent ALTER id TO id TEXT");
+        assert_starts_with(error, expected_error);
+        assert_eq!(client.execute("PRAGMA foreign_key_check"), "");
+        assert_eq!(client.execute("SELECT id FROM parent WHERE id = 'A'"), "a");
+
+        let orphan = "INSERT INTO child VALUES ('b')";
+        client.open_stream().execute_all(&["PRAGMA foreign_keys = OFF", orphan]);
+        client.execute("ALTER TABLE parent ALTER id TO id TEXT COLLATE NOCASE NOT NULL");
+    }
+}
+
+#[test]
 fn invalid_alter_column_changes_nothing() {
     let mut client = create_users();
     let schema = client.execute("SELECT * FROM sqlite_master, pragma_table_info('users')");
@@ -190,6 +215,8 @@ fn invalid_alter_column_changes_nothing() {
             ("missing TO missing TEXT", "no such column"),
             ("name TO name UNIQUE NOT NULL", "NOT NULL constraint failed"),
             ("age TO age CHECK (age < 0)", "CHECK constraint failed"),
+            ("age TO age CHECK (id > 1)", "CHECK constraint failed"),
+            ("age TO age CHECK (0)", "CHECK constraint failed"),
             ("age TO age REFERENCES teams(id)", "FOREIGN KEY constraint failed"),
             ("role TO title TEXT", "cannot change"),
             ("age TO age UNIQUE", "cannot change"),

@@ -6,7 +6,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A word, a quoted string or identifier, a parameter, or one other character.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Token<'a> {
+pub struct Token<'a> {
     pub text: &'a str,
     pub start: usize,
 }
@@ -39,7 +39,7 @@ impl<'a> Token<'a> {
 
 /// The tokens of a text, without whitespace and comments.
 #[derive(Clone)]
-pub(super) struct Lexer<'a> {
+pub struct Lexer<'a> {
     sql: &'a str,
     offset: usize,
 }
@@ -89,9 +89,12 @@ fn scan(input: &[u8]) -> Option<(usize, bool)> {
     };
     Some(match input {
         [] => return None,
-        [b' ' | b'\t'..=b'\r', ..] => (1, false),
+        // A vertical tab continues whitespace, but does not start it.
+        [b' ' | b'\t' | b'\n' | b'\x0c' | b'\r', ..] => {
+            (input.iter().take_while(|byte| matches!(byte, b' ' | b'\t'..=b'\r')).count(), false)
+        }
         _ if input.starts_with(BYTE_ORDER_MARK) => (BYTE_ORDER_MARK.len(), false),
-        [b'-', b'-', ..] => (find_end(2, b'\n'), false),
+        [b'-', b'-', ..] => (memchr::memchr(b'\n', input).unwrap_or(input.len()), false),
         [b'/', b'*', comment @ ..] if !comment.is_empty() => {
             (memchr::memmem::find(comment, b"*/").map_or(input.len(), |index| index + 4), false)
         }
@@ -110,12 +113,12 @@ fn scan(input: &[u8]) -> Option<(usize, bool)> {
     })
 }
 
-fn is_word_byte(byte: u8) -> bool {
+pub fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
 
 /// Returns each non-empty statement from its first token to its last, without the semicolon.
-pub(crate) fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
+pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
     let mut lexer = Lexer::new(sql);
     std::iter::from_fn(move || {
         let first = lexer.find(|token| !token.is(";"))?;
@@ -140,6 +143,6 @@ fn creates_trigger(sql: &str) -> bool {
         .is_some_and(|token| token.is("TRIGGER"))
 }
 
-pub(crate) fn quote_identifier(name: &str) -> String {
+pub fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
