@@ -9,10 +9,6 @@ use serde::Serialize;
 #[error("{0}")]
 pub struct SetupError(pub(crate) String);
 
-/// Marks a response that has status 200 although its request was refused, and may be unread.
-#[derive(Clone, Copy)]
-pub struct Refusal;
-
 /// A failed request. Unless its code is `OUTCOME_UNKNOWN`, it has had no effect.
 #[derive(Clone, Debug)]
 pub struct ApiError(pub NodeError);

@@ -18,8 +18,8 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The time that a client has for a TLS handshake, for a request's headers, or for a small body.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// How long input is discarded after a refusal. Closing a socket that has unread input resets the
-/// connection, and a client that is still sending would never see the error.
+/// Input after a refusal is discarded until it pauses for this long. Closing a socket that has unread
+/// input resets the connection, and a client that is still sending would never see the error.
 pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a refused request has to send its first `CHUNK_BYTES`, which hold its baton.

@@ -29,6 +29,7 @@ CARGO_TEST = ["cargo", "test", "--locked"]
 # Name: (directory, command). A failover suite kills a node.
 SUITES = {
     "libsql-client": ("javascript", [*NODE, "libsql-client.test.ts"]),
+    "request-size": ("javascript", [*NODE, "request-size.test.ts"]),
     "serverless": ("javascript", [*NODE, "serverless.test.ts"]),
     "drizzle": ("javascript", [*NODE, "drizzle.test.ts"]),
     "kysely": ("javascript", [*NODE, "kysely.test.ts"]),

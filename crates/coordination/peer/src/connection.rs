@@ -41,7 +41,11 @@ impl ConnectionKind {
     }
 
     pub fn get_pool(self) -> Pool {
-        if self == Self::Bulk { Pool::Background } else { Pool::Foreground }
+        match self {
+            Self::Control => Pool::Log,
+            Self::Data => Pool::Foreground,
+            Self::Bulk => Pool::Background,
+        }
     }
 
     pub fn get_max_message_bytes(self) -> usize {

@@ -42,7 +42,8 @@ pub fn serve_peers(
         handler,
         deferred_replies: Mutex::default(),
     });
-    runtime.spawn(Pool::Foreground, async move {
+    // Client load must not delay a new control connection.
+    runtime.spawn(Pool::Log, async move {
         let listener = TcpListener::from_std(listener).expect("epoll accepts the peer listener");
         server.accept_connections(listener).await;
     });
@@ -65,7 +66,7 @@ impl Server {
             match listener.accept().await {
                 Ok((socket, address)) => {
                     let server = self.clone();
-                    self.runtime.spawn(Pool::Foreground, async move {
+                    self.runtime.spawn(Pool::Log, async move {
                         let Err(error) = server.assign_connection(socket).await;
                         tracing::debug!(%address, %error, "a peer connection has ended");
                         drop(permit);
@@ -108,12 +109,14 @@ impl Server {
         send_queue: mpsc::Sender<Frame>,
     ) -> io::Result<Infallible> {
         let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
+        let handler_pool =
+            if kind == ConnectionKind::Control { Pool::Log } else { Pool::Foreground };
         loop {
             let frame = reader.read_frame().await?;
             let cost = (get_message_length(&frame.message) + REQUEST_OVERHEAD_BYTES) as u32;
             let permit = pending_bytes.clone().acquire_many_owned(cost).await;
             let (server, send_queue) = (self.clone(), send_queue.clone());
-            self.runtime.spawn(Pool::Foreground, async move {
+            self.runtime.spawn(handler_pool, async move {
                 server.answer_frame(frame, kind, &send_queue).await;
                 drop(permit);
             });

@@ -10,7 +10,7 @@ pub struct Message {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Pings and announcements, which client load must not delay.
+    /// Pings and announcements, which client load must not delay. Their handlers run on `Pool::Log`.
     Control,
     /// Forwarded client requests. A large message does not delay small ones, in either direction.
     Data,

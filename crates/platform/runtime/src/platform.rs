@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 pub enum Pool {
     /// Client and peer requests. A task must not compute for more than about 100 µs at a time.
     Foreground,
-    /// Log uploads, read confirmation and heartbeats, which no other work may delay.
+    /// Log uploads, read confirmation, heartbeats and pings, which no other work may delay.
     Log,
     /// Checkpoints, large transfers and replay, at a lower scheduling priority. A task may compute
     /// for milliseconds and may write to the cache file.

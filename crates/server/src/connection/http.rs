@@ -2,12 +2,16 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
 
 use axum::Router;
 use axum::http::{HeaderValue, Request, StatusCode, header};
-use hyper::body::Incoming;
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,7 +21,6 @@ use tokio::net::TcpStream;
 use tower::ServiceExt;
 
 use super::socket::{ClientSocket, Phase};
-use crate::error::Refusal;
 use crate::limits::{CHUNK_BYTES, IDLE_TIMEOUT, SOCKET_TIMEOUT};
 use crate::routes::normalize_path;
 use crate::state::ServerState;
@@ -48,16 +51,19 @@ where
     // Child tokens have their own locks, so connections do not contend when they poll them.
     let stop_accepting = state.stop_accepting.child_token();
     let close_idle = state.close_idle.child_token();
+    let has_unread_body = Arc::new(AtomicBool::new(false));
     let service = service_fn(|mut request: Request<Incoming>| {
         *phase.lock() = Phase::Serving;
         normalize_path(request.uri_mut());
+        has_unread_body.store(!request.body().is_end_stream(), Relaxed);
+        let request = request.map(|body| TrackedBody { body, is_unread: has_unread_body.clone() });
         async {
             let Ok(mut response) = router.clone().oneshot(request).await;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                let is_success = response.status().is_success()
-                    && response.extensions().get::<Refusal>().is_none();
-                *phase.lock() = if is_success { Phase::Idle } else { Phase::Refused };
-                if stop_accepting.is_cancelled() {
+                // The next request cannot be found behind an unread body, so the connection must end.
+                let has_unread_body = has_unread_body.load(Relaxed);
+                *phase.lock() = if has_unread_body { Phase::Refused } else { Phase::Idle };
+                if has_unread_body || stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
@@ -81,4 +87,35 @@ where
         }
     };
     result.map_err(io::Error::other)
+}
+
+/// A request body that clears `is_unread` at its end.
+struct TrackedBody {
+    body: Incoming,
+    is_unread: Arc<AtomicBool>,
+}
+
+impl Body for TrackedBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let is_trailers = matches!(&frame, Some(Ok(frame)) if frame.is_trailers());
+        if frame.is_none() || is_trailers || self.body.is_end_stream() {
+            self.is_unread.store(false, Relaxed);
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
 }

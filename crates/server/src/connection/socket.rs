@@ -15,12 +15,17 @@ use crate::limits::{CHUNK_BYTES, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_ti
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Idle,
-    /// Like `Idle`, after an error response whose request body may be unread.
+    /// The last response has been created, and its request's body is unread.
     Refused,
     ReadingHeaders(Instant),
     /// A handler or a WebSocket session reads, with its own timeouts.
     Serving,
-    Lingering(Instant),
+    /// The rest of that body is discarded.
+    Lingering {
+        start_time: Instant,
+        last_read_time: Instant,
+        byte_count: usize,
+    },
 }
 
 pub struct ClientSocket<S> {
@@ -141,25 +146,40 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let phase = *self.phase.lock();
-        let start_time = match phase {
-            Phase::Lingering(start_time) => start_time,
-            _ if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() => {
-                return self.poll_write_timeout(context);
-            }
-            Phase::Refused => Instant::now(),
-            _ => return Poll::Ready(Ok(())),
-        };
-        *self.phase.lock() = Phase::Lingering(start_time);
-        if self.read_timer.poll_timeout::<()>(context, start_time + LINGER_TIMEOUT).is_ready() {
-            return Poll::Ready(Ok(()));
+        if *self.phase.lock() == Phase::Refused {
+            let now = Instant::now();
+            *self.phase.lock() =
+                Phase::Lingering { start_time: now, last_read_time: now, byte_count: 0 };
         }
+        // A FIN is sent only afterwards, since some clients fail their pending write when they get one.
+        ready!(self.poll_discard_input(context))?;
+        if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() {
+            return self.poll_write_timeout(context);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> ClientSocket<S> {
+    /// In `Phase::Lingering`, reads until the client closes the connection, pauses or is too slow.
+    fn poll_discard_input(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let Phase::Lingering { start_time, last_read_time, byte_count } = *self.phase.lock() else {
+            return Poll::Ready(Ok(()));
+        };
         let mut bytes = [0; CHUNK_BYTES];
         let mut buffer = ReadBuf::new(&mut bytes);
-        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
+            let deadline = (last_read_time + LINGER_TIMEOUT)
+                .min(start_time + get_transfer_timeout(byte_count));
+            drop(ready!(self.read_timer.poll_timeout::<()>(context, deadline)));
+        }
         if buffer.filled().is_empty() {
+            *self.phase.lock() = Phase::Serving;
             return Poll::Ready(Ok(()));
         }
+        let byte_count = byte_count + buffer.filled().len();
+        *self.phase.lock() =
+            Phase::Lingering { start_time, last_read_time: Instant::now(), byte_count };
         context.waker().wake_by_ref();
         Poll::Pending
     }
@@ -218,8 +238,23 @@ mod tests {
     async fn shutdown_after_a_refusal_discards_the_rest_of_the_body() {
         let (mut socket, mut client) = connect_socket(Phase::Refused, 4096);
         tokio::spawn(async move { socket.shutdown().await });
-        client.write_all(&vec![0; 1 << 20]).await.unwrap();
-        sleep(2 * LINGER_TIMEOUT).await;
+        for _ in 0..80 {
+            client.write_all(&vec![0; 1 << 20]).await.unwrap();
+            sleep(LINGER_TIMEOUT / 2).await;
+        }
+        sleep(LINGER_TIMEOUT).await;
         assert!(client.write_all(b"x").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn discarded_body_times_out_below_the_minimum_rate() {
+        let (mut socket, mut client) = connect_socket(Phase::Refused, 4096);
+        tokio::spawn(async move { socket.shutdown().await });
+        let start_time = Instant::now();
+        while client.write_all(b"x").await.is_ok() {
+            assert!(start_time.elapsed() <= SOCKET_TIMEOUT + LINGER_TIMEOUT);
+            sleep(LINGER_TIMEOUT / 2).await;
+        }
+        assert!(start_time.elapsed() >= SOCKET_TIMEOUT);
     }
 }

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Router};
 use bytes::Bytes;
 use flotilla_engine::{Endpoint, build_aborting_response, is_stream_close};
 use flotilla_node::{NodeError, Operation, Request};
 
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
-use crate::error::{ApiError, Refusal};
+use crate::error::ApiError;
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::selection::select_database;
@@ -62,7 +62,7 @@ async fn handle_request(state: &ServerState, endpoint: Endpoint, request: HttpRe
     };
     // Boxed, so that the error path does not enlarge the future of every request.
     match Box::pin(abort_transaction(state, endpoint, body, &error)).await {
-        Some(response) => (headers, Extension(Refusal), response).into_response(),
+        Some(response) => (headers, response).into_response(),
         None => error.into_response(),
     }
 }

@@ -25,7 +25,9 @@ use crate::limits::SOCKET_TIMEOUT;
 
 const MAX_STREAM_COUNT: usize = 256;
 const MAX_STORED_SQL_COUNT: usize = 150;
-const MAX_STORED_SQL_BYTES: usize = 1 << 20;
+/// `@libsql/client` stores 100 texts of up to 5,000 UTF-16 code units, and ignores a failure to store one.
+/// A code unit takes up to 6 bytes in JSON.
+const MAX_STORED_SQL_BYTES: usize = 3 << 20;
 
 pub type NewStream = (Stream, mpsc::UnboundedReceiver<Command>);
 
