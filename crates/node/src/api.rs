@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
+use flotilla_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
@@ -17,7 +18,29 @@ pub enum Credential {
     Token {
         is_read_only: bool,
         scope: TokenScope,
+        /// The Unix time from which the token starts no further statement.
+        expiry_time_ms: u64,
     },
+}
+
+impl Credential {
+    /// Returns whether the credential was issued for `database`, and is not revoked.
+    pub(crate) fn is_valid_for(&self, database: &DatabaseMetadata) -> bool {
+        let Self::Token { scope, .. } = self else { return true };
+        match *scope {
+            TokenScope::Exact { database_id, token_generation } => {
+                database_id == database.id && token_generation == database.settings.token_generation
+            }
+            TokenScope::IssuedAt { unix_time_ms } => {
+                unix_time_ms >= database.settings.tokens_valid_from_ms
+            }
+        }
+    }
+
+    pub(crate) fn is_expired(&self, runtime: &Runtime) -> bool {
+        let Self::Token { expiry_time_ms, .. } = *self else { return false };
+        runtime.get_unix_time().as_millis() >= u128::from(expiry_time_ms)
+    }
 }
 
 /// Ties a token to one database, so that it opens no later database of the same name.
@@ -86,7 +109,7 @@ pub struct TransferId(pub u64);
 pub struct Request {
     pub database: DatabaseName,
     pub credential: Credential,
-    /// Makes a repeated `Pipeline` or `Cursor` request return the result of the first that committed.
+    /// Makes a repeated `Pipeline` or `Cursor` request return the response of the first, unless it only reads.
     pub idempotency_key: Option<String>,
     pub operation: Operation,
     pub body: Bytes,

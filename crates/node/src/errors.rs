@@ -22,6 +22,11 @@ impl Failure {
             ShardError::Stopped => return Self::Moved,
             ShardError::NotFound => (404, "DATABASE_NOT_FOUND", "does not exist"),
             ShardError::AlreadyExists => (400, "DATABASE_EXISTS", "already exists"),
+            ShardError::Unauthorized => {
+                let message =
+                    "the token is revoked, or was issued for an earlier database of this name";
+                return NodeError::new(401, "UNAUTHORIZED", message).into();
+            }
         };
         NodeError::new(status, code, format!("database {name} {cause}")).into()
     }

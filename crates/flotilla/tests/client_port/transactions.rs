@@ -77,6 +77,21 @@ async fn refused_commit_is_an_http_error_and_can_be_repeated() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refused_repetition_of_a_commit_with_a_key_is_an_http_error() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let requests = [INSERT, "COMMIT"].map(build_execute_request);
+    let body = json!({"baton": begin_transaction(&client).await, "requests": requests}).to_string();
+    let send_commit = async |client: &Client| {
+        let headers = [("idempotency-key", "commit")];
+        client.send_request("POST", "/db/app/v3/pipeline", &headers, body.clone()).await.unwrap()
+    };
+    let baton = check_results(send_commit(&client).await, &[None; 2]);
+    check_error(&send_commit(&client.with_token(None)).await, 401, "AUTH_MISSING");
+    assert_eq!(check_results(send_commit(&client).await, &[None; 2]), baton);
+    assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn statement_of_unknown_outcome_aborts_its_transaction() {
     let config = configure_cluster(1).with_node_flag("--request-timeout", "3s");
     let (cluster, client) = start_cluster(config).await;

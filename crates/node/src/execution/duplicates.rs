@@ -8,8 +8,11 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_engine::{SqlOutcome, VolumeId};
 use flotilla_format::{DatabaseId, IncarnationId, Receipt, ReceiptKey, ShardId};
-use flotilla_shard::{CLIENT_RECEIPT_RETENTION, DatabaseView, MAX_CLIENT_RECEIPT_BYTES};
+use flotilla_shard::{
+    CLIENT_RECEIPT_RETENTION, DatabaseView, MAX_CLIENT_RECEIPT_BYTES, MAX_KEPT_RESPONSE_BYTES,
+};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,6 +29,9 @@ pub(crate) struct Duplicates {
     running: Mutex<BTreeMap<ReceiptKey, CancellationToken>>,
     /// For each repeated request, the `unknown_count` of its latest attempt.
     latest_attempts: Mutex<BTreeMap<(IncarnationId, u64), u32>>,
+    /// The outcomes of forwarded requests that changed a stream and committed nothing. A stream does
+    /// not outlive its volume, so they need no log record.
+    stream_outcomes: Mutex<BTreeMap<(IncarnationId, u64), (VolumeId, SqlOutcome)>>,
 }
 
 pub(super) struct KeyLock<'a> {
@@ -72,6 +78,7 @@ impl Node {
         let key = ReceiptKey::Forwarded { sender, request_id };
         let abandonment = self.duplicates.running.lock().get(&key).cloned();
         abandonment.inspect(CancellationToken::cancel);
+        self.duplicates.stream_outcomes.lock().remove(&(sender, request_id));
         if let Some(shard) = self.shards.get(shard) {
             shard.discard_large_response(&key);
         }
@@ -89,9 +96,12 @@ impl Node {
     }
 
     pub(crate) fn forget_finished_attempts(&self) {
-        let senders = &self.context.senders;
-        let mut attempts = self.duplicates.latest_attempts.lock();
-        attempts.retain(|&(sender, request_id), _| request_id >= senders.get_first_open_id(sender));
+        let is_open = |&(sender, request_id): &(IncarnationId, u64)| {
+            request_id >= self.context.senders.get_first_open_id(sender)
+        };
+        self.duplicates.latest_attempts.lock().retain(|key, _| is_open(key));
+        let is_sealed = |sender| self.cluster.get_view().is_sealed(sender);
+        self.duplicates.stream_outcomes.lock().retain(|key, _| is_open(key) && !is_sealed(key.0));
     }
 
     /// Returns false if a later attempt has run. The sender may have reported that attempt's result,
@@ -147,7 +157,7 @@ impl Execution {
             self.check_key(node, ReceiptKey::Client { database_id, key }, request_hash).await?;
         match &check {
             Check::Repeated(receipt) if receipt.request_hash != request_hash => {
-                self.wait_until_shard_is_durable().await?;
+                self.wait_until_shard_is_visible().await?;
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(422, "IDEMPOTENCY_KEY_REUSED", message).into())
             }
@@ -190,9 +200,44 @@ impl Execution {
         Ok(Check::First(lock))
     }
 
+    /// Keeps `outcome` for a repetition, which would find its baton consumed, or would wait for the
+    /// write lock of the transaction that this attempt has begun.
+    pub(super) fn keep_stream_outcome(&self, origin: Origin, id: VolumeId, outcome: &SqlOutcome) {
+        let mut outcome = outcome.clone();
+        if let Ok(body) = &mut outcome.response
+            && body.len() <= MAX_KEPT_RESPONSE_BYTES
+        {
+            // The copy has no spare capacity, and holds no SQL memory.
+            *body = Bytes::copy_from_slice(body);
+        }
+        let mut outcomes = self.node.duplicates.stream_outcomes.lock();
+        if !self.abandonment.is_cancelled() {
+            outcomes.insert((origin.sender, origin.attempt.request_id), (id, outcome));
+        }
+    }
+
+    pub(super) fn find_stream_outcome(&self, origin: Origin, id: VolumeId) -> Option<SqlOutcome> {
+        let outcomes = self.node.duplicates.stream_outcomes.lock();
+        let (volume_id, outcome) = outcomes.get(&(origin.sender, origin.attempt.request_id))?;
+        (*volume_id == id).then(|| outcome.clone())
+    }
+
+    /// Logs `body` as the response to a request with a client's key that has committed nothing.
+    /// Otherwise a delayed attempt could commit after the client has seen this one fail.
+    pub(super) async fn log_response(
+        &self,
+        id: DatabaseId,
+        receipt: Receipt,
+        body: &Bytes,
+    ) -> Result<(), Failure> {
+        let receipt = Receipt { response: Bytes::copy_from_slice(body), ..receipt };
+        self.check(self.shard.log_receipt(&self.request.database, id, receipt)).await?;
+        self.wait_until_shard_is_durable().await
+    }
+
     pub(super) async fn repeat_reply(&self, receipt: Receipt) -> Result<Reply, Failure> {
         metrics::counter!("flotilla_repeated_requests_total").increment(1);
-        self.wait_until_shard_is_durable().await?;
+        self.wait_until_shard_is_visible().await?;
         match self.request.operation {
             Operation::Pipeline | Operation::Cursor if receipt.response.is_empty() => {
                 Err(report_unknown_outcome("the response of an earlier attempt is discarded")

@@ -10,7 +10,7 @@ mod volume;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{DatabaseMetadata, IncarnationId, Receipt};
+use flotilla_format::{DatabaseId, IncarnationId, Receipt};
 use flotilla_log::ConfirmationTicket;
 use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, Shard, ShardError};
@@ -23,7 +23,7 @@ pub(crate) use volume::create_volume_id;
 
 use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
 use crate::protocol::Attempt;
-use crate::{Credential, Node, NodeError, Operation, Reply, Request, TokenScope};
+use crate::{Credential, Node, NodeError, Operation, Reply, Request};
 
 /// Every request to a damaged database fails, and one log line for each would flood the log.
 const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,10 +86,7 @@ impl Execution {
             return Err(NodeError::new(403, "FORBIDDEN", message).into());
         }
         match self.request.operation {
-            Operation::Pipeline | Operation::Cursor => {
-                let is_repeated = origin.is_some_and(|origin| origin.attempt.unknown_count > 0);
-                self.execute_sql(&node, is_repeated).await
-            }
+            Operation::Pipeline | Operation::Cursor => self.execute_sql(&node, origin).await,
             // Boxed, so that these operations do not enlarge the task of each SQL request.
             _ => Box::pin(self.execute_control_operation()).await,
         }
@@ -104,10 +101,18 @@ impl Execution {
             Operation::Delete => self.delete_database().await,
             Operation::Describe => self.describe().await,
             Operation::Configure { max_size_bytes, revokes_tokens } => {
-                self.configure_database(max_size_bytes, revokes_tokens).await
+                let reply = self.configure_database(max_size_bytes, revokes_tokens).await?;
+                if let Reply::Info(database) = &reply {
+                    self.wait_for_accepted_commits(database.id).await?;
+                }
+                Ok(reply)
             }
             Operation::BeginExport => self.begin_export().await,
-            Operation::ReadExport { transfer, region } => self.read_export(transfer, region).await,
+            Operation::ReadExport { transfer, region } => {
+                self.node.context.log.request_confirmation();
+                let reply = self.read_export(transfer, region).await?;
+                self.confirm_ownership().await.map(|()| reply)
+            }
             Operation::BeginImport { page_size } => self.begin_import(page_size).await,
             Operation::WriteImport { transfer, region } => {
                 self.write_import(transfer, region).await
@@ -124,13 +129,26 @@ impl Execution {
         let (database, metadata_lsn) =
             self.check(self.shard.find_database(&self.request.database)).await?;
         self.wait_unless_abandoned(self.node.context.log.wait_until_durable(metadata_lsn)).await?;
-        if !is_credential_current(&self.request.credential, &database.metadata) {
+        if !self.request.credential.is_valid_for(&database.metadata) {
+            self.wait_for_accepted_commits(database.metadata.id).await?;
             self.confirm_ownership().await?;
-            let message =
-                "the token is revoked, or was issued for an earlier database of this name";
-            return Err(NodeError::new(401, "UNAUTHORIZED", message).into());
+            return self.check(Err(ShardError::Unauthorized)).await;
         }
         Ok(database)
+    }
+
+    /// Waits until the commits that the database has accepted are durable or withdrawn. A large one
+    /// enters the log after its upload, and must not appear after the revocation of its token.
+    async fn wait_for_accepted_commits(&self, id: DatabaseId) -> Result<(), Failure> {
+        let (shard, name) = (&self.shard, &self.request.database);
+        let wait = async {
+            let transaction_id = shard.get_latest_version(name, id)?.transaction_id;
+            shard.wait_for_transaction(name, id, transaction_id).await
+        };
+        match self.wait_unless_abandoned(wait).await? {
+            Ok(()) => Ok(()),
+            Err(_) => self.wait_until_shard_is_durable().await,
+        }
     }
 
     /// That a database exists, or does not, is state too, and passes the gate like any other.
@@ -190,16 +208,4 @@ fn is_allowed(request: &Request) -> bool {
             request.operation,
             Pipeline | Cursor | Describe | BeginExport | ReadExport { .. } | EndTransfer { .. }
         )
-}
-
-fn is_credential_current(credential: &Credential, database: &DatabaseMetadata) -> bool {
-    match *credential {
-        Credential::Admin => true,
-        Credential::Token {
-            scope: TokenScope::Exact { database_id, token_generation }, ..
-        } => database_id == database.id && token_generation == database.settings.token_generation,
-        Credential::Token { scope: TokenScope::IssuedAt { unix_time_ms }, .. } => {
-            unix_time_ms >= database.settings.tokens_valid_from_ms
-        }
-    }
 }

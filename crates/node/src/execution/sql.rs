@@ -5,13 +5,13 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
 };
 use flotilla_format::{DatabaseId, Receipt};
-use flotilla_shard::{Commit, CommitTicket, Shard};
+use flotilla_shard::{Commit, CommitTicket, Shard, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
-use super::Execution;
 use super::duplicates::Check;
 use super::volume::{ShardVolume, create_volume_id};
+use super::{Execution, Origin};
 use crate::errors::Failure;
 use crate::{Credential, Node, NodeError, Operation, Reply, Request};
 
@@ -35,20 +35,28 @@ impl Execution {
     pub(super) async fn execute_sql(
         &mut self,
         node: &Node,
-        is_repeated: bool,
+        origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
+        let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
         let database = match &self.request.idempotency_key {
-            Some(key) if is_repeated => self.reopen_database(key).await?,
+            Some(key) if repetition.is_some() => self.reopen_database(key).await?,
             _ => self.open_database().await?,
         };
         let database_id = database.metadata.id;
-        let _client_lock = match self.request.idempotency_key.take() {
+        let client_lock = match self.request.idempotency_key.take() {
             Some(key) => match self.check_client_key(node, database_id, key).await? {
                 Check::First(lock) => Some(lock),
                 Check::Repeated(receipt) => return self.repeat_reply(receipt).await,
             },
             None => None,
         };
+        let client_receipt = client_lock.as_ref().and(self.receipt.clone());
+        let volume_id = create_volume_id(&self.shard, database_id);
+        if let Some(outcome) =
+            repetition.and_then(|origin| self.find_stream_outcome(origin, volume_id))
+        {
+            return self.release_outcome(database_id, outcome, client_receipt).await;
+        }
         let request = SqlRequest {
             endpoint: match self.request.operation {
                 Operation::Cursor => Endpoint::Cursor,
@@ -58,14 +66,12 @@ impl Execution {
                 Credential::Token { is_read_only: true, .. } => Access::ReadOnly,
                 _ => Access::ReadWrite,
             },
-            max_size_bytes: database.metadata.settings.max_size_bytes,
             body: std::mem::take(&mut self.request.body),
             abandonment: self.abandonment.clone(),
         };
-        let name = self.request.database.clone();
         let load = node.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
-        let volume = ShardVolume::new(node, self.shard.clone(), name, database);
+        let volume = ShardVolume::new(node, self.shard.clone(), &self.request, database);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = node.runtime.get_monotonic_time();
@@ -76,27 +82,57 @@ impl Execution {
             Ok(outcome) => outcome,
             Err(error) => return Err(self.convert_error(error).await),
         };
-        match commit_receiver.try_recv() {
-            // The commit's own record confirms the ownership.
-            Ok(ticket) => {
-                self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
-                if let Some(key) = receipt_key.filter(|_| self.abandonment.is_cancelled()) {
-                    self.shard.discard_large_response(&key);
-                }
-                self.shard.free_old_versions(&self.request.database, database_id);
-                metrics::histogram!("flotilla_commit_execution_seconds")
-                    .record(end_time.saturating_sub(start_time));
-                metrics::histogram!("flotilla_commit_durability_seconds")
-                    .record(node.runtime.get_elapsed_time(end_time));
+        let Ok(ticket) = commit_receiver.try_recv() else {
+            if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
+                self.keep_stream_outcome(origin, volume_id, &outcome);
             }
-            Err(_) => self.wait_until_read_is_visible(database_id, &outcome).await?,
+            return self.release_outcome(database_id, outcome, client_receipt).await;
+        };
+        // The commit's own record confirms the ownership.
+        self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
+        if let Some(key) = receipt_key.filter(|_| self.abandonment.is_cancelled()) {
+            self.shard.discard_large_response(&key);
         }
-        Ok(Reply::Body(outcome.body))
+        self.shard.free_old_versions(&self.request.database, database_id);
+        metrics::histogram!("flotilla_commit_execution_seconds")
+            .record(end_time.saturating_sub(start_time));
+        metrics::histogram!("flotilla_commit_durability_seconds")
+            .record(node.runtime.get_elapsed_time(end_time));
+        self.create_reply(outcome).await
+    }
+
+    /// Returns the reply to a request that has committed nothing, once it may be sent.
+    async fn release_outcome(
+        &mut self,
+        id: DatabaseId,
+        outcome: SqlOutcome,
+        client_receipt: Option<Receipt>,
+    ) -> Result<Reply, Failure> {
+        // Only the present owner knows that no other attempt with the client's key has committed.
+        let needs_confirmation = outcome.needs_confirmation || client_receipt.is_some();
+        let durability = self.wait_until_state_is_durable(id, outcome.transaction_id);
+        match (client_receipt, &outcome.response) {
+            (Some(receipt), Ok(body)) if outcome.may_write => {
+                durability.await?;
+                self.log_response(id, receipt, body).await?;
+            }
+            _ if needs_confirmation => drop(try_join(durability, self.confirm_ownership()).await?),
+            _ => durability.await?,
+        }
+        self.create_reply(outcome).await
+    }
+
+    async fn create_reply(&mut self, outcome: SqlOutcome) -> Result<Reply, Failure> {
+        match outcome.response {
+            Ok(body) => Ok(Reply::Body(body)),
+            Err(error) => Err(self.convert_error(error).await),
+        }
     }
 
     fn create_committer(&mut self, id: DatabaseId) -> (Committer, oneshot::Receiver<CommitTicket>) {
         let (shard, name, receipt) =
             (self.shard.clone(), self.request.database.clone(), self.receipt.take());
+        let credential = self.request.credential.clone();
         let (sender, receiver) = oneshot::channel();
         let committer = move |changes: PageChanges, response: &Bytes| {
             let PageChanges { base_transaction_id, page_count, pages } = changes;
@@ -104,26 +140,28 @@ impl Execution {
             let receipt = receipt
                 .map(|receipt| Receipt { response: Bytes::copy_from_slice(response), ..receipt });
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
-            drop(sender.send(shard.commit(&name, id, commit).map_err(|_| VolumeError::Closed)?));
+            let result =
+                shard.commit(&name, id, commit, |database| credential.is_valid_for(database));
+            drop(sender.send(result.map_err(|_| VolumeError::Closed)?));
             Ok(base_transaction_id + 1)
         };
         (Box::new(committer), receiver)
     }
 
-    async fn wait_until_read_is_visible(
+    /// Also waits for the database's settings, which an error such as `SQLITE_FULL` shows.
+    async fn wait_until_state_is_durable(
         &self,
         id: DatabaseId,
-        outcome: &SqlOutcome,
+        transaction_id: u64,
     ) -> Result<(), Failure> {
-        let durability = async {
-            let wait =
-                self.shard.wait_for_transaction(&self.request.database, id, outcome.transaction_id);
-            self.wait_unless_abandoned(wait).await?.map_err(|_| Failure::Moved)
+        let (shard, name) = (&self.shard, &self.request.database);
+        let wait = async {
+            let (_, metadata_lsn) = shard.find_database(name)?;
+            shard.wait_for_transaction(name, id, transaction_id).await?;
+            self.node.context.log.wait_until_durable(metadata_lsn).await;
+            Ok::<_, ShardError>(())
         };
-        let confirmation = async {
-            if outcome.needs_confirmation { self.confirm_ownership().await } else { Ok(()) }
-        };
-        try_join(durability, confirmation).await.map(drop)
+        self.wait_unless_abandoned(wait).await?.map_err(|_| Failure::Moved)
     }
 
     async fn convert_error(&mut self, error: SqlError) -> Failure {
@@ -131,7 +169,15 @@ impl Execution {
             SqlError::Refused { status, code, message } => {
                 NodeError::new(status, code, message).into()
             }
-            SqlError::Volume(VolumeError::Closed) => Failure::Moved,
+            SqlError::Volume(VolumeError::Closed)
+                if self.request.credential.is_expired(&self.node.runtime) =>
+            {
+                let message = "the token expired before the request's statements had started";
+                NodeError::new(401, "AUTH_EXPIRED", message).into()
+            }
+            SqlError::Volume(VolumeError::Closed) => {
+                self.open_database().await.err().unwrap_or(Failure::Moved)
+            }
             SqlError::Volume(VolumeError::Failed(cause)) => self.report_page_failure(cause).await,
         }
     }

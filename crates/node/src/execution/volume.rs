@@ -9,7 +9,7 @@ use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_pages::{PageError, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
-use crate::Node;
+use crate::{Credential, Node, Request};
 
 const WARMING_PERIOD: Duration = Duration::from_secs(10);
 
@@ -22,6 +22,7 @@ pub(super) struct ShardVolume {
     engine: Weak<Engine>,
     shard: Arc<Shard>,
     name: DatabaseName,
+    credential: Credential,
     database_id: DatabaseId,
     page_size: u32,
 }
@@ -36,12 +37,13 @@ struct ShardSnapshot {
 }
 
 impl ShardVolume {
-    pub fn new(node: &Node, shard: Arc<Shard>, name: DatabaseName, database: DatabaseView) -> Self {
+    pub fn new(node: &Node, shard: Arc<Shard>, request: &Request, database: DatabaseView) -> Self {
         Self {
             context: node.context.clone(),
             engine: Arc::downgrade(&node.engine),
             shard,
-            name,
+            name: request.database.clone(),
+            credential: request.credential.clone(),
             database_id: database.metadata.id,
             page_size: database.version.page_size,
         }
@@ -67,6 +69,15 @@ impl Volume for ShardVolume {
     fn is_warming(&self) -> bool {
         self.shard.epoch > 1
             && self.context.runtime.get_elapsed_time(self.shard.claim_time) < WARMING_PERIOD
+    }
+
+    fn check_access(&self) -> Result<u64, VolumeError> {
+        let (DatabaseView { metadata, .. }, _) =
+            self.shard.find_database(&self.name).map_err(|_| VolumeError::Closed)?;
+        let is_allowed = metadata.id == self.database_id
+            && self.credential.is_valid_for(&metadata)
+            && !self.credential.is_expired(&self.context.runtime);
+        is_allowed.then_some(metadata.settings.max_size_bytes).ok_or(VolumeError::Closed)
     }
 
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {

@@ -147,6 +147,10 @@ impl Grant {
             let message = format!("the token expired at Unix time {}", self.expiry_time);
             return Err(ApiError::new(401, "AUTH_EXPIRED", message));
         }
-        Ok(Credential::Token { is_read_only: self.access == Access::ReadOnly, scope: self.scope })
+        Ok(Credential::Token {
+            is_read_only: self.access == Access::ReadOnly,
+            scope: self.scope,
+            expiry_time_ms: (self.expiry_time * 1000.0).ceil() as u64,
+        })
     }
 }

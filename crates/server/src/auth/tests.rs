@@ -54,7 +54,7 @@ fn get_access(authenticator: &Authenticator, token: &str, name: &str, time: Dura
 fn token_names_the_database_id_and_generation_on_every_node() {
     let token = issue_token(&create_authenticator(1), Access::ReadOnly);
     let credential = create_authenticator(1).authenticate(&token, &"app".parse().unwrap(), NOW);
-    let Ok(Credential::Token { is_read_only: true, scope }) = credential else { panic!() };
+    let Ok(Credential::Token { is_read_only: true, scope, .. }) = credential else { panic!() };
     let TokenScope::Exact { database_id, token_generation } = scope else { panic!() };
     assert_eq!((database_id, token_generation), (DatabaseId(u128::MAX - 1), 7));
     assert_eq!(get_access(&create_authenticator(2), &token, "app", NOW), "AUTH_INVALID");

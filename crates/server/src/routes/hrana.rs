@@ -22,6 +22,8 @@ use crate::selection::select_database;
 use crate::state::ServerState;
 use crate::websocket::upgrade_connection;
 
+const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
 pub fn build_routes() -> Router<Arc<ServerState>> {
     let router = Router::new().route("/db/{name}", get(upgrade_connection));
     ["", "/db/{name}"].into_iter().fold(router, |router, prefix| {
@@ -52,6 +54,7 @@ async fn handle_request(state: &ServerState, endpoint: Endpoint, request: HttpRe
     };
     let start_time = Instant::now();
     let (parts, body) = request.into_parts();
+    let has_key = parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
     let mut body = SqlBody::new(body);
     let result = execute_request(state, operation, parts, &mut body).await;
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
@@ -61,7 +64,7 @@ async fn handle_request(state: &ServerState, endpoint: Endpoint, request: HttpRe
         Err(error) => error,
     };
     // Boxed, so that the error path does not enlarge the future of every request.
-    match Box::pin(abort_transaction(state, endpoint, body, &error)).await {
+    match Box::pin(abort_transaction(state, endpoint, body, has_key, &error)).await {
         Some(response) => (headers, response).into_response(),
         None => error.into_response(),
     }
@@ -98,16 +101,17 @@ async fn abort_transaction(
     state: &ServerState,
     endpoint: Endpoint,
     mut body: SqlBody,
+    has_key: bool,
     ApiError(error): &ApiError,
 ) -> Option<Vec<u8>> {
     let (bytes, NodeError { code, message, .. }) = (body.recover_bytes().await, error.clone());
     let byte_count = bytes.len();
-    let build = move || build_aborting_response(endpoint, &bytes, &code, &message);
+    let build = move || build_aborting_response(endpoint, &bytes, has_key, &code, &message);
     state.process_bytes(byte_count, build).await
 }
 
 fn get_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
-    match headers.get("idempotency-key").map(HeaderValue::to_str) {
+    match headers.get(IDEMPOTENCY_KEY_HEADER).map(HeaderValue::to_str) {
         None => Ok(None),
         Some(Ok(key)) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => {
             Ok(Some(key.to_owned()))

@@ -54,7 +54,6 @@ async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, body: Bytes) 
     let request = SqlRequest {
         endpoint: Endpoint::Pipeline,
         access: Access::ReadWrite,
-        max_size_bytes: u64::MAX,
         body,
         abandonment: Default::default(),
     };

@@ -63,7 +63,7 @@ impl Engine {
         request: SqlRequest,
         committer: Committer,
     ) -> Result<SqlOutcome, SqlError> {
-        let SqlRequest { endpoint, access, max_size_bytes, .. } = request;
+        let SqlRequest { endpoint, access, .. } = request;
         let abandonment = request.abandonment.clone();
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
@@ -76,7 +76,7 @@ impl Engine {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, Session::default())),
         };
-        let job = Job { volume, plan, endpoint, access, max_size_bytes, baton };
+        let job = Job { volume, plan, endpoint, access, baton };
         let mut stream = match stream {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),

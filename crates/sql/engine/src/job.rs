@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flotilla_hrana::{Error, StreamRequest};
 
 use crate::baton::{Baton, generate_stream_id};
@@ -15,7 +16,6 @@ pub(crate) struct Job {
     pub plan: Plan,
     pub endpoint: Endpoint,
     pub access: Access,
-    pub max_size_bytes: u64,
     /// The baton that the request consumed.
     pub baton: Option<Baton>,
 }
@@ -71,7 +71,17 @@ impl Job {
             let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
             baton.encode(self.volume.get_id().database_id, self.access)
         });
-        let body = writer.finish(baton.as_deref()).into();
-        Ok(SqlOutcome { body, transaction_id: 0, needs_confirmation: false })
+        Ok(self.create_outcome(Ok(writer.finish(baton.as_deref()).into())))
+    }
+
+    /// Returns an outcome that shows no state of the database.
+    pub fn create_outcome(&self, response: Result<Bytes, SqlError>) -> SqlOutcome {
+        SqlOutcome {
+            response,
+            transaction_id: 0,
+            needs_confirmation: false,
+            may_write: self.plan.may_write(),
+            has_changed_stream: self.baton.is_some(),
+        }
     }
 }

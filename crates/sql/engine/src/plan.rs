@@ -56,6 +56,11 @@ impl Plan {
     pub fn contains_write(&self, stored_sql: &StoredSql) -> bool {
         self.has_write || self.earlier_sql_ids.iter().any(|&id| stored_sql.contains_write(id))
     }
+
+    /// Returns whether the same request could write on any stream.
+    pub fn may_write(&self) -> bool {
+        self.has_write || !self.earlier_sql_ids.is_empty()
+    }
 }
 
 /// Returns whether `body` closes the stream of its baton and runs no SQL. Such a request only frees

@@ -20,12 +20,15 @@ use crate::sql::{StatementKind, split_statements};
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
 /// A longer body is not examined for a COMMIT or ROLLBACK.
 const MAX_TRANSACTION_END_BYTES: usize = 4 << 10;
+/// A longer body is assumed to commit.
+const MAX_DECODED_BYTES: usize = 64 << 10;
 
 /// Returns the response to a request that failed with `code` and `message`, or `None` if an HTTP error
-/// is safe. `body` may be truncated or invalid.
+/// is safe or necessary. `body` may be truncated or invalid.
 pub fn build_aborting_response(
     endpoint: Endpoint,
     body: &[u8],
+    has_idempotency_key: bool,
     code: &str,
     message: &str,
 ) -> Option<Vec<u8>> {
@@ -41,7 +44,10 @@ pub fn build_aborting_response(
     }
     let summary = BodySummary::parse(body);
     let baton = mark_transaction_as_aborted(&summary.baton?)?;
-    if starts_with_transaction_end(endpoint, body) {
+    // Status 200 is final for a request with a key, and another attempt at it may have committed.
+    if starts_with_transaction_end(endpoint, body)
+        || has_idempotency_key && may_commit(endpoint, body)
+    {
         return None;
     }
     let result_count = if endpoint == Endpoint::Cursor { 1 } else { summary.request_count };
@@ -74,6 +80,30 @@ fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
     let Some(SqlSource::Text(text)) = source else { return false };
     let kind = split_statements(text).next().map(StatementKind::classify);
     matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
+}
+
+/// Returns whether a request inside a transaction may commit. Any second statement may, since a
+/// conflict clause can end the transaction before it.
+fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
+    let decode_body = || decode_pipeline(endpoint, body).ok();
+    let Some(pipeline) = (body.len() <= MAX_DECODED_BYTES).then(decode_body).flatten() else {
+        return true;
+    };
+    let mut sources = pipeline.requests.iter().flat_map(|request| match request {
+        StreamRequest::Execute(statement) => vec![&statement.sql],
+        StreamRequest::Sequence(source) => vec![source],
+        StreamRequest::Batch(steps) => steps.iter().map(|step| &step.statement.sql).collect(),
+        _ => Vec::new(),
+    });
+    match (sources.next(), sources.next()) {
+        (None, _) => false,
+        (Some(SqlSource::Text(text)), None) => {
+            let mut kinds = split_statements(text).map(StatementKind::classify);
+            matches!(kinds.next(), Some(StatementKind::Commit | StatementKind::Savepoint))
+                || kinds.next().is_some()
+        }
+        _ => true,
+    }
 }
 
 /// What a body shows before its first syntax error or its end.
@@ -163,7 +193,8 @@ mod tests {
     }
 
     fn count_errors(body: &str) -> Option<usize> {
-        let response = build_aborting_response(Endpoint::Pipeline, body.as_bytes(), "A", "b")?;
+        let response =
+            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), false, "A", "b")?;
         let response: Value = serde_json::from_slice(&response).unwrap();
         assert_eq!(response["baton"], format!("!{}", create_baton(true)));
         let results = response["results"].as_array().unwrap();
@@ -182,6 +213,24 @@ mod tests {
         assert_eq!(count_errors(&build_body(&baton, &["rollback;"])), None);
         for baton in [&create_baton(false), "", "invalid"] {
             assert_eq!(count_errors(&build_body(baton, &["DELETE FROM t"])), None);
+        }
+    }
+
+    #[test]
+    fn request_with_a_key_gets_status_200_only_if_no_attempt_can_commit() {
+        let is_aborted = |body: &str| {
+            build_aborting_response(Endpoint::Pipeline, body.as_bytes(), true, "A", "b").is_some()
+        };
+        let baton = create_baton(true);
+        let body = build_body(&baton, &["DELETE FROM t"]);
+        assert!(is_aborted(&body));
+        assert!(!is_aborted(&body[..body.len() - 2]));
+        for statements in [
+            &["DELETE FROM t", "COMMIT"][..],
+            &["INSERT OR ROLLBACK INTO t VALUES (1)", "DELETE FROM t"],
+            &["RELEASE outermost"],
+        ] {
+            assert!(!is_aborted(&build_body(&baton, statements)), "{statements:?}");
         }
     }
 

@@ -31,25 +31,30 @@ pub enum Access {
 pub struct SqlRequest {
     pub endpoint: Endpoint,
     pub access: Access,
-    /// The database's size limit.
-    pub max_size_bytes: u64,
     /// The HTTP request body.
     pub body: Bytes,
     /// Cancelled once nobody waits for the response. The request then leaves the queue of writers.
     pub abandonment: CancellationToken,
 }
 
-/// A response with status 200, and the conditions on which it may be sent.
+/// A response, and the conditions on which it may be sent.
+#[derive(Clone)]
 pub struct SqlOutcome {
-    pub body: Bytes,
+    /// A body with status 200, or an error that can depend on what the statements have read.
+    pub response: Result<Bytes, SqlError>,
     /// The highest transaction id that the request read or wrote, which must be durable first.
     pub transaction_id: u64,
     /// Whether the node must confirm that it still owns the database. False if the request called
-    /// its `Committer`, only continued a transaction's snapshot, or shows no database state.
+    /// its `Committer`, or shows no database state.
     pub needs_confirmation: bool,
+    /// Whether another attempt at the request could commit, even if this one has not.
+    pub may_write: bool,
+    /// Whether the request has consumed a baton or left state in a stream, so that another attempt
+    /// would not get the same response.
+    pub has_changed_stream: bool,
 }
 
-/// A failure of a whole request. Nothing was published, and the error shows no database state.
+/// A failure of a whole request. Nothing was published.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SqlError {
     /// The request is malformed or passes a limit.

@@ -26,6 +26,11 @@ pub trait Volume: Send + Sync {
         false
     }
 
+    /// Returns the database's present size limit, or `Closed` if the request's credential is no longer
+    /// valid. Both can change while a request waits, so the engine calls it for each statement, after
+    /// it has selected the snapshot.
+    fn check_access(&self) -> Result<u64, VolumeError>;
+
     /// Returns the state that a writer starts from. It may not be durable yet.
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot>;
 

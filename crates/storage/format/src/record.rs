@@ -43,6 +43,8 @@ pub enum Change {
         page_count: u32,
         diffs: Vec<PageDiff>,
     },
+    /// The request changed nothing, and the record holds only its receipt.
+    Unchanged,
 }
 
 /// The response to the request that made a change, which a repetition of that request gets.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::{
-    BlobRef, Change, DatabaseId, DatabaseName, Lsn, PageDiff, Payload, Receipt, ReceiptKey, Record,
+    BlobRef, Change, DatabaseId, DatabaseMetadata, DatabaseName, Lsn, PageDiff, Payload, Receipt,
+    ReceiptKey, Record,
 };
 use flotilla_pages::{Page, Version};
 use flotilla_runtime::Pool;
@@ -31,12 +32,14 @@ pub struct CommitTicket(oneshot::Receiver<Lsn>);
 
 impl Shard {
     /// Makes `commit` the latest version of the database. Call it from a blocking job that holds the
-    /// database's write lock.
+    /// database's write lock. `is_authorized` is evaluated in one step with the change, so that no
+    /// commit follows the revocation of its token.
     pub fn commit(
         self: &Arc<Self>,
         name: &DatabaseName,
         database_id: DatabaseId,
         Commit { base_transaction_id, page_count, mut pages, receipt }: Commit,
+        is_authorized: impl FnOnce(&DatabaseMetadata) -> bool,
     ) -> Result<CommitTicket, ShardError> {
         let base = self.get_latest_version(name, database_id)?;
         assert_eq!(base.transaction_id, base_transaction_id, "{name} had two writers");
@@ -53,6 +56,9 @@ impl Shard {
 
         let mut state = self.lock_if_serving()?;
         let database = state.get_database(name, database_id)?;
+        if !is_authorized(&database.metadata) {
+            return Err(ShardError::Unauthorized);
+        }
         let latest = database.get_latest_version();
         if !Arc::ptr_eq(latest, &base) {
             // A snapshot has finished in the meantime.

@@ -126,6 +126,7 @@ impl ShardContents {
             (Change::Configure { settings }, Some(database)) => {
                 database.metadata.settings = settings;
             }
+            (Change::Unchanged, Some(_)) => {}
             (Change::Delete, Some(_)) => drop(self.databases.remove(&name)),
             (Change::Commit { transaction_id, page_count, diffs }, Some(database)) => {
                 let version = database.get_version_for_replay();

@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 
 use crate::backlog::{Backlog, compute_free_bytes};
 use crate::receipts::SenderProgress;
+use crate::retention::RetentionClock;
 
 const MIN_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(80);
@@ -35,6 +36,7 @@ pub struct ShardContext {
     /// Of `TrafficClass::Checkpoint`.
     pub checkpoint_store: Store,
     pub senders: SenderProgress,
+    pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) config: ShardConfig,
     /// From this incarnation's own records.
     pub(crate) backlog: Backlog,
@@ -53,6 +55,7 @@ impl ShardContext {
         Arc::new(Self {
             runtime: store.get_runtime().clone(),
             incarnation: log.get_incarnation(),
+            retention_clock: RetentionClock::start(store.get_runtime(), log.clone()),
             log,
             page_store,
             checkpoint_store: store.with_class(TrafficClass::Checkpoint),

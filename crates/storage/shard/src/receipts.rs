@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::format_node_key;
-use flotilla_format::{DatabaseId, IncarnationId, NodeRecord, NodeStatus, Receipt, ReceiptKey};
+use flotilla_format::{
+    Change, DatabaseId, DatabaseName, IncarnationId, NodeRecord, NodeStatus, Receipt, ReceiptKey,
+};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::Store;
 use parking_lot::{Mutex, RwLock};
 
-use crate::ShardContext;
+use crate::retention::MAX_RECEIPT_AGE;
+use crate::{Shard, ShardContext, ShardError};
 
-pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
 /// The limit on one database's receipts for `Idempotency-Key`.
 pub const MAX_CLIENT_RECEIPT_BYTES: u64 = 8 << 20;
 /// A forwarded request's receipt stays until all earlier requests of its sender have finished, which
@@ -79,7 +81,7 @@ impl SenderProgress {
 
 struct HeldReceipt {
     receipt: Receipt,
-    /// The monotonic time of the first check for expiry on this owner.
+    /// The time on the `RetentionClock` of the first check for expiry on this owner.
     first_check_time: Option<Duration>,
 }
 
@@ -131,18 +133,14 @@ impl Receipts {
     }
 
     /// Removes all receipts that are no longer needed. Returns the senders of the stale ones left.
-    ///
-    /// An age counts only as far as both the wall clocks and this owner's monotonic clock show it, so
-    /// one wrong clock cannot make a request run twice.
     pub fn remove_expired(&mut self, context: &ShardContext) -> BTreeSet<IncarnationId> {
         let (senders, now_ms) = (&context.senders, context.get_unix_time_ms());
-        let monotonic_time = context.runtime.get_monotonic_time();
+        let retention_time = context.retention_clock.get_time();
         let mut stale_senders = BTreeSet::new();
         self.client_bytes.clear();
         self.receipts.retain(|key, HeldReceipt { receipt, first_check_time }| {
             let age = Duration::from_millis(now_ms.saturating_sub(receipt.unix_time_ms));
-            let held_time =
-                monotonic_time.saturating_sub(*first_check_time.get_or_insert(monotonic_time));
+            let held_time = retention_time - *first_check_time.get_or_insert(retention_time);
             match *key {
                 ReceiptKey::Forwarded { sender, request_id } => {
                     let is_open = request_id >= senders.get_first_open_id(sender);
@@ -151,7 +149,7 @@ impl Receipts {
                     }
                     is_open
                 }
-                ReceiptKey::Client { .. } if age.min(held_time) > CLIENT_RECEIPT_RETENTION => false,
+                ReceiptKey::Client { .. } if held_time > MAX_RECEIPT_AGE => false,
                 ReceiptKey::Client { .. } => {
                     count_client_bytes(&mut self.client_bytes, receipt);
                     true
@@ -166,5 +164,21 @@ fn count_client_bytes(client_bytes: &mut BTreeMap<DatabaseId, u64>, receipt: &Re
     if let ReceiptKey::Client { database_id, key } = &receipt.key {
         let size = size_of::<Receipt>() + key.len() + receipt.response.len();
         *client_bytes.entry(*database_id).or_default() += size as u64;
+    }
+}
+
+impl Shard {
+    /// Logs the receipt of a request that has committed nothing. The transaction that its response
+    /// shows must be in the log already. It is durable after `wait_until_durable`.
+    pub fn log_receipt(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        receipt: Receipt,
+    ) -> Result<(), ShardError> {
+        let mut state = self.lock_if_serving()?;
+        state.get_database(name, id)?;
+        self.log_change(&mut state, name, id, Change::Unchanged, Some(receipt));
+        Ok(())
     }
 }

@@ -26,6 +26,8 @@ pub enum ShardError {
     NotFound,
     #[error("the database already exists")]
     AlreadyExists,
+    #[error("the request's token is revoked")]
+    Unauthorized,
 }
 
 pub struct NewDatabase {
@@ -258,7 +260,7 @@ impl Shard {
         Ok(())
     }
 
-    fn log_change(
+    pub(crate) fn log_change(
         &self,
         state: &mut ShardState,
         name: &DatabaseName,
@@ -267,6 +269,7 @@ impl Shard {
         receipt: Option<Receipt>,
     ) {
         let unix_time_ms = self.context.get_unix_time_ms();
+        let changes_metadata = !matches!(change, Change::Unchanged);
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
         self.context.backlog.add(bytes.len() as u64);
@@ -274,7 +277,7 @@ impl Shard {
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;
         let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));
-        if let Ok(database) = state.get_database(name, database_id) {
+        if changes_metadata && let Ok(database) = state.get_database(name, database_id) {
             database.metadata_lsn = lsn;
         }
     }

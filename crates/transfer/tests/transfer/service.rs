@@ -295,7 +295,8 @@ fn tokens_cannot_occupy_all_transfers() {
             fixture.import_bytes("app", LARGE_SQL, Default::default()).await.unwrap();
             let begin_token_export = || {
                 let scope = TokenScope::IssuedAt { unix_time_ms: 0 };
-                let credential = Credential::Token { is_read_only: true, scope };
+                let credential =
+                    Credential::Token { is_read_only: true, scope, expiry_time_ms: u64::MAX };
                 fixture.transfers.export_database(
                     fixture.owner.clone(),
                     credential,

@@ -24,7 +24,6 @@ struct Execution<'a> {
     database: &'a Database,
     volume: &'a dyn Volume,
     access: Access,
-    max_size_bytes: u64,
     stream: Stream,
     is_closed: bool,
     output: Output,
@@ -45,7 +44,7 @@ pub(crate) fn run(
     mut stream: Stream,
     committer: Committer,
 ) -> (Result<SqlOutcome, SqlError>, Option<WriteLock>) {
-    let Job { ref volume, ref plan, endpoint, access, max_size_bytes, baton } = *job;
+    let Job { ref volume, ref plan, endpoint, access, .. } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
     let mut execution = Execution {
@@ -53,7 +52,6 @@ pub(crate) fn run(
         database,
         volume: &**volume,
         access,
-        max_size_bytes,
         stream,
         is_closed: false,
         output: Output::new(endpoint, database, engine.config.max_response_bytes),
@@ -64,17 +62,24 @@ pub(crate) fn run(
         needs_confirmation: false,
     };
     let result = execution.run_requests(&plan.pipeline.requests);
-    match result.and_then(|()| execution.finish(baton.as_ref(), committer)) {
-        Ok((outcome, write_lock)) => (Ok(outcome), write_lock),
-        Err(error) => (job.refuse(engine, database, None, error), None),
-    }
+    let Execution { transaction_id, needs_confirmation, .. } = execution;
+    let error = match result.and_then(|()| execution.finish(job, committer)) {
+        Ok((outcome, write_lock)) => return (Ok(outcome), write_lock),
+        Err(error) => error,
+    };
+    let outcome = match job.refuse(engine, database, None, error) {
+        Ok(outcome) => outcome,
+        // An error such as RESPONSE_TOO_LARGE shows what the statements have read.
+        Err(error @ SqlError::Refused { .. }) => job.create_outcome(Err(error)),
+        Err(error) => return (Err(error), None),
+    };
+    (Ok(SqlOutcome { transaction_id, needs_confirmation, ..outcome }), None)
 }
 
 impl Execution<'_> {
     fn run_requests(&mut self, requests: &[StreamRequest]) -> Result<(), SqlError> {
         if let Some(connection) = &self.stream.connection {
             connection.set_deadline(self.deadline);
-            connection.set_max_size(self.max_size_bytes);
             if matches!(self.stream.transaction, Transaction::Aborted(_)) {
                 connection.roll_back().map_err(failure::convert_to_request_error)?;
             }
@@ -187,25 +192,29 @@ impl Execution<'_> {
     /// Publishes the request's commits with its response, and stores the stream.
     fn finish(
         mut self,
-        previous_baton: Option<&Baton>,
+        job: &Job,
         committer: Committer,
     ) -> Result<(SqlOutcome, Option<WriteLock>), SqlError> {
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
-        let baton = (!self.is_closed).then(|| self.create_baton(previous_baton));
+        let baton = (!self.is_closed).then(|| self.create_baton(job.baton.as_ref()));
         let baton_text = baton.map(|baton| baton.encode(self.volume.get_id().database_id, access));
         let Self { engine, volume, mut stream, output, .. } = self;
         let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
         // The node keeps the response of a commit as its receipt, in memory of its own.
         let body = output.finish(baton_text.as_deref(), changes.is_none());
         let (transaction_id, needs_confirmation) = (self.transaction_id, self.needs_confirmation);
-        let mut outcome = SqlOutcome { body, transaction_id, needs_confirmation };
+        let mut outcome = SqlOutcome {
+            transaction_id,
+            needs_confirmation,
+            ..job.create_outcome(Ok(body.clone()))
+        };
         if database.runtime.is_cancelled() {
             return Err(VolumeError::Closed.into());
         }
         let has_committed = changes.is_some();
         if let Some(changes) = changes {
-            outcome.transaction_id = committer(changes, &outcome.body)?;
+            outcome.transaction_id = committer(changes, &body)?;
             outcome.needs_confirmation = false;
         }
 
@@ -225,6 +234,7 @@ impl Execution<'_> {
             stream.connection.as_ref().is_some_and(|connection| connection.is_writing());
         let write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {
+            outcome.has_changed_stream |= stream.has_state();
             database.streams.lock().insert(&baton, access, Some(stream), now);
         }
         Ok((outcome, write_lock))

@@ -39,6 +39,7 @@ impl Execution<'_> {
             self.select_snapshot(choice)?;
         }
         let connection = self.stream.connection.as_ref().expect("a snapshot was selected");
+        connection.set_max_size(self.volume.check_access().map_err(SqlError::from)?);
         connection.set_writable(
             has_write_lock && self.check_write_access().is_ok() && !self.is_snapshot_stale(),
         );
@@ -87,6 +88,9 @@ impl Execution<'_> {
             }
         }
         if self.is_snapshot_stale() {
+            // The error shows that the next transaction exists.
+            let connection = self.stream.connection.as_ref().expect("a stale snapshot is pinned");
+            self.record_shown_state(get_transaction_id(connection).saturating_add(1));
             let message = "database is locked: another transaction committed after this one first \
                            read; roll back and retry, or start with BEGIN IMMEDIATE";
             return Err(Error::new("SQLITE_BUSY", message).into());
@@ -146,7 +150,6 @@ impl Execution<'_> {
                 }
             };
             connection.set_deadline(self.deadline);
-            connection.set_max_size(self.max_size_bytes);
             connection.load_session(&self.stream.session)?;
             Ok(connection)
         };
@@ -168,8 +171,8 @@ impl Execution<'_> {
 
     fn record_shown_state(&mut self, transaction_id: u64) {
         self.transaction_id = self.transaction_id.max(transaction_id);
-        // A snapshot that an earlier request pinned was confirmed with that request.
-        self.needs_confirmation |= self.snapshot_choice.is_some();
+        // Also for a snapshot that an earlier request pinned: a successor may have revoked the token.
+        self.needs_confirmation = true;
     }
 }
 

@@ -11,7 +11,8 @@ use crate::support::*;
 
 fn compare(client: &Client, comparison: &mut Comparison, request: Value, seed: u64) -> Outcome {
     let outcome = wait_for(client.start_body(Endpoint::Pipeline, request.to_string())).unwrap();
-    let result = comparison.check_response(&serde_json::from_slice(&outcome.body).unwrap());
+    let result =
+        comparison.check_response(&serde_json::from_slice(&outcome.response.unwrap()).unwrap());
     result.unwrap_or_else(|error| panic!("seed {seed}: {error}"))
 }
 

@@ -32,7 +32,8 @@ fn send_until_timeout(client: &mut Client, statements: &[&str]) -> Response {
 
 #[test]
 fn database_cannot_grow_past_its_size() {
-    let mut client = Client { max_size_bytes: MIB as u64, ..Client::with_table() };
+    let mut client = Client::with_table();
+    client.volume.set_max_size(MIB as u64);
     client.execute("INSERT INTO items VALUES (zeroblob(900000))");
     let large_insert = "INSERT INTO items VALUES (zeroblob(900000))";
     let error = client.execute_error(large_insert);
@@ -41,7 +42,7 @@ fn database_cannot_grow_past_its_size() {
     assert_starts_with(client.execute_error(large_insert), "SQLITE_FULL");
     assert_transaction_is_aborted(&mut client, "SQLITE_FULL");
     // A database over a lowered limit can still shrink.
-    client.max_size_bytes = 100_000;
+    client.volume.set_max_size(100_000);
     client.execute_all(&["DELETE FROM items", "VACUUM"]);
     assert_eq!(client.volume.get_latest_snapshot().get_page_count(), 2);
 }

@@ -121,7 +121,8 @@ fn batch_follows_conditions() {
 fn cursor_returns_baton_and_entries() {
     let body = json!({"baton": null, "batch": build_conditional_batch()}).to_string();
     let outcome = wait_for(Client::new().start_body(Endpoint::Cursor, body)).unwrap();
-    let lines = str::from_utf8(&outcome.body).unwrap().lines();
+    let body = outcome.response.unwrap();
+    let lines = str::from_utf8(&body).unwrap().lines();
     let entries: Vec<Value> = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(entries[0]["baton"].is_string());
     let step_end = json!({"type": "step_end", "affected_row_count": 0, "last_insert_rowid": null});
@@ -222,6 +223,7 @@ fn malformed_request_runs_nothing() {
         let insert = r#"{"type":"execute","stmt":{"sql":"INSERT INTO items VALUES (1)"}}"#;
         let body = format!(r#"{{"requests":[{insert},{request}]}}"#);
         let result = wait_for(client.start_body(Endpoint::Pipeline, body));
+        let result = result.and_then(|outcome| outcome.response);
         assert_eq!(get_refusal(result), (400, "BAD_REQUEST"));
     }
     assert_eq!(client.volume.get_transaction_id(), 1);

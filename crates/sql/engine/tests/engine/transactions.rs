@@ -30,13 +30,13 @@ fn request_without_changes_needs_confirmation() {
 }
 
 #[test]
-fn transaction_is_confirmed_when_it_pins_its_snapshot() {
+fn every_read_of_a_transaction_is_confirmed() {
     let mut client = Client::with_table();
     assert_eq!(get_conditions(client.send_statements(&["BEGIN"])), (0, false));
     client.open_stream().execute(INSERT);
     assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, true));
     client.open_stream().execute(INSERT);
-    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, false));
+    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, true));
     assert_eq!(client.execute(COUNT), "1");
     let response = client.send_statements(&["COMMIT", COUNT]);
     assert_eq!(format_rows(&response.results[1]), "2");
@@ -199,4 +199,15 @@ fn closing_the_volume_ends_running_and_waiting_requests() {
     assert!(!client.engine.has_open_transaction(client.volume.get_id()));
     wait_until(|| client.engine.get_memory_bytes() == 0);
     assert_eq!(client.volume.get_transaction_id(), 1);
+}
+
+#[test]
+fn stale_snapshot_error_waits_for_the_commit_that_it_shows() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", COUNT]);
+    client.volume.set_uploads_paused(true);
+    client.open_stream().execute(INSERT);
+    let response = client.send_statements(&[INSERT]);
+    assert_starts_with(format_error(&response.results[0]), "SQLITE_BUSY");
+    assert_eq!(get_conditions(response), (2, true));
 }

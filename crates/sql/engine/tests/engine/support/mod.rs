@@ -27,7 +27,6 @@ pub struct Client {
     pub engine: Arc<Engine>,
     pub volume: Arc<MemoryVolume>,
     pub access: Access,
-    pub max_size_bytes: u64,
     pub baton: Value,
     pub abandonment: CancellationToken,
 }
@@ -51,7 +50,6 @@ impl Client {
             platform,
             volume: MemoryVolume::new(1, 4096),
             access: Access::ReadWrite,
-            max_size_bytes: 1 << 30,
             abandonment: CancellationToken::new(),
             baton: Value::Null,
         }
@@ -88,9 +86,8 @@ impl Client {
         endpoint: Endpoint,
         body: String,
     ) -> BoxFuture<'static, Result<SqlOutcome, SqlError>> {
-        let Self { engine, volume, access, max_size_bytes, abandonment, .. } = self.clone();
-        let request =
-            SqlRequest { endpoint, access, max_size_bytes, body: body.into(), abandonment };
+        let Self { engine, volume, access, abandonment, .. } = self.clone();
+        let request = SqlRequest { endpoint, access, body: body.into(), abandonment };
         let mut future =
             async move { engine.execute(volume.clone(), request, volume.create_committer()).await }
                 .boxed();
@@ -103,14 +100,19 @@ impl Client {
     pub fn start(&self, requests: Value) -> BoxFuture<'static, Result<Response, SqlError>> {
         let body = json!({"baton": self.baton, "requests": requests}).to_string();
         let decode_response = |outcome: SqlOutcome| {
-            let SqlOutcome { body, transaction_id, needs_confirmation } = outcome;
-            let mut body: Value = serde_json::from_slice(&body).unwrap();
+            let SqlOutcome { response, transaction_id, needs_confirmation, .. } = outcome;
+            let mut body: Value = serde_json::from_slice(&response?).unwrap();
             assert_eq!(body.get("base_url"), Some(&Value::Null));
             let Value::Array(results) = body["results"].take() else { panic!("no results") };
-            Response { results, baton: body["baton"].take(), transaction_id, needs_confirmation }
+            Ok(Response {
+                results,
+                baton: body["baton"].take(),
+                transaction_id,
+                needs_confirmation,
+            })
         };
         self.start_body(Endpoint::Pipeline, body)
-            .map(move |result| result.map(decode_response))
+            .map(move |result| result.and_then(decode_response))
             .boxed()
     }
 

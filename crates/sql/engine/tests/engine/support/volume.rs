@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use async_trait::async_trait;
 use flotilla_engine::{Committer, Page, PageChanges, Snapshot, Volume, VolumeError, VolumeId};
@@ -54,6 +54,7 @@ pub struct MemoryVolume {
     page_size: u32,
     state: Mutex<State>,
     pub has_write_capacity: watch::Sender<bool>,
+    max_size_bytes: AtomicU64,
 }
 
 impl MemoryVolume {
@@ -63,6 +64,7 @@ impl MemoryVolume {
             page_size,
             state: Mutex::default(),
             has_write_capacity: watch::Sender::new(true),
+            max_size_bytes: AtomicU64::new(1 << 30),
         })
     }
 
@@ -74,12 +76,17 @@ impl MemoryVolume {
             page_size: self.page_size,
             state: Mutex::new(state),
             has_write_capacity: watch::Sender::new(true),
+            max_size_bytes: AtomicU64::new(1 << 30),
         })
     }
 
     pub fn set_uploads_paused(&self, is_paused: bool) {
         let mut state = self.state.lock();
         state.durable = is_paused.then(|| state.latest.clone());
+    }
+
+    pub fn set_max_size(&self, max_size_bytes: u64) {
+        self.max_size_bytes.store(max_size_bytes, Relaxed);
     }
 
     pub fn fail_next_commit(&self, error: VolumeError) {
@@ -152,6 +159,10 @@ impl Volume for MemoryVolume {
 
     fn is_warming(&self) -> bool {
         self.id.epoch > 1
+    }
+
+    fn check_access(&self) -> Result<u64, VolumeError> {
+        Ok(self.max_size_bytes.load(Relaxed))
     }
 
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {

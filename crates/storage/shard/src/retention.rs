@@ -1,0 +1,49 @@
+//! The clock by which receipts for `Idempotency-Key` age.
+//!
+//! It stands still while the store is unreachable, because a client cannot get its response then. It
+//! advances only as far as both the wall clock and the monotonic clock do, so that one wrong clock
+//! cannot make a request run twice.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flotilla_log::Log;
+use flotilla_runtime::{Pool, Runtime};
+
+const TICK: Duration = Duration::from_secs(5);
+/// The documented time for which a client can repeat a request.
+pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
+/// A receipt is durable two ticks after it is logged, and a repetition that is sent in time may wait
+/// for the default request timeout before it reaches the owner.
+pub(crate) const MAX_RECEIPT_AGE: Duration =
+    Duration::from_secs(CLIENT_RECEIPT_RETENTION.as_secs() + 2 * TICK.as_secs() + 60);
+
+#[derive(Default)]
+pub(crate) struct RetentionClock {
+    time_ms: AtomicU64,
+}
+
+impl RetentionClock {
+    pub fn start(runtime: &Runtime, log: Arc<Log>) -> Arc<Self> {
+        let clock = Arc::new(Self::default());
+        runtime.spawn(Pool::Background, clock.clone().run_ticks(runtime.clone(), log));
+        clock
+    }
+
+    pub fn get_time(&self) -> Duration {
+        Duration::from_millis(self.time_ms.load(Relaxed))
+    }
+
+    async fn run_ticks(self: Arc<Self>, runtime: Runtime, log: Arc<Log>) {
+        loop {
+            let start_time = runtime.get_unix_time();
+            runtime.sleep(TICK).await;
+            let elapsed_time = TICK.min(runtime.get_unix_time().saturating_sub(start_time));
+            log.wait_until_durable(log.get_last_lsn()).await;
+            log.confirm_read(log.begin_read()).await;
+            self.time_ms.fetch_add(elapsed_time.as_millis() as u64, Relaxed);
+        }
+    }
+}
