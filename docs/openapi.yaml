@@ -155,7 +155,8 @@ paths:
     post:
       operationId: forkDatabase
       tags: [Admin]
-      summary: Create the database target as an independent copy
+      summary: Create the database target as an independent copy, by default with the same size limit
+      requestBody: { $ref: "#/components/requestBodies/Settings" }
       responses: *namespace
   /v1/status:
     get:

@@ -46,6 +46,7 @@ spec:
             - --listen=0.0.0.0:8080
             - --peer-listen=$(POD_IP):7070
             - --cache-dir=/var/cache/flotilla
+            - --core-count=$(CORE_COUNT)
             - --log-format=json
           envFrom:
             - secretRef: { name: flotilla }
@@ -53,16 +54,24 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: { fieldPath: status.podIP }
+            # Without a CPU limit, the node would size its thread pools for the whole host.
+            - name: CORE_COUNT
+              valueFrom:
+                resourceFieldRef: { resource: requests.cpu }
           ports:
             - { name: client, containerPort: 8080 }
             - { name: peer, containerPort: 7070 }
           readinessProbe:
             httpGet: { path: /health, port: client }
             periodSeconds: 2
+          # A starting node waits up to 5 minutes for the store before it serves any route.
+          startupProbe:
+            httpGet: { path: /version, port: client }
+            periodSeconds: 2
+            failureThreshold: 180
           # Not /health: that fails during a store outage, which a restart does not end.
           livenessProbe:
             httpGet: { path: /version, port: client }
-            initialDelaySeconds: 60
             timeoutSeconds: 5
             failureThreshold: 6
           lifecycle:

@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes that are scraped as the job "flotilla".
+# Prometheus alert rules for Flotilla nodes, whatever the name of their scrape job.
 # docs/operations.md says what to do about each alert.
 groups:
   - name: flotilla
@@ -10,7 +10,9 @@ groups:
         annotations:
           summary: No node is ready. The nodes are down, or the store is unreachable.
       - alert: FlotillaNodeNotReady
-        expr: flotilla_ready == 0 or up{job="flotilla"} == 0
+        expr: |
+          flotilla_ready == 0
+            or (up == 0 and on (job, instance) present_over_time(flotilla_ready[1d]))
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -66,7 +68,7 @@ groups:
         annotations:
           summary: "The cache disk of {{ $labels.instance }} is full or failing."
       - alert: FlotillaDescriptorsLow
-        expr: process_open_fds{job="flotilla"} > 0.7 * process_max_fds{job="flotilla"}
+        expr: process_open_fds > 0.7 * process_max_fds and on (job, instance) flotilla_ready
         for: 5m
         labels: { severity: warning }
         annotations:

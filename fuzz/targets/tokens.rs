@@ -2,6 +2,6 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
-    drop(flotilla_server::ExternalKey::parse(text));
+    drop(flotilla_server::ExternalKey::parse_all(text));
     flotilla_server::fuzzing::check_token(text);
 });

@@ -17,6 +17,6 @@ pub use header::create_empty_file;
 pub use local::LocalInput;
 pub use sandbox::{Supervisor, create_unlimited_supervisor};
 pub use service::{
-    Export, ExportFormat, ImportOptions, RequestExecutor, TransferConfig, Transfers,
-    prepare_directory,
+    Export, ExportFormat, ImportOptions, RequestExecutor, TEMPORARY_FILE_PREFIX, TransferConfig,
+    Transfers, set_temporary_directory,
 };

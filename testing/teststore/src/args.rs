@@ -22,6 +22,10 @@ pub struct TestStoreArgs {
     #[arg(long, value_name = "P")]
     pub stall_probability: Option<f64>,
 
+    /// Serve only S3 requests, and no /_control commands
+    #[arg(long, conflicts_with = "members")]
+    pub no_control: bool,
+
     /// HOST:PORT of every process of a distributed store, in the same order for all of them
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', requires = "member_index")]
     pub members: Vec<String>,
@@ -41,6 +45,7 @@ impl Default for TestStoreArgs {
             data_dir: None,
             latency: LatencyProfile::Standard,
             stall_probability: None,
+            no_control: false,
             members: Vec::new(),
             member_index: None,
         }

@@ -26,6 +26,7 @@ pub(crate) struct Pipeline {
     pub latency: Mutex<Latency>,
     pub faults: FaultTable,
     pub recorder: RequestRecorder,
+    pub has_control_routes: bool,
 }
 
 impl Pipeline {

@@ -121,6 +121,7 @@ fn create_pipeline(args: TestStoreArgs) -> anyhow::Result<Pipeline> {
         latency: Mutex::new(latency),
         faults: Default::default(),
         recorder: Default::default(),
+        has_control_routes: !args.no_control,
     })
 }
 
@@ -182,6 +183,9 @@ async fn handle_request(
         Err(error) => return drop(responder.send(error.to_response())),
     };
     let result = match head.uri.path() {
+        CONTROL_ROUTE | RELAY_ROUTE | MEMBER_ROUTE if !pipeline.has_control_routes => {
+            Err(anyhow::anyhow!("the store runs with --no-control"))
+        }
         CONTROL_ROUTE => handle_command(&pipeline, &body).await,
         RELAY_ROUTE => handle_relayed_command(&pipeline, &body).await,
         MEMBER_ROUTE => pipeline.cluster.handle_member_request(&body).await,

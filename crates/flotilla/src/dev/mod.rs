@@ -66,7 +66,7 @@ pub async fn run_dev(arguments: DevArguments) -> Result<()> {
     let mut signals = StopSignals::register()?;
 
     let mut store_command = Command::new(std::env::current_exe()?);
-    store_command.args(["test-store", "--latency", "none", "--data-dir"]);
+    store_command.args(["test-store", "--latency", "none", "--no-control", "--data-dir"]);
     store_command.arg(directory.get_store_path());
     let store = ChildProcess::spawn("store".to_owned(), store_command, &directory)?;
     let token = token.trim().to_owned();
@@ -141,6 +141,7 @@ impl DevCluster {
             .env("AWS_REGION", "us-east-1")
             .env("AWS_ACCESS_KEY_ID", &name)
             .env("AWS_SECRET_ACCESS_KEY", "unused")
+            .env_remove("AWS_ENDPOINT_URL_S3")
             .env_remove("AWS_SESSION_TOKEN")
             .env("NO_PROXY", "127.0.0.1");
         ChildProcess::spawn(name, command, &self.directory)

@@ -15,8 +15,8 @@ use super::logging::LogArguments;
 #[command(after_help = "\
 Environment:
   FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database (required)
-  AWS_ENDPOINT_URL       Endpoint of the store [default: AWS]
-  AWS_REGION             [default: us-east-1]
+  AWS_ENDPOINT_URL       Endpoint of the store; AWS_ENDPOINT_URL_S3 overrides it [default: AWS]
+  AWS_REGION             [default: AWS_DEFAULT_REGION, or us-east-1]
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
 
 SIGTERM or SIGINT drains the node. A second signal ends it at once.")]
@@ -54,6 +54,10 @@ pub struct NodeArguments {
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_SHARD_COUNT)]
     pub shard_count: u32,
 
+    /// Number of cores for which the thread pools are sized [default: all that the process may use]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    pub core_count: Option<u16>,
+
     /// Time after which a drain is abandoned, and other nodes take over the remaining shards
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_period)]
     pub drain_timeout: DurationText,
@@ -75,7 +79,7 @@ pub struct ClientPortArguments {
     #[arg(long)]
     pub domain: Option<String>,
 
-    /// Also accept JWTs that this Ed25519 public key verifies (PEM or URL-safe base64)
+    /// Also accept JWTs that an Ed25519 public key in this file verifies (PEM, or URL-safe base64 lines)
     #[arg(long, value_name = "FILE")]
     pub jwt_key_file: Option<PathBuf>,
 

@@ -1,69 +1,133 @@
-//! Opens the one file that a node keeps in `--cache-dir`. Other files there are left alone.
+//! Prepares `--cache-dir`. No content of that directory prevents a start or delays it, and files of
+//! other programs are left alone.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
-use rustix::fs::OFlags;
+use anyhow::{Result, bail};
+use flotilla_transfer::TEMPORARY_FILE_PREFIX;
+use rustix::fs::{Mode, OFlags};
 
 const CACHE_FILE_NAME: &str = "flotilla-pages.cache";
-const MARKER_FILE_NAME: &str = "flotilla-cache.lock";
-/// Shows that a node created the cache file.
-const MARKER_TEXT: &str = "flotilla-pages.cache is a cache, which a node truncates at start.\n";
+/// Version 0.1.0 locked this file instead of the directory.
+const OBSOLETE_LOCK_FILE_NAME: &str = "flotilla-cache.lock";
+/// Smaller files are freed at once, so that a multitude of them cannot exhaust the descriptors.
+const MIN_DEFERRED_FILE_BYTES: u64 = 1 << 20;
 
 /// Keeps other nodes out of the directory until it is dropped or the process ends.
 pub struct DirectoryLock {
-    _marker_file: File,
+    _directory: File,
 }
 
-/// Locks `directory` and returns its empty cache file.
+/// Locks `directory`, removes the files of earlier processes, and returns an empty cache file.
 pub fn open_cache_file(directory: &Path) -> Result<(File, DirectoryLock)> {
     fs::create_dir_all(directory)?;
-    let mut marker_file = open_private_file(&directory.join(MARKER_FILE_NAME))?;
-    match marker_file.try_lock() {
+    let directory_file = File::open(directory)?;
+    match directory_file.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another node is using it"),
         result => result?,
     }
-    let mut marker = Vec::new();
-    (&marker_file).take(1024).read_to_end(&mut marker)?;
-    let cache_path = directory.join(CACHE_FILE_NAME);
-    if marker.is_empty() {
-        let is_absent = cache_path.symlink_metadata().is_err();
-        ensure!(is_absent, "it has a file {CACHE_FILE_NAME} that no node created");
-        marker_file.write_all(MARKER_TEXT.as_bytes())?;
-        // After a power loss, a cache file without its marker would prevent the next start.
-        marker_file.sync_all()?;
-        File::open(directory)?.sync_all()?;
-    } else {
-        let is_own = marker == MARKER_TEXT.as_bytes();
-        ensure!(is_own, "it has a file {MARKER_FILE_NAME} that no node created");
-    }
-    let cache_file = open_private_file(&cache_path)?;
-    cache_file.set_len(0)?;
-    Ok((cache_file, DirectoryLock { _marker_file: marker_file }))
+    let removed_files = remove_own_files(directory)?;
+    let cache_file = create_cache_file(directory)?;
+    // The kernel frees a file's blocks when its last descriptor closes, which can take 30 s.
+    std::thread::Builder::new().name("cache-removal".to_owned()).spawn(|| drop(removed_files))?;
+    Ok((cache_file, DirectoryLock { _directory: directory_file }))
 }
 
-fn open_private_file(path: &Path) -> io::Result<File> {
+fn is_own_name(name: &OsStr) -> bool {
+    name == CACHE_FILE_NAME
+        || name == OBSOLETE_LOCK_FILE_NAME
+        || name.as_encoded_bytes().starts_with(TEMPORARY_FILE_PREFIX.as_bytes())
+}
+
+/// Returns descriptors of the large files among those that it has removed.
+fn remove_own_files(directory: &Path) -> io::Result<Vec<OwnedFd>> {
+    let mut descriptors = Vec::new();
+    for entry in fs::read_dir(directory)?.map_while(Result::ok) {
+        if !is_own_name(&entry.file_name()) {
+            continue;
+        }
+        let path = entry.path();
+        if entry.metadata().is_ok_and(|metadata| metadata.len() >= MIN_DEFERRED_FILE_BYTES) {
+            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            descriptors.extend(rustix::fs::open(&path, flags, Mode::empty()));
+        }
+        if let Err(error) = fs::remove_file(&path) {
+            tracing::warn!(path = %path.display(), %error, "cannot remove an entry of --cache-dir");
+        }
+    }
+    Ok(descriptors)
+}
+
+fn create_cache_file(directory: &Path) -> io::Result<File> {
     let mut options = File::options();
-    options.read(true).write(true).create(true).truncate(false).mode(0o600);
-    options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed()).open(path)
+    options.read(true).write(true);
+    match options.clone().create_new(true).mode(0o600).open(directory.join(CACHE_FILE_NAME)) {
+        // Not the default, because a process with a large unnamed file is slow to exit.
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            tempfile::tempfile_in(directory)
+        }
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            tracing::warn!(%error, "cannot create the cache file; pages are cached in memory only");
+            options.open("/dev/full")
+        }
+        result => result,
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::fs::{FileExt, symlink};
+
+    use rustix::fs::{CWD, mkfifoat};
+
     use super::*;
 
     #[test]
-    fn truncates_only_its_own_file() {
-        let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("notes.txt"), "text").unwrap();
-        open_cache_file(directory.path()).unwrap().0.write_all(b"page").unwrap();
+    fn any_entry_with_an_own_name_yields_an_empty_cache_file() {
+        let creators: [fn(&Path) -> io::Result<()>; 7] = [
+            |path| fs::write(path, ""),
+            |path| fs::write(path, "text"),
+            |path| File::create(path)?.set_len(1 << 30),
+            |path| fs::create_dir_all(path.join("nested")),
+            |path| symlink("notes.txt", path),
+            |path| symlink("missing", path),
+            |path| Ok(mkfifoat(CWD, path, Mode::empty())?),
+        ];
+        for name in [CACHE_FILE_NAME, OBSOLETE_LOCK_FILE_NAME, "flotilla-transfer-a"] {
+            for (index, create_entry) in creators.iter().enumerate() {
+                let directory = tempfile::tempdir().unwrap();
+                let (path, notes_path) =
+                    (directory.path().join(name), directory.path().join("notes.txt"));
+                fs::write(&notes_path, "notes").unwrap();
+                create_entry(&path).unwrap();
+                for _start in 0..2 {
+                    let (cache_file, _lock) = open_cache_file(directory.path()).unwrap();
+                    assert_eq!(cache_file.metadata().unwrap().len(), 0, "{name}, entry {index}");
+                    let mut bytes = [0; 4];
+                    cache_file.write_all_at(b"page", 0).unwrap();
+                    cache_file.read_exact_at(&mut bytes, 0).unwrap();
+                    assert_eq!(&bytes, b"page");
+                }
+                assert_eq!(fs::read(notes_path).unwrap(), b"notes");
+                let is_kept = path.symlink_metadata().is_ok();
+                assert_eq!(is_kept, name == CACHE_FILE_NAME || path.join("nested").exists());
+            }
+        }
+    }
 
-        let (cache_file, _lock) = open_cache_file(directory.path()).unwrap();
-        assert_eq!(cache_file.metadata().unwrap().len(), 0);
-        assert_eq!(fs::read(directory.path().join("notes.txt")).unwrap(), b"text");
+    #[test]
+    fn old_cache_file_is_replaced_and_not_truncated() {
+        let directory = tempfile::tempdir().unwrap();
+        let old_file = open_cache_file(directory.path()).unwrap().0;
+        old_file.set_len(8 << 30).unwrap();
+        assert_eq!(open_cache_file(directory.path()).unwrap().0.metadata().unwrap().len(), 0);
+        assert_eq!(old_file.metadata().unwrap().len(), 8 << 30);
     }
 
     #[test]
@@ -74,19 +138,6 @@ mod tests {
 
         let error = open_cache_file(directory.path()).err().unwrap();
         assert_eq!(error.to_string(), "another node is using it");
-        assert_eq!(cache_file.metadata().unwrap().len(), 4);
-    }
-
-    #[test]
-    fn refuses_foreign_files_with_its_own_names() {
-        for name in [CACHE_FILE_NAME, MARKER_FILE_NAME] {
-            let directory = tempfile::tempdir().unwrap();
-            fs::write(directory.path().join(name), "text").unwrap();
-            for _attempt in 0..2 {
-                let error = open_cache_file(directory.path()).err().unwrap();
-                assert!(error.to_string().contains(name), "{error}");
-            }
-            assert_eq!(fs::read(directory.path().join(name)).unwrap(), b"text");
-        }
+        assert_eq!(fs::read(directory.path().join(CACHE_FILE_NAME)).unwrap(), b"page");
     }
 }

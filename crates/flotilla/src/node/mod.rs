@@ -17,7 +17,7 @@ use flotilla_server::{
     load_tls_acceptor,
 };
 use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
-use flotilla_transfer::{TransferConfig, Transfers, prepare_directory};
+use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -36,7 +36,11 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     abort_on_panic();
     crate::dev::exit_with_parent()?;
     logging::start_logging(&arguments.log)?;
-    let platform = SystemPlatform::new().context("cannot start threads")?;
+    let platform = match arguments.core_count {
+        Some(core_count) => SystemPlatform::with_core_count(core_count.into()),
+        None => SystemPlatform::new(),
+    };
+    let platform = platform.context("cannot start threads")?;
     let runtime = Runtime::new(platform.clone());
     platform.run_main(async {
         let drain_request = CancellationToken::new();
@@ -61,11 +65,11 @@ async fn serve_node(
 ) -> Result<()> {
     let admin_token = read_admin_token()?;
     let client_port = &arguments.client_port;
-    let external_key = client_port.jwt_key_file.as_ref().map(|path| {
-        let read_key = || anyhow::Ok(ExternalKey::parse(&std::fs::read_to_string(path)?)?);
-        read_key().with_context(|| format!("cannot use --jwt-key-file {}", path.display()))
+    let external_keys = client_port.jwt_key_file.as_ref().map(|path| {
+        let read_keys = || anyhow::Ok(ExternalKey::parse_all(&std::fs::read_to_string(path)?)?);
+        read_keys().with_context(|| format!("cannot use --jwt-key-file {}", path.display()))
     });
-    let external_key = external_key.transpose()?;
+    let external_keys = external_keys.transpose()?.unwrap_or_default();
     let tls_paths = client_port.tls_cert.as_ref().zip(client_port.tls_key.as_ref());
     let tls_acceptor = tls_paths.map(|(chain, key)| load_tls_acceptor(chain, key)).transpose()?;
     ensure!(
@@ -80,7 +84,7 @@ async fn serve_node(
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
         cache_file::open_cache_file(&arguments.cache_dir).with_context(cache_context)?;
-    prepare_directory(&arguments.cache_dir).with_context(cache_context)?;
+    set_temporary_directory(&arguments.cache_dir).with_context(cache_context)?;
     let client_listener = bind_port("--listen", arguments.listen)?;
     let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;
     let bound_peer_address = peer_listener.local_addr()?.to_string();
@@ -102,7 +106,7 @@ async fn serve_node(
         version = env!("CARGO_PKG_VERSION"),
         url,
         peer_address = node_config.peer_address,
-        store = arguments.store,
+        store = describe_store(&arguments.store),
         shard_count = cluster.shard_count,
         "opened the cluster"
     );
@@ -111,7 +115,7 @@ async fn serve_node(
     let peer_key = PeerKey::derive(&cluster.secret);
     let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
     let server_config = ServerConfig {
-        authenticator: Authenticator::new(admin_token, &cluster, external_key),
+        authenticator: Authenticator::new(admin_token, &cluster, external_keys),
         exporter,
         transfers: Transfers::new(
             runtime.clone(),

@@ -4,6 +4,7 @@ use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use flotilla_testkit::{ChildProcess, Client, wait_until};
+use flotilla_teststore::ControlClient;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::BINARY;
@@ -85,6 +86,19 @@ async fn data_and_token_survive_restarts_and_no_child_outlives_the_command() {
         assert_eq!(value, expected_value);
         assert_eq!(dev.stop(signal).await.success(), signal == Signal::TERM);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_takes_no_control_commands() {
+    let directory = tempfile::tempdir().unwrap();
+    let dev = DevProcess::spawn(directory.path(), 0);
+    dev.read_line("Token:").await;
+    let log = std::fs::read_to_string(directory.path().join("logs/node-0.log")).unwrap();
+    let (_, rest) = log.split_once("at the endpoint ").expect(&log);
+    let store = ControlClient::new(rest.split(['"', ' ']).next().unwrap());
+    let error = store.get_counters().await.unwrap_err();
+    assert!(format!("{error:#}").contains("--no-control"), "{error:#}");
+    dev.stop(Signal::TERM).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

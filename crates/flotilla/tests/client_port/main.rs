@@ -6,6 +6,7 @@ mod dev;
 mod http;
 mod lifecycle;
 mod monitoring;
+mod options;
 mod oversized_requests;
 mod socket;
 mod startup;

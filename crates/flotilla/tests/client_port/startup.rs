@@ -129,6 +129,14 @@ async fn store_errors_name_the_endpoint_and_the_cause() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn endpoint_of_the_service_overrides_the_general_one() {
+    let cluster = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let endpoint = start_refusing_store(Method::GET, 404, "NoSuchBucket").await;
+    let error = run_failing_node(&cluster, &[("AWS_ENDPOINT_URL_S3", &endpoint)]).await;
+    assert!(error.contains(&endpoint) && error.contains("NoSuchBucket"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn node_waits_for_a_store_that_is_overloaded_or_drops_requests() {
     // Twice the attempts after which a node gives up on a wrong setting.
     const FAILED_REQUEST_COUNT: u64 = 16;

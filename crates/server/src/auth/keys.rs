@@ -13,32 +13,55 @@ use crate::error::{ApiError, SetupError};
 pub struct ExternalKey(DecodingKey);
 
 impl ExternalKey {
-    /// Parses either form that sqld accepts: PEM, or the raw key in URL-safe base64.
-    pub fn parse(text: &str) -> Result<Self, SetupError> {
-        let text = text.trim();
-        let key = if text.starts_with("-----BEGIN PUBLIC KEY") {
-            DecodingKey::from_ed_pem(text.as_bytes())
+    /// Parses a key file: PEM blocks, or raw keys in URL-safe base64, one on each line.
+    pub fn parse_all(text: &str) -> Result<Vec<Self>, SetupError> {
+        const PEM_START: &str = "-----BEGIN";
+        let text = text.trim_start_matches('\u{feff}');
+        let mut entries: Vec<String> = Vec::new();
+        let mut is_in_block = false;
+        for line in text.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            match entries.last_mut().filter(|_| is_in_block) {
+                Some(block) => block.extend(["\n", line]),
+                None if line.starts_with('#') => {}
+                None => entries.push(line.to_owned()),
+            }
+            is_in_block =
+                (is_in_block || line.starts_with(PEM_START)) && !line.contains("-----END");
+        }
+        let expectation =
+            "expected an Ed25519 public key, as PEM or as 32 bytes in URL-safe base64";
+        if entries.is_empty() {
+            return Err(SetupError(format!("the file has no key: {expectation}")));
+        }
+        let parse_entry = |(entry, number): (&String, usize)| {
+            Self::parse(entry).ok_or_else(|| SetupError(format!("key {number}: {expectation}")))
+        };
+        entries.iter().zip(1..).map(parse_entry).collect()
+    }
+
+    fn parse(entry: &str) -> Option<Self> {
+        let key = if entry.starts_with("-----BEGIN PUBLIC KEY") {
+            DecodingKey::from_ed_pem(entry.as_bytes())
         } else {
-            DecodingKey::from_ed_components(text.trim_end_matches('='))
+            DecodingKey::from_ed_components(entry.trim_end_matches('='))
         };
         let is_valid = |key: &DecodingKey| {
             key.try_get_as_bytes().is_ok_and(|bytes| bytes.len() == ED25519_PUBLIC_KEY_LEN)
         };
-        let message = "expected an Ed25519 public key, as PEM or as 32 bytes in URL-safe base64";
-        key.ok().filter(is_valid).map(Self).ok_or_else(|| SetupError(message.to_owned()))
+        key.ok().filter(is_valid).map(Self)
     }
 }
 
 pub struct TokenKeys {
     signing_key: EncodingKey,
     cluster_key: DecodingKey,
-    external_key: Option<ExternalKey>,
+    external_keys: Vec<ExternalKey>,
     validation: Validation,
 }
 
 impl TokenKeys {
     /// All nodes derive the same key pair, so a token is valid on each without any set-up.
-    pub fn derive(cluster_secret: &[u8; 32], external_key: Option<ExternalKey>) -> Self {
+    pub fn derive(cluster_secret: &[u8; 32], external_keys: Vec<ExternalKey>) -> Self {
         let mut seed = [0; 32];
         hkdf::Salt::new(hkdf::HKDF_SHA256, &[])
             .extract(cluster_secret)
@@ -55,7 +78,7 @@ impl TokenKeys {
         Self {
             signing_key: EncodingKey::from_ed_der(document.as_ref()),
             cluster_key: DecodingKey::from_ed_der(key_pair.public_key().as_ref()),
-            external_key,
+            external_keys,
             validation,
         }
     }
@@ -67,12 +90,12 @@ impl TokenKeys {
 
     pub fn verify_token(&self, token: &str) -> Result<VerifiedClaims, ApiError> {
         let decode = |key| jsonwebtoken::decode::<Claims>(token, key, &self.validation);
-        let result = match (decode(&self.cluster_key), &self.external_key) {
-            (Err(error), Some(key)) if *error.kind() == ErrorKind::InvalidSignature => {
-                decode(&key.0).map(|token| VerifiedClaims::External(token.claims))
+        let mut result = decode(&self.cluster_key).map(|data| VerifiedClaims::Cluster(data.claims));
+        for ExternalKey(key) in &self.external_keys {
+            if result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature) {
+                result = decode(key).map(|data| VerifiedClaims::External(data.claims));
             }
-            (result, _) => result.map(|token| VerifiedClaims::Cluster(token.claims)),
-        };
+        }
         result.map_err(|error| match error.kind() {
             ErrorKind::InvalidSignature => build_token_error("its signature matches no key"),
             ErrorKind::InvalidAudience => build_token_error("the claim aud is not supported"),

@@ -52,9 +52,9 @@ impl Authenticator {
     pub fn new(
         admin_token: AdminToken,
         cluster: &ClusterRecord,
-        external_key: Option<ExternalKey>,
+        external_keys: Vec<ExternalKey>,
     ) -> Self {
-        let keys = TokenKeys::derive(&cluster.secret, external_key);
+        let keys = TokenKeys::derive(&cluster.secret, external_keys);
         Self { admin_token, keys, grants: Cache::new(CACHED_TOKEN_COUNT) }
     }
 

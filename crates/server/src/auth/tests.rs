@@ -17,7 +17,11 @@ fn create_external_key_pair() -> Ed25519KeyPair {
 fn create_authenticator(secret_byte: u8) -> Authenticator {
     let public_key = BASE64_URL_SAFE_NO_PAD.encode(create_external_key_pair().public_key());
     let cluster = ClusterRecord { shard_count: 1, secret: [secret_byte; 32] };
-    Authenticator::new("admin".parse().unwrap(), &cluster, ExternalKey::parse(&public_key).ok())
+    Authenticator::new(
+        "admin".parse().unwrap(),
+        &cluster,
+        ExternalKey::parse_all(&public_key).unwrap(),
+    )
 }
 
 fn issue_token(authenticator: &Authenticator, access: Access) -> String {
@@ -127,15 +131,34 @@ fn token_of_another_algorithm_is_refused() {
 }
 
 #[test]
-fn external_key_is_read_from_pem() {
+fn every_key_of_a_key_file_counts() {
     use aws_lc_rs::encoding::AsDer;
 
     let der =
         BASE64_STANDARD.encode(create_external_key_pair().public_key().as_der().unwrap().as_ref());
     let pem = format!("-----BEGIN PUBLIC KEY-----\r\n{der}\r\n-----END PUBLIC KEY-----\r\n");
-    let keys = TokenKeys::derive(&[1; 32], Some(ExternalKey::parse(&pem).unwrap()));
-    assert!(keys.verify_token(&sign_externally(&json!({}))).is_ok());
-    assert!(ExternalKey::parse("AAAA").is_err());
+    let other_key = Ed25519KeyPair::from_seed_unchecked(&[200; 32]).unwrap();
+    let other_der = BASE64_STANDARD.encode(other_key.public_key().as_der().unwrap().as_ref());
+    let other_pem = pem.replace(&der, &other_der);
+    let other_line = BASE64_URL_SAFE_NO_PAD.encode(other_key.public_key());
+    for (text, is_accepted) in [
+        (pem.clone(), true),
+        (other_pem.clone(), false),
+        (format!("{pem}{other_pem}"), true),
+        (format!("\u{feff}{other_pem}\n# The next key\n{pem}"), true),
+        (format!("{other_line}\n{pem}"), true),
+    ] {
+        let keys = TokenKeys::derive(&[1; 32], ExternalKey::parse_all(&text).unwrap());
+        assert_eq!(keys.verify_token(&sign_externally(&json!({}))).is_ok(), is_accepted, "{text}");
+    }
+    for (text, cause) in [
+        ("AAAA".to_owned(), "key 1: "),
+        (format!("{pem}{}", pem.replace("PUBLIC", "PRIVATE")), "key 2: "),
+        (format!("{pem}{}", &pem[..40]), "key 2: "),
+    ] {
+        let error = ExternalKey::parse_all(&text).err().unwrap();
+        assert!(error.to_string().starts_with(cause), "{error}");
+    }
 }
 
 proptest! {

@@ -4,7 +4,6 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -15,9 +14,8 @@ use flotilla_node::{DatabaseInfo, ListQuery, Operation, Reply};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::extract::{Admin, NamePath, QueryOptions};
+use super::extract::{Admin, Disabled, NamePath, NoOptions, Options};
 use crate::auth::Access;
-use crate::body::read_json_body;
 use crate::error::ApiError;
 use crate::responses::{IssuedToken, Namespace, NamespaceList, Status};
 use crate::state::ServerState;
@@ -37,18 +35,30 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .route("/v1/drain", post(request_drain))
 }
 
-/// Unknown fields are refused: to ignore sqld's `dump_url` or `block_writes` would mislead.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct DatabaseSettings {
     #[serde(alias = "max_db_size")]
     max_size_bytes: Option<ByteSize>,
+    allow_attach: Disabled,
+    block_reads: Disabled,
+    block_reason: Disabled,
+    block_writes: Disabled,
+    bottomless_db_id: Disabled,
+    dump_url: Disabled,
+    durability_mode: Disabled,
+    heartbeat_url: Disabled,
+    jwt_key: Disabled,
+    max_row_size: Disabled,
+    shared_schema: Disabled,
+    shared_schema_name: Disabled,
+    txn_timeout_s: Disabled,
 }
 
-impl DatabaseSettings {
-    async fn read_max_size(body: Body) -> Result<Option<u64>, ApiError> {
-        Ok(read_json_body::<Self>(body).await?.max_size_bytes.map(|size| size.as_u64()))
-    }
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DeletionSettings {
+    keep_backup: Disabled,
 }
 
 #[derive(Deserialize)]
@@ -72,7 +82,7 @@ async fn fetch_info(
 async fn list_databases(
     _: Admin,
     State(state): SharedState,
-    QueryOptions(query): QueryOptions<ListQuery>,
+    Options { query, .. }: Options<NoOptions, ListQuery>,
 ) -> Result<Response, ApiError> {
     let page = state.node.list_databases(query).await?;
     // Without a limit, the list of a large cluster has about 100 MB of JSON.
@@ -84,9 +94,9 @@ async fn create_database(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
-    body: Body,
+    Options { body, .. }: Options<DatabaseSettings>,
 ) -> NamespaceResult {
-    let max_size_bytes = DatabaseSettings::read_max_size(body).await?;
+    let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
     Ok(Json(fetch_info(&state, database, Operation::Create { max_size_bytes }).await?.into()))
 }
 
@@ -94,6 +104,7 @@ async fn describe_database(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
+    _: Options,
 ) -> NamespaceResult {
     Ok(Json(fetch_info(&state, database, Operation::Describe).await?.into()))
 }
@@ -102,9 +113,9 @@ async fn configure_database(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
-    body: Body,
+    Options { body, .. }: Options<DatabaseSettings>,
 ) -> NamespaceResult {
-    let max_size_bytes = DatabaseSettings::read_max_size(body).await?;
+    let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
     let operation = Operation::Configure { max_size_bytes, revokes_tokens: false };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
@@ -113,6 +124,7 @@ async fn delete_database(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
+    _: Options<DeletionSettings>,
 ) -> Result<Json<Value>, ApiError> {
     state.execute_as_admin(database, Operation::Delete).await?;
     Ok(Json(json!({})))
@@ -122,9 +134,8 @@ async fn create_token(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
-    body: Body,
+    Options { body: settings, .. }: Options<TokenSettings>,
 ) -> Result<Json<IssuedToken>, ApiError> {
-    let settings: TokenSettings = read_json_body(body).await?;
     let lifetime = settings.expires_in_seconds.map(|count| Duration::from_secs(count.get().into()));
     let info = fetch_info(&state, database, Operation::Describe).await?;
     let unix_time = state.runtime.get_unix_time();
@@ -136,18 +147,19 @@ async fn revoke_tokens(
     _: Admin,
     State(state): SharedState,
     NamePath(database): NamePath,
+    _: Options,
 ) -> NamespaceResult {
     let operation = Operation::Configure { max_size_bytes: None, revokes_tokens: true };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
 
-async fn get_cluster_status(_: Admin, State(state): SharedState) -> Json<Status> {
+async fn get_cluster_status(_: Admin, State(state): SharedState, _: Options) -> Json<Status> {
     let status = state.node.get_status();
     let health = state.node.check_members(&status.members).await;
     Json(Status::new(status, health))
 }
 
-async fn request_drain(_: Admin, State(state): SharedState) -> Json<Value> {
+async fn request_drain(_: Admin, State(state): SharedState, _: Options) -> Json<Value> {
     state.config.drain_request.cancel();
     Json(json!({}))
 }

@@ -4,17 +4,18 @@ use std::io;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::extract::{FromRequest, Request, State};
+use axum::http::header;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
 use flotilla_transfer::{ExportFormat, ImportOptions};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 
-use super::extract::{Admin, NamePath, QueryOptions};
+use super::extract::{Admin, Disabled, NamePath, NoOptions, Options, QueryOptions};
 use crate::auth::get_bearer_token;
 use crate::error::ApiError;
 use crate::responses::Namespace;
@@ -34,10 +35,13 @@ struct ExportOptions {
     format: ExportFormat,
 }
 
-/// Has no fields: to ignore sqld's `timestamp` would fork another state than the requested one.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ForkOptions {}
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ForkOptions {
+    #[serde(alias = "max_db_size")]
+    max_size_bytes: Option<ByteSize>,
+    timestamp: Disabled,
+}
 
 async fn import_database(
     _: Admin,
@@ -55,10 +59,11 @@ async fn import_database(
 async fn export_database(
     State(state): State<Arc<ServerState>>,
     NamePath(database): NamePath,
-    headers: HeaderMap,
-    QueryOptions(ExportOptions { format }): QueryOptions<ExportOptions>,
+    request: Request,
 ) -> Result<Response, ApiError> {
-    let credential = state.authenticate(get_bearer_token(&headers), &database)?;
+    let credential = state.authenticate(get_bearer_token(request.headers()), &database)?;
+    let options = Options::<NoOptions, ExportOptions>::from_request(request, &()).await?;
+    let format = options.query.format;
     let (content_type, file_name) = match format {
         ExportFormat::Sqlite => ("application/vnd.sqlite3", format!("{database}.db")),
         ExportFormat::Sql => ("application/sql", format!("{database}.sql")),
@@ -79,8 +84,10 @@ async fn fork_database(
     _: Admin,
     State(state): State<Arc<ServerState>>,
     NamePath((source, target)): NamePath<(DatabaseName, DatabaseName)>,
-    _: QueryOptions<ForkOptions>,
+    Options { body, .. }: Options<ForkOptions>,
 ) -> Result<Json<Namespace>, ApiError> {
-    let fork = state.config.transfers.fork_database(state.node.clone(), source, target);
+    let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
+    let fork =
+        state.config.transfers.fork_database(state.node.clone(), source, target, max_size_bytes);
     Ok(Json(fork.await?.into()))
 }

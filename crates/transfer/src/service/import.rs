@@ -14,7 +14,7 @@ use tempfile::NamedTempFile;
 use super::directory::create_temporary_file;
 use super::job::{Job, check_size};
 use super::regions::{
-    Dimensions, ExportSource, FileSource, extract_info, import_regions, probe_import,
+    Dimensions, ExportSource, FileSource, RegionSource, extract_info, import_regions, probe_import,
 };
 use super::{RequestExecutor, Transfers};
 use crate::header::{
@@ -55,16 +55,18 @@ impl Transfers {
         guard.run_in_background(|job| run_import(job, database, options, input)).await
     }
 
-    /// Creates `target` as an independent copy of the current state of `source`.
+    /// Creates `target` as an independent copy of the current state of `source`. Its size limit is
+    /// `max_size_bytes`, or else that of `source`.
     pub async fn fork_database(
         &self,
         executor: Arc<dyn RequestExecutor>,
         source: DatabaseName,
         target: DatabaseName,
+        max_size_bytes: Option<u64>,
     ) -> Result<DatabaseInfo, NodeError> {
         let guard = self.start_job(executor, Credential::Admin).await?;
         let run_fork = |job: Arc<Job>| async move {
-            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target)).await
+            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target, max_size_bytes)).await
         };
         guard.run_in_background(run_fork).await
     }
@@ -74,13 +76,18 @@ async fn attempt_fork(
     job: &Arc<Job>,
     source: &DatabaseName,
     target: &DatabaseName,
+    max_size_bytes: Option<u64>,
 ) -> Result<DatabaseInfo, NodeError> {
     let (export, description) = futures::join!(
         ExportSource::begin_export(job, source),
         job.send_repeatable_request(source, Operation::Describe, Bytes::new())
     );
-    let max_size_bytes = extract_info(description?)?.max_size_bytes;
-    import_regions(job, target, &export?, Some(max_size_bytes), async { Ok(()) }).await
+    let (source_info, export) = (extract_info(description?)?, export?);
+    if let Some(max_bytes) = max_size_bytes {
+        check_size(export.get_dimensions().get_size_bytes(), max_bytes)?;
+    }
+    let max_size_bytes = max_size_bytes.unwrap_or(source_info.max_size_bytes);
+    import_regions(job, target, &export, Some(max_size_bytes), async { Ok(()) }).await
 }
 
 async fn run_import(

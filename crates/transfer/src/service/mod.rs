@@ -15,7 +15,7 @@ use flotilla_node::{Node, NodeError, Reply, Request};
 use flotilla_runtime::Runtime;
 use tokio::sync::Semaphore;
 
-pub use directory::prepare_directory;
+pub use directory::{TEMPORARY_FILE_PREFIX, set_temporary_directory};
 pub use export::{Export, ExportFormat};
 pub use import::ImportOptions;
 

@@ -262,6 +262,7 @@ fn lost_transfers_restart_unless_bytes_were_sent() {
                 fixture.owner.clone(),
                 parse_name("app"),
                 parse_name("fork"),
+                None,
             );
             fork.await.unwrap();
             fixture.fail_region(2);
