@@ -97,6 +97,7 @@ fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<Clu
         .extend(options.stall_probability.map(|value| format!("--stall-probability={value}")));
     Ok(ClusterConfig {
         node_flags: options.node_flags.iter().filter(|flag| !flag.is_empty()).cloned().collect(),
+        store_binary: options.store_binary.as_ref().map(std::path::absolute).transpose()?,
         store_flags,
         node_cpu_lists: options.node_cpus.clone(),
         store_cpu_list: options.store_cpus.clone(),

@@ -30,6 +30,9 @@ pub struct ClusterOptions {
     /// With --local: the flotilla binary [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     pub binary: Option<PathBuf>,
+    /// With --local: the flotilla binary that runs the test store [default: --binary]
+    #[arg(long, value_name = "PATH")]
+    pub store_binary: Option<PathBuf>,
     /// With --local: further arguments of every node, such as "--batch-interval 2ms"
     #[arg(long, value_name = "FLAGS", allow_hyphen_values = true, value_delimiter = ' ')]
     pub node_flags: Vec<String>,

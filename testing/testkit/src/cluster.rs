@@ -80,7 +80,8 @@ impl Cluster {
 
     async fn spawn_test_store(&self) -> Result<ChildProcess> {
         let address = self.subnet.get_store_address();
-        let mut command = Command::new(&self.config.binary);
+        let mut command =
+            Command::new(self.config.store_binary.as_ref().unwrap_or(&self.config.binary));
         command.args([STORE_SUBCOMMAND, "--listen", &address.to_string()]);
         command.args(&self.config.store_flags);
         let log_path = self.directory.join(STORE_LOG_NAME);

@@ -20,6 +20,8 @@ pub struct ClusterConfig {
     /// Further arguments of `flotilla node`.
     pub node_flags: Vec<String>,
     pub node_environment: Vec<(String, String)>,
+    /// The `flotilla` binary that runs the test store, if it is not `binary`.
+    pub store_binary: Option<PathBuf>,
     /// Further arguments of the test store.
     pub store_flags: Vec<String>,
     /// Replaces the test store.
@@ -41,6 +43,7 @@ impl ClusterConfig {
             node_count,
             node_flags: Vec::new(),
             node_environment: Vec::new(),
+            store_binary: None,
             store_flags: Vec::new(),
             external_store: None,
             has_peer_proxies: false,
