@@ -43,9 +43,7 @@ impl Node {
     pub(crate) async fn run_periodic_cleanup(self: Arc<Self>) {
         loop {
             self.runtime.sleep(CLEANUP_INTERVAL).await;
-            self.transfers.remove_idle(self.runtime.get_monotonic_time());
-            self.forget_finished_attempts();
-            self.abandon_requests_of_sealed_senders();
+            self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);

@@ -1,21 +1,20 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use flotilla_cluster::{Cluster, ClusterServices, MemberProfile};
+use flotilla_cluster::{Cluster, ClusterServices, MemberProfile, Route};
 use flotilla_engine::Engine;
-use flotilla_format::{ClusterRecord, IncarnationId};
+use flotilla_format::{ClusterRecord, IncarnationId, ShardId};
 use flotilla_log::{Log, LogConfig};
 use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{Store, StoreBackends, TrafficClass};
-use parking_lot::Mutex;
 
-use crate::NodeConfig;
-use crate::execution::{Duplicates, Transfers};
+use crate::execution::Executor;
 use crate::ownership::Ownership;
-use crate::routing::OpenRequests;
+use crate::routing::{Router, ShardClaims};
+use crate::{NodeConfig, NodeError, Reply, Request};
 
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -41,12 +40,8 @@ pub struct Node {
     pub(crate) shards: Arc<OwnedShards>,
     pub(crate) engine: Arc<Engine>,
     pub(crate) ownership: Ownership,
-    pub(crate) open_requests: OpenRequests,
-    pub(crate) next_retry_time: Mutex<Duration>,
-    pub(crate) duplicates: Duplicates,
-    pub(crate) transfers: Transfers,
-    /// The monotonic time before which no unreadable page is logged.
-    pub(crate) next_storage_log_time: Mutex<Duration>,
+    pub(crate) executor: Arc<Executor>,
+    pub(crate) router: Arc<Router>,
     this: Weak<Self>,
 }
 
@@ -85,21 +80,24 @@ impl Node {
             sealing_store,
         };
         let shard_count = services.cluster.shard_count;
+        let cluster = Cluster::start(cluster_services, &config.peer_address, shard_count);
+        let shards = OwnedShards::start(context.clone());
+        let engine = Engine::start(runtime.clone(), config.engine.clone());
+        let executor = Executor::new(context.clone(), engine.clone(), &config);
+        let router =
+            Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
         let node = Arc::new_cyclic(|this| Self {
             incarnation: context.incarnation,
             shard_count,
-            cluster: Cluster::start(cluster_services, &config.peer_address, shard_count),
-            shards: OwnedShards::start(context.clone()),
-            engine: Engine::start(runtime.clone(), config.engine.clone()),
+            cluster,
+            shards,
+            engine,
+            executor,
+            router,
             runtime: runtime.clone(),
             config,
             context,
             ownership: Ownership::default(),
-            open_requests: OpenRequests::default(),
-            next_retry_time: Mutex::default(),
-            duplicates: Duplicates::default(),
-            transfers: Transfers::default(),
-            next_storage_log_time: Mutex::default(),
             this: this.clone(),
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
@@ -108,6 +106,14 @@ impl Node {
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         node
+    }
+
+    /// Executes `request` on the owner of its database. Dropping the future is safe.
+    pub fn execute(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> impl Future<Output = Result<Reply, NodeError>> {
+        self.router.execute_request(self, request)
     }
 
     pub(crate) fn get_arc(&self) -> Arc<Self> {
@@ -130,5 +136,19 @@ impl Node {
     /// Waits until the incarnation has been fenced or has left. All its requests have then failed.
     pub async fn wait_until_stopped(&self) {
         self.runtime.wait_until_cancelled().await;
+    }
+}
+
+impl ShardClaims for Arc<Node> {
+    fn start_claim(&self, shard: ShardId) -> Result<(), NodeError> {
+        Node::start_claim(self, shard)
+    }
+
+    async fn find_newer_route(
+        &self,
+        shard: ShardId,
+        stale_route: Route,
+    ) -> Result<Route, NodeError> {
+        Node::find_newer_route(self, shard, stale_route).await
     }
 }

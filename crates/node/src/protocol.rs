@@ -15,6 +15,9 @@ use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
 pub(crate) enum PeerRequest {
     /// The reply is a `ForwardReply`.
     Forward(ForwardedRequest),
+    /// Asks the node to claim a shard whose route names no live owner. The reply is a newer route, or
+    /// the error of the claim.
+    FindRoute(ShardId, Route),
     /// The reply is the ids of the shards that the node has reserved.
     OfferShards(ShardOffer),
     /// Asks the node to claim a released shard. The reply is the shard's route.
@@ -65,10 +68,9 @@ pub(crate) enum ForwardReply {
     /// The result is `Reply::Body` with the message's body, which saves two copies.
     Body,
     Finished(Result<Reply, NodeError>),
-    /// The node does not serve the shard in the request's epoch.
-    Redirect(Route),
-    /// The shard cannot be loaded, so the outcome of earlier attempts is still unknown.
-    Unavailable(NodeError),
+    /// The node does not serve the shard in the request's epoch. After an error, the shard cannot be
+    /// loaded, so the outcome of earlier attempts is still unknown.
+    Redirect(Result<Route, NodeError>),
 }
 
 #[async_trait]
@@ -92,14 +94,23 @@ async fn dispatch_request(
     body: Bytes,
 ) -> Message {
     match request {
-        PeerRequest::Forward(request) => match node.serve_forwarded(sender, request, body).await {
-            ForwardReply::Finished(Ok(Reply::Body(body))) => {
-                encode_reply(&ForwardReply::Body, body)
+        PeerRequest::Forward(request) => {
+            match node.router.serve_request(node, sender, request, body).await {
+                ForwardReply::Finished(Ok(Reply::Body(body))) => {
+                    encode_reply(&ForwardReply::Body, body)
+                }
+                reply => encode_reply(&reply, Bytes::new()),
             }
-            reply => encode_reply(&reply, Bytes::new()),
-        },
+        }
+        PeerRequest::FindRoute(shard, route) => {
+            encode_reply(&node.router.serve_route_request(node, shard, route).await, Bytes::new())
+        }
         PeerRequest::Abandon(shard, request_id) => {
-            node.abandon_forwarded_request(shard, sender, request_id);
+            node.executor.abandon_request(
+                node.get_serving_shard(shard).as_deref(),
+                sender,
+                request_id,
+            );
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::WarmCache(shard) => {

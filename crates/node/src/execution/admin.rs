@@ -56,7 +56,7 @@ impl Execution {
         &mut self,
         database: NewDatabase,
     ) -> Result<Reply, Failure> {
-        self.wait_unless_abandoned(self.node.context.wait_for_log_capacity()).await?;
+        self.wait_unless_abandoned(self.executor.context.wait_for_log_capacity()).await?;
         let result =
             self.shard.create_database(&self.request.database, database, self.receipt.take());
         self.finish_change(result).await
@@ -69,7 +69,7 @@ impl Execution {
     ) -> Result<Reply, Failure> {
         validate_size_limit(max_size_bytes)?;
         let id = self.open_database().await?.metadata.id;
-        let now_ms = self.node.context.get_unix_time_ms();
+        let now_ms = self.executor.context.get_unix_time_ms();
         let change_settings = |settings: &mut DatabaseSettings| {
             settings.max_size_bytes = max_size_bytes.unwrap_or(settings.max_size_bytes);
             if revokes_tokens {
@@ -90,7 +90,7 @@ impl Execution {
         let id = self.open_database().await?.metadata.id;
         let result = self.shard.delete_database(&self.request.database, id, self.receipt.take());
         self.check(result).await?;
-        self.node.engine.close_volume(create_volume_id(&self.shard, id));
+        self.executor.engine.close_volume(create_volume_id(&self.shard, id));
         self.wait_until_shard_is_durable().await?;
         Ok(Reply::Done)
     }
@@ -121,7 +121,7 @@ impl Execution {
     fn create_info_reply(&self, database: &DatabaseView) -> Reply {
         Reply::Info(describe_database(
             self.request.database.clone(),
-            &self.node.config.peer_address,
+            &self.executor.peer_address,
             database,
         ))
     }

@@ -5,36 +5,20 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
 };
 use flotilla_format::{DatabaseId, Receipt};
-use flotilla_shard::{Commit, CommitTicket, Shard, ShardError};
+use flotilla_shard::{Commit, CommitTicket, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
 use super::duplicates::Check;
 use super::volume::{ShardVolume, create_volume_id};
-use super::{Execution, Origin};
+use super::{Execution, Executor, Origin};
 use crate::errors::Failure;
-use crate::{Credential, Node, NodeError, Operation, Reply, Request};
-
-impl Node {
-    /// Refuses an overloaded node's excess SQL requests before they cost a task.
-    pub(super) fn check_overload(&self, shard: &Shard, request: &Request) -> Result<(), NodeError> {
-        if self.engine.is_overloaded()
-            && matches!(request.operation, Operation::Pipeline | Operation::Cursor)
-            && let Ok((database, _)) = shard.find_database(&request.database)
-            && let Err(SqlError::Refused { status, code, message }) = self
-                .engine
-                .check_overload(create_volume_id(shard, database.metadata.id), &request.body)
-        {
-            return Err(NodeError::new(status, code, message));
-        }
-        Ok(())
-    }
-}
+use crate::{Credential, NodeError, Operation, Reply};
 
 impl Execution {
     pub(super) async fn execute_sql(
         &mut self,
-        node: &Node,
+        executor: &Executor,
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
@@ -44,7 +28,7 @@ impl Execution {
         };
         let database_id = database.metadata.id;
         let client_lock = match self.request.idempotency_key.take() {
-            Some(key) => match self.check_client_key(node, database_id, key).await? {
+            Some(key) => match self.check_client_key(executor, database_id, key).await? {
                 Check::First(lock) => Some(lock),
                 Check::Repeated(receipt) => return self.repeat_reply(receipt).await,
             },
@@ -52,8 +36,8 @@ impl Execution {
         };
         let client_receipt = client_lock.as_ref().and(self.receipt.clone());
         let volume_id = create_volume_id(&self.shard, database_id);
-        if let Some(outcome) =
-            repetition.and_then(|origin| self.find_stream_outcome(origin, volume_id))
+        if let Some(outcome) = repetition
+            .and_then(|origin| executor.attempts.find_stream_outcome(&origin.get_key(), volume_id))
         {
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
@@ -69,22 +53,22 @@ impl Execution {
             body: std::mem::take(&mut self.request.body),
             abandonment: self.abandonment.clone(),
         };
-        let load = node.context.page_store.load_initial_blocks(&database.version);
+        let load = executor.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
-        let volume = ShardVolume::new(node, self.shard.clone(), &self.request, database);
+        let volume = ShardVolume::new(executor, self.shard.clone(), &self.request, database);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
-        let start_time = node.runtime.get_monotonic_time();
-        let result = node.engine.execute(Arc::new(volume), request, committer).await;
+        let start_time = executor.runtime.get_monotonic_time();
+        let result = executor.engine.execute(Arc::new(volume), request, committer).await;
         drop(load_guard);
-        let end_time = node.runtime.get_monotonic_time();
+        let end_time = executor.runtime.get_monotonic_time();
         let outcome = match result {
             Ok(outcome) => outcome,
             Err(error) => return Err(self.convert_error(error).await),
         };
         let Ok(ticket) = commit_receiver.try_recv() else {
             if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
-                self.keep_stream_outcome(origin, volume_id, &outcome);
+                executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
             return self.release_outcome(database_id, outcome, client_receipt).await;
         };
@@ -97,7 +81,7 @@ impl Execution {
         metrics::histogram!("flotilla_commit_execution_seconds")
             .record(end_time.saturating_sub(start_time));
         metrics::histogram!("flotilla_commit_durability_seconds")
-            .record(node.runtime.get_elapsed_time(end_time));
+            .record(executor.runtime.get_elapsed_time(end_time));
         self.create_reply(outcome).await
     }
 
@@ -158,7 +142,7 @@ impl Execution {
         let wait = async {
             let (_, metadata_lsn) = shard.find_database(name)?;
             shard.wait_for_transaction(name, id, transaction_id).await?;
-            self.node.context.log.wait_until_durable(metadata_lsn).await;
+            self.executor.context.log.wait_until_durable(metadata_lsn).await;
             Ok::<_, ShardError>(())
         };
         self.wait_unless_abandoned(wait).await?.map_err(|_| Failure::Moved)
@@ -170,7 +154,7 @@ impl Execution {
                 NodeError::new(status, code, message).into()
             }
             SqlError::Volume(VolumeError::Closed)
-                if self.request.credential.is_expired(&self.node.runtime) =>
+                if self.request.credential.is_expired(&self.executor.runtime) =>
             {
                 let message = "the token expired before the request's statements had started";
                 NodeError::new(401, "AUTH_EXPIRED", message).into()

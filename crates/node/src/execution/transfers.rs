@@ -75,9 +75,9 @@ impl Execution {
         if region >= version.get_region_count() {
             return Err(report_bad_request(format!("the database has no region {region}")).into());
         }
-        let page_store = self.node.context.page_store.clone();
+        let page_store = self.executor.context.page_store.clone();
         let read = async move { page_store.read_region(&version, region).await };
-        match self.node.runtime.run_on(Pool::Background, read).await {
+        match self.executor.runtime.run_on(Pool::Background, read).await {
             Ok(bytes) => Ok(Reply::Body(bytes.into())),
             Err(_) if !self.shard.is_serving() => Err(report_lost_transfer()),
             Err(PageError::Timeout(_)) => Err(Failure::Moved),
@@ -120,7 +120,7 @@ impl Execution {
             writer.finish().await;
             layer
         };
-        let layer = self.node.runtime.run_on(Pool::Background, write).await;
+        let layer = self.executor.runtime.run_on(Pool::Background, write).await;
         self.access_transfer(id, |content| match content {
             Content::Import { layers, .. } => Some(layers.insert(region, layer)),
             Content::Export(_) => None,
@@ -161,7 +161,7 @@ impl Execution {
 
     pub(super) fn end_transfer(&self, id: TransferId) -> Result<Reply, Failure> {
         if self.access_transfer(id, |_| Some(())).is_ok() {
-            self.node.transfers.0.lock().remove(&id);
+            self.executor.transfers.0.lock().remove(&id);
         }
         Ok(Reply::Done)
     }
@@ -176,8 +176,8 @@ impl Execution {
     }
 
     fn add_transfer(&self, content: Content) -> Result<TransferId, Failure> {
-        let (runtime, database) = (&self.node.runtime, self.request.database.clone());
-        let mut transfers = self.node.transfers.0.lock();
+        let (runtime, database) = (&self.executor.runtime, self.request.database.clone());
+        let mut transfers = self.executor.transfers.0.lock();
         let own_count = transfers.values().filter(|transfer| transfer.database == database).count();
         if transfers.len() >= MAX_TRANSFER_COUNT || own_count >= MAX_TRANSFERS_PER_DATABASE {
             let message = "too many imports and exports are in progress";
@@ -195,12 +195,12 @@ impl Execution {
         id: TransferId,
         access: impl FnOnce(&mut Content) -> Option<T>,
     ) -> Result<T, Failure> {
-        let mut transfers = self.node.transfers.0.lock();
+        let mut transfers = self.executor.transfers.0.lock();
         let transfer = transfers.get_mut(&id).filter(|transfer| {
             transfer.database == self.request.database && transfer.epoch == self.shard.epoch
         });
         let transfer = transfer.ok_or_else(report_lost_transfer)?;
-        transfer.last_use_time = self.node.runtime.get_monotonic_time();
+        transfer.last_use_time = self.executor.runtime.get_monotonic_time();
         access(&mut transfer.content).ok_or_else(report_lost_transfer)
     }
 }

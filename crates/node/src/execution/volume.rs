@@ -9,7 +9,8 @@ use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_pages::{PageError, Version};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
-use crate::{Credential, Node, Request};
+use super::Executor;
+use crate::{Credential, Request};
 
 const WARMING_PERIOD: Duration = Duration::from_secs(10);
 
@@ -37,10 +38,15 @@ struct ShardSnapshot {
 }
 
 impl ShardVolume {
-    pub fn new(node: &Node, shard: Arc<Shard>, request: &Request, database: DatabaseView) -> Self {
+    pub fn new(
+        executor: &Executor,
+        shard: Arc<Shard>,
+        request: &Request,
+        database: DatabaseView,
+    ) -> Self {
         Self {
-            context: node.context.clone(),
-            engine: Arc::downgrade(&node.engine),
+            context: executor.context.clone(),
+            engine: Arc::downgrade(&executor.engine),
             shard,
             name: request.database.clone(),
             credential: request.credential.clone(),

@@ -45,10 +45,12 @@ impl SenderProgress {
         self.first_open_ids.read().get(&sender).copied().unwrap_or(0)
     }
 
-    pub fn record_progress(&self, sender: IncarnationId, first_open_id: u64) {
+    /// Returns the highest `first_open_id` that `sender` has reported.
+    pub fn record_progress(&self, sender: IncarnationId, first_open_id: u64) -> u64 {
         let mut progress = self.first_open_ids.write();
         let known_id = progress.entry(sender).or_default();
         *known_id = first_open_id.max(*known_id);
+        *known_id
     }
 
     /// Reads the node record of `sender`. The receipts of a sender that is not live may be dropped,

@@ -1,0 +1,91 @@
+//! The output gate: holds back a response until all that it shows is durable, and the ownership is
+//! confirmed.
+
+use std::time::Duration;
+
+use flotilla_format::DatabaseId;
+use flotilla_shard::{DatabaseView, ShardError};
+
+use super::Execution;
+use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
+
+/// Every request to a damaged database fails, and one log line for each would flood the log.
+const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Execution {
+    /// Returns the database once its settings are durable, if the credential opens it.
+    pub(super) async fn open_database(&self) -> Result<DatabaseView, Failure> {
+        let (database, metadata_lsn) =
+            self.check(self.shard.find_database(&self.request.database)).await?;
+        self.wait_unless_abandoned(self.executor.context.log.wait_until_durable(metadata_lsn))
+            .await?;
+        if !self.request.credential.is_valid_for(&database.metadata) {
+            self.wait_for_accepted_commits(database.metadata.id).await?;
+            self.confirm_ownership().await?;
+            return self.check(Err(ShardError::Unauthorized)).await;
+        }
+        Ok(database)
+    }
+
+    /// Waits until the commits that the database has accepted are durable or withdrawn. A large one
+    /// enters the log after its upload, and must not appear after the revocation of its token.
+    pub(super) async fn wait_for_accepted_commits(&self, id: DatabaseId) -> Result<(), Failure> {
+        let (shard, name) = (&self.shard, &self.request.database);
+        let wait = async {
+            let transaction_id = shard.get_latest_version(name, id)?.transaction_id;
+            shard.wait_for_transaction(name, id, transaction_id).await
+        };
+        match self.wait_unless_abandoned(wait).await? {
+            Ok(()) => Ok(()),
+            Err(_) => self.wait_until_shard_is_durable().await,
+        }
+    }
+
+    /// Converts `result`. `NotFound` and `AlreadyExists` show state, so they first pass the gate.
+    pub(super) async fn check<T>(&self, result: Result<T, ShardError>) -> Result<T, Failure> {
+        if matches!(result, Err(ShardError::NotFound | ShardError::AlreadyExists)) {
+            self.wait_until_shard_is_visible().await?;
+        }
+        result.map_err(|error| Failure::from_shard_error(error, &self.request.database))
+    }
+
+    pub(super) async fn wait_until_shard_is_visible(&self) -> Result<(), Failure> {
+        futures::future::try_join(self.confirm_ownership(), self.wait_until_shard_is_durable())
+            .await
+            .map(drop)
+    }
+
+    pub(super) async fn wait_until_shard_is_durable(&self) -> Result<(), Failure> {
+        self.wait_unless_abandoned(self.shard.wait_until_durable()).await
+    }
+
+    /// During an outage of the store, waiting executions would otherwise accumulate without limit.
+    pub(super) async fn wait_unless_abandoned<T>(
+        &self,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, Failure> {
+        let result = self.abandonment.run_until_cancelled(wait).await;
+        result.ok_or_else(|| report_unknown_outcome("the caller has stopped waiting").into())
+    }
+
+    pub(super) async fn confirm_ownership(&self) -> Result<(), Failure> {
+        self.wait_unless_abandoned(self.executor.context.log.confirm_read(self.ticket)).await
+    }
+
+    /// A page may be missing only because a successor has deleted its layer since the request began,
+    /// so the failure is reported only after a new confirmation.
+    pub(super) async fn report_page_failure(&mut self, cause: String) -> Failure {
+        self.ticket = self.executor.context.log.begin_read();
+        if let Err(failure) = self.confirm_ownership().await {
+            return failure;
+        }
+        let now = self.executor.runtime.get_monotonic_time();
+        let mut next_log_time = self.executor.next_storage_log_time.lock();
+        if now >= *next_log_time {
+            *next_log_time = now + STORAGE_LOG_INTERVAL;
+            drop(next_log_time);
+            tracing::error!(database = %self.request.database, cause, "cannot read a page");
+        }
+        report_storage_failure(cause).into()
+    }
+}
