@@ -2,23 +2,25 @@
 //! and restored again.
 #![no_main]
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use flotilla_transfer::{Splitter, Statement, Supervisor, TransferError, restore_dump, write_dump};
 use tempfile::NamedTempFile;
 
-fn split_text(text: &[u8], chunk_bytes: usize) -> (Vec<Statement>, Option<u64>) {
+fn split_text(text: &[u8], chunk_bytes: usize) -> (Vec<(Vec<u8>, u64)>, Option<u64>) {
     let (mut splitter, mut statements) = (Splitter::default(), Vec::new());
-    for mut chunk in text.chunks(chunk_bytes) {
-        statements.extend(std::iter::from_fn(|| splitter.split_statement(&mut chunk)));
+    for chunk in text.chunks(chunk_bytes) {
+        splitter.append_text(chunk);
+        while let Some(Statement { sql, line_number, .. }) = splitter.split_statement() {
+            statements.push((sql.to_vec(), line_number));
+        }
     }
-    (statements, splitter.get_pending_line_number())
+    (statements, splitter.get_pending_statement().map(|statement| statement.line_number))
 }
 
 fn create_supervisor() -> Supervisor {
     let call_count = AtomicU32::new(0);
-    Arc::new(move || match call_count.fetch_add(1, Ordering::Relaxed) {
+    Supervisor::new(move || match call_count.fetch_add(1, Ordering::Relaxed) {
         ..200 => Ok(()),
         _ => Err(TransferError::Cancelled),
     })

@@ -9,7 +9,7 @@ mod header;
 use std::fs;
 use std::sync::LazyLock;
 
-use flotilla_transfer::{LocalInput, TransferError, create_unlimited_supervisor, write_dump};
+use flotilla_transfer::{LocalInput, TransferError, Supervisor, write_dump};
 
 static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("file");
     fs::write(&path, bytes).unwrap();
-    drop(write_dump(&path, &mut std::io::sink(), &create_unlimited_supervisor()));
+    drop(write_dump(&path, &mut std::io::sink(), &Supervisor::default()));
     fs::write(directory.path().join("file-wal"), wal).unwrap();
     drop(LocalInput::open(&path));
 });

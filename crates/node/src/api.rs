@@ -155,4 +155,8 @@ impl NodeError {
     pub fn new(status: u16, code: &str, message: impl Into<String>) -> Self {
         Self { status, code: code.to_owned(), message: message.into() }
     }
+
+    pub fn is_outcome_unknown(&self) -> bool {
+        self.code == "OUTCOME_UNKNOWN"
+    }
 }

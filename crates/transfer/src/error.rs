@@ -4,6 +4,8 @@ use std::time::Duration;
 use flotilla_node::NodeError;
 use rusqlite::ErrorCode;
 
+use crate::sandbox::{BASE_HEAP_BYTES, SHARED_HEAP_BYTES};
+
 /// A failed import, export or fork.
 #[derive(Debug, thiserror::Error)]
 pub enum TransferError {
@@ -64,7 +66,11 @@ impl From<rusqlite::Error> for TransferError {
         let message: String = full_message.chars().take(300).collect();
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::DiskFull,
-            Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Self::TooLarge(message),
+            Some(ErrorCode::TooBig) => Self::TooLarge(message),
+            Some(ErrorCode::OutOfMemory) => Self::TooLarge(format!(
+                "{message}: a row, a statement or the schema is too deeply nested, or needs more than \
+                 {BASE_HEAP_BYTES} bytes plus what other transfers leave of {SHARED_HEAP_BYTES}"
+            )),
             Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
                 Self::Io(io::Error::other(message))
             }
@@ -79,7 +85,7 @@ impl From<TransferError> for NodeError {
             TransferError::Invalid(_) => (400, "TRANSFER_INVALID"),
             TransferError::TooLarge(_) => (413, "TRANSFER_TOO_LARGE"),
             TransferError::Timeout(_) | TransferError::Idle(_) => (408, "TRANSFER_TIMEOUT"),
-            TransferError::Busy => (429, "TOO_MANY_TRANSFERS"),
+            TransferError::Busy => return Self::from_transfer_limit(error.to_string()),
             TransferError::Cancelled => (503, "TRANSFER_CANCELLED"),
             TransferError::DiskFull => (507, "DISK_FULL"),
             TransferError::Io(_) => (500, "TRANSFER_FAILED"),

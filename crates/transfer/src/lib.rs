@@ -6,16 +6,18 @@
 mod dump;
 mod error;
 mod header;
+mod integrity;
 mod local;
 mod quota;
 mod sandbox;
 mod service;
+mod statement;
 
 pub use dump::{Splitter, Statement, restore_dump, write_dump};
 pub use error::TransferError;
 pub use header::create_empty_file;
 pub use local::LocalInput;
-pub use sandbox::{Supervisor, create_unlimited_supervisor};
+pub use sandbox::Supervisor;
 pub use service::{
     Export, ExportFormat, ImportOptions, RequestExecutor, TEMPORARY_FILE_PREFIX, TransferConfig,
     Transfers, set_temporary_directory,

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::TransferError;
 use crate::header::{FileHeader, HEADER_BYTES};
-use crate::sandbox::{create_unlimited_supervisor, run_in_sandbox};
+use crate::sandbox::{Supervisor, run_in_sandbox};
 
 /// The suffixes of the files that hold a database's state. The `-shm` file is only an index.
 const SUFFIXES: [&str; 3] = ["", "-wal", "-journal"];
@@ -152,7 +152,7 @@ fn recover_copy(copy_path: &Path) -> Result<(), TransferError> {
     run_in_sandbox(
         copy_path,
         OpenFlags::SQLITE_OPEN_READ_WRITE,
-        &create_unlimited_supervisor(),
+        &Supervisor::default(),
         |connection| {
             connection.pragma_update(None, "synchronous", "off")?;
             Ok(connection.pragma_update(None, "journal_mode", "delete")?)

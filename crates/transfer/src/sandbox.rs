@@ -3,7 +3,10 @@
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use flotilla_sqlite::{MAX_VALUE_BYTES, register_functions, run_with_memory_limit};
+use flotilla_sqlite::{
+    MAX_VALUE_BYTES, MemoryAccount, MemoryBudget, MemoryLimits, register_functions,
+    run_with_memory_limit,
+};
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
@@ -11,32 +14,66 @@ use rusqlite::{Connection, OpenFlags};
 use crate::TransferError;
 use crate::quota::get_vfs_name;
 
-/// Is called about every 100 µs of computation. It may suspend the job, and an error ends the job.
-pub type Supervisor = Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>;
-
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
-/// Holds the indexes of a typical 1 GB database, which the integrity check probes at random.
-const CACHE_KIB: i32 = 64 << 10;
-const MAX_HEAP_BYTES: usize = 256 << 20;
+/// The sorter takes as much again, and both fit in `BASE_HEAP_BYTES`.
+const CACHE_KIB: i32 = 12 << 10;
+/// The part of SQLite's heap that each job gets whatever the others use.
+pub(crate) const BASE_HEAP_BYTES: usize = 32 << 20;
+/// The part that the jobs share. It holds the copies that restoring the largest value needs.
+pub(crate) const SHARED_HEAP_BYTES: usize = 192 << 20;
 
-/// Returns a supervisor for the command line, where the user's own input needs no limits.
-pub fn create_unlimited_supervisor() -> Supervisor {
-    Arc::new(|| Ok(()))
+/// Returns the heap of `job_count` concurrent jobs.
+pub(crate) fn create_heap_budget(job_count: usize) -> Arc<MemoryBudget> {
+    MemoryBudget::new(MemoryLimits {
+        max_bytes_per_database: BASE_HEAP_BYTES + SHARED_HEAP_BYTES,
+        base_bytes_per_database: BASE_HEAP_BYTES,
+        base_pool_bytes: job_count * BASE_HEAP_BYTES,
+        burst_pool_bytes: SHARED_HEAP_BYTES,
+    })
 }
 
-/// Is `run_supervised` with a limit on SQLite's heap. `job` must not read large values: rusqlite
-/// panics if the allocation of one fails.
+/// The limits of a job that runs SQLite.
+#[derive(Clone)]
+pub struct Supervisor {
+    check: Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>,
+    heap: Arc<MemoryAccount>,
+}
+
+impl Supervisor {
+    /// `check` is called about every 100 µs of computation. It may suspend the job, and its error ends
+    /// the job.
+    pub fn new(check: impl Fn() -> Result<(), TransferError> + Send + Sync + 'static) -> Self {
+        Self { check: Arc::new(check), heap: create_heap_budget(1).create_account() }
+    }
+
+    pub(crate) fn with_heap_budget(self, budget: &Arc<MemoryBudget>) -> Self {
+        Self { heap: budget.create_account(), ..self }
+    }
+
+    pub(crate) fn check_job(&self) -> Result<(), TransferError> {
+        (self.check)()
+    }
+}
+
+/// For the command line, where the user's own input needs no limit on time or disk.
+impl Default for Supervisor {
+    fn default() -> Self {
+        Self::new(|| Ok(()))
+    }
+}
+
+/// Runs `job` on a connection to the private temporary file `path`, within the limits of `supervisor`
+/// and of the stack. `job` reads texts and blobs only through `RawStatement`.
 pub(crate) fn run_in_sandbox<T>(
     path: &Path,
     access: OpenFlags,
     supervisor: &Supervisor,
     job: impl FnOnce(&mut Connection) -> Result<T, TransferError>,
 ) -> Result<T, TransferError> {
-    run_with_memory_limit(MAX_HEAP_BYTES, || run_supervised(path, access, supervisor, job))
+    run_with_memory_limit(&supervisor.heap, || run_on_connection(path, access, supervisor, job))
 }
 
-/// Runs `job` on a connection to the private temporary file `path`, under `supervisor`.
-pub(crate) fn run_supervised<T>(
+fn run_on_connection<T>(
     path: &Path,
     access: OpenFlags,
     supervisor: &Supervisor,
@@ -54,7 +91,7 @@ pub(crate) fn run_supervised<T>(
     let interruption = Arc::new(OnceLock::new());
     let handler = {
         let (supervisor, interruption) = (supervisor.clone(), interruption.clone());
-        move || supervisor().map_err(|error| interruption.set(error)).is_err()
+        move || supervisor.check_job().map_err(|error| interruption.set(error)).is_err()
     };
     connection.progress_handler(INSTRUCTIONS_PER_SUPERVISOR_CALL, Some(handler))?;
 
@@ -72,18 +109,4 @@ fn configure_connection(connection: &Connection) -> Result<(), TransferError> {
     connection.pragma_update(None, "temp_store", "file")?;
     connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
     Ok(())
-}
-
-/// Returns an error unless `PRAGMA integrity_check` passes on the SQLite file `path`.
-pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<(), TransferError> {
-    // A read-only connection does not evaluate CHECK constraints, which may call unknown functions.
-    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
-        let report: String =
-            connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-        match report.lines().last() {
-            Some("ok") => Ok(()),
-            problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
-        }
-    })
-    .map_err(|error| error.add_context("the database fails PRAGMA integrity_check"))
 }

@@ -56,3 +56,17 @@ async fn failed_or_truncated_script_commits_no_open_transaction() {
         assert_eq!(row_count.unwrap(), 1, "{script}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dump_that_the_shell_cannot_run_names_the_import_command() {
+    let harness = Harness::start(1).await;
+    for name in ["app", "copy"] {
+        harness.run_command(&format!("db create {name}")).await.expect_success();
+    }
+    let script = "CREATE VIRTUAL TABLE f USING fts5(body); INSERT INTO f VALUES ('a fox');";
+    harness.run_with_input("shell app", script).await.expect_success();
+    harness.run_command("db export app app.sql").await.expect_success();
+    let dump = std::fs::read(harness.get_path("app.sql")).unwrap();
+    harness.run_with_input("shell copy", dump).await.expect_failure(1, "flotilla db import");
+    assert_eq!(harness.run_command("shell copy .tables").await.expect_success(), "");
+}

@@ -197,7 +197,7 @@ async fn interrupted_import_leaves_no_database_and_no_file() {
         // Any prefix of this input that ends after a line is a valid script.
         let script = "CREATE TABLE t(a);\n".to_owned() + &"SELECT 1;     \n".repeat(200_000);
         import.stdin.as_mut().unwrap().write_all(script.as_bytes()).await.unwrap();
-        wait_until("the import has a file", || check_file_count(1)).await.unwrap();
+        wait_until("the import has a file and a journal", || check_file_count(2)).await.unwrap();
         if kills_node {
             node.kill();
             node.start(CacheState::Kept).await.unwrap();
@@ -208,4 +208,21 @@ async fn interrupted_import_leaves_no_database_and_no_file() {
         tokio::time::sleep(Duration::from_millis(200)).await;
         harness.run_command("db show app").await.expect_failure(1, "does not exist");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_forks_of_one_template_all_succeed() {
+    use futures::{StreamExt, stream};
+
+    let harness = Harness::start(3).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("template").await.unwrap();
+    client.execute_sql("template", &["CREATE TABLE items AS SELECT 7 AS value"]).await.unwrap();
+    let create_fork = async |index: usize| {
+        let (client, name) = (harness.cluster.get_client(index % 3), format!("fork-{index}"));
+        let path = format!("/v1/namespaces/template/fork/{name}");
+        client.send_request("POST", &path, &[], "").await.unwrap().require_success().unwrap();
+        assert_eq!(client.query_integer(&name, "SELECT value FROM items").await.unwrap(), 7);
+    };
+    stream::iter(0..300).for_each_concurrent(12, create_fork).await;
 }

@@ -16,7 +16,9 @@ use crate::errors::{Failure, report_bad_request};
 use crate::{Credential, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
 
 const MAX_TRANSFER_COUNT: usize = 256;
-const MAX_TRANSFERS_PER_DATABASE: usize = 8;
+const MAX_TOKEN_TRANSFERS_PER_DATABASE: usize = 8;
+const LOST_TRANSFER_CODE: &str = "TRANSFER_LOST";
+const TRANSFER_LIMIT_CODE: &str = "TOO_MANY_TRANSFERS";
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Holding a version or a layer keeps its packs from being deleted.
@@ -28,6 +30,7 @@ enum Content {
 struct Transfer {
     database: DatabaseName,
     epoch: Epoch,
+    is_admin: bool,
     last_use_time: Duration,
     content: Content,
 }
@@ -41,9 +44,27 @@ impl Transfers {
     }
 }
 
+/// The errors on which the sender of a transfer's requests acts.
+impl NodeError {
+    pub fn from_lost_transfer(message: impl Into<String>) -> Self {
+        Self::new(409, LOST_TRANSFER_CODE, message)
+    }
+
+    pub fn is_lost_transfer(&self) -> bool {
+        self.code == LOST_TRANSFER_CODE
+    }
+
+    pub fn from_transfer_limit(message: impl Into<String>) -> Self {
+        Self::new(429, TRANSFER_LIMIT_CODE, message)
+    }
+
+    pub fn is_transfer_limit(&self) -> bool {
+        self.code == TRANSFER_LIMIT_CODE
+    }
+}
+
 fn report_lost_transfer() -> Failure {
-    NodeError::new(409, "TRANSFER_LOST", "the transfer has expired, or the database has moved")
-        .into()
+    NodeError::from_lost_transfer("the transfer has expired, or the database has moved").into()
 }
 
 impl Execution {
@@ -178,15 +199,22 @@ impl Execution {
     fn add_transfer(&self, content: Content) -> Result<TransferId, Failure> {
         let (runtime, database) = (&self.executor.runtime, self.request.database.clone());
         let mut transfers = self.executor.transfers.0.lock();
-        let own_count = transfers.values().filter(|transfer| transfer.database == database).count();
-        if transfers.len() >= MAX_TRANSFER_COUNT || own_count >= MAX_TRANSFERS_PER_DATABASE {
-            let message = "too many imports and exports are in progress";
-            return Err(NodeError::new(429, "TOO_MANY_TRANSFERS", message).into());
+        let is_admin = matches!(self.request.credential, Credential::Admin);
+        let is_own = |transfer: &&Transfer| !transfer.is_admin && transfer.database == database;
+        let own_count = if is_admin { 0 } else { transfers.values().filter(is_own).count() };
+        if transfers.len() >= MAX_TRANSFER_COUNT || own_count >= MAX_TOKEN_TRANSFERS_PER_DATABASE {
+            let message = format!(
+                "the owner of database {database} is at its limit of {MAX_TRANSFER_COUNT} transfers, \
+                 or of {MAX_TOKEN_TRANSFERS_PER_DATABASE} exports with that database's tokens"
+            );
+            return Err(NodeError::from_transfer_limit(message).into());
         }
         let id = TransferId(runtime.generate_random_u64());
         let last_use_time = runtime.get_monotonic_time();
-        transfers
-            .insert(id, Transfer { database, epoch: self.shard.epoch, last_use_time, content });
+        transfers.insert(
+            id,
+            Transfer { database, epoch: self.shard.epoch, is_admin, last_use_time, content },
+        );
         Ok(id)
     }
 

@@ -72,7 +72,7 @@ impl<'a> Iterator for Lexer<'a> {
     fn next(&mut self) -> Option<Token<'a>> {
         loop {
             let start = self.offset;
-            let (length, is_token) = scan(&self.sql.as_bytes()[start..])?;
+            let (length, is_token) = scan_element(&self.sql.as_bytes()[start..])?;
             self.offset += length;
             if is_token {
                 return Some(Token { text: &self.sql[start..self.offset], start });
@@ -83,7 +83,7 @@ impl<'a> Iterator for Lexer<'a> {
 
 /// Returns the length of the element at the start of `input`, and whether it is a token. An unterminated
 /// element extends to the end.
-fn scan(input: &[u8]) -> Option<(usize, bool)> {
+pub fn scan_element(input: &[u8]) -> Option<(usize, bool)> {
     let find_end = |offset: usize, terminator: u8| {
         memchr::memchr(terminator, &input[offset..]).map_or(input.len(), |index| offset + index + 1)
     };
@@ -122,25 +122,56 @@ pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
     let mut lexer = Lexer::new(sql);
     std::iter::from_fn(move || {
         let first = lexer.find(|token| !token.is(";"))?;
-        // A trigger's body contains semicolons, and ends with `; END`.
-        let is_trigger =
-            first.is_any(&["CREATE", "EXPLAIN"]) && creates_trigger(&sql[first.start..]);
-        let (mut second_last, mut last) = (first, first);
+        let (mut scanner, mut last) = (StatementScanner::default(), first);
+        scanner.accept_token(first.text.as_bytes());
         for token in lexer.by_ref() {
-            if token.is(";") && (!is_trigger || (second_last.is(";") && last.is("END"))) {
+            if scanner.accept_token(token.text.as_bytes()) {
                 break;
             }
-            (second_last, last) = (last, token);
+            last = token;
         }
         Some(&sql[first.start..last.get_end()])
     })
 }
 
-fn creates_trigger(sql: &str) -> bool {
-    const PREFIX_WORDS: &[&str] = &["EXPLAIN", "QUERY", "PLAN", "CREATE", "TEMP", "TEMPORARY"];
-    Lexer::new(sql)
-        .find(|token| !token.is_any(PREFIX_WORDS))
-        .is_some_and(|token| token.is("TRIGGER"))
+/// Finds the ends of statements in a sequence of tokens. A trigger's body contains semicolons, and ends
+/// with `; END`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StatementScanner {
+    #[default]
+    Start,
+    /// After keywords that may precede `TRIGGER`.
+    Prefix,
+    Body,
+    TriggerBody,
+    TriggerSemicolon,
+    TriggerEnd,
+}
+
+impl StatementScanner {
+    /// Returns whether `token` is the final semicolon of a statement that is not empty.
+    pub fn accept_token(&mut self, token: &[u8]) -> bool {
+        use StatementScanner::*;
+        const PREFIX_WORDS: &[&str] = &["QUERY", "PLAN", "CREATE", "TEMP", "TEMPORARY"];
+        let is_any =
+            |words: &[&str]| words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()));
+        let was_in_statement = self.is_in_statement();
+        *self = match (*self, token) {
+            (TriggerBody | TriggerSemicolon, b";") => TriggerSemicolon,
+            (_, b";") => Start,
+            (Start, _) if is_any(&["CREATE", "EXPLAIN"]) => Prefix,
+            (Prefix, _) if is_any(PREFIX_WORDS) => Prefix,
+            (Prefix, _) if is_any(&["TRIGGER"]) => TriggerBody,
+            (Start | Prefix | Body, _) => Body,
+            (TriggerSemicolon, _) if is_any(&["END"]) => TriggerEnd,
+            (TriggerBody | TriggerSemicolon | TriggerEnd, _) => TriggerBody,
+        };
+        was_in_statement && !self.is_in_statement()
+    }
+
+    pub fn is_in_statement(self) -> bool {
+        self != Self::Start
+    }
 }
 
 pub fn quote_identifier(name: &str) -> String {

@@ -37,4 +37,4 @@ pub use rusqlite::types::{Value, ValueRef};
 pub use scope::run_with_memory_limit;
 pub use session::Session;
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};
-pub use statement::Statement;
+pub use statement::{Statement, read_column};

@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::ptr;
 use std::sync::Arc;
 
+use crate::MemoryAccount;
 use crate::context::Context;
 use crate::meter::Meter;
-use crate::{MemoryBudget, MemoryLimits};
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -71,16 +71,10 @@ fn get_stack_address() -> usize {
     (&raw const local).addr()
 }
 
-/// Runs `function`, in which plain `rusqlite` connections get `SQLITE_NOMEM` once SQLite has allocated
-/// `limit_bytes` on this thread.
-pub fn run_with_memory_limit<T>(limit_bytes: usize, function: impl FnOnce() -> T) -> T {
-    let budget = MemoryBudget::new(MemoryLimits {
-        max_bytes_per_database: limit_bytes,
-        base_bytes_per_database: limit_bytes,
-        base_pool_bytes: limit_bytes,
-        burst_pool_bytes: 0,
-    });
-    let meter = Meter::new(&budget.create_account());
+/// Runs `function`, in which plain `rusqlite` connections get `SQLITE_NOMEM` at the limits of `account`
+/// and of the stack.
+pub fn run_with_memory_limit<T>(account: &Arc<MemoryAccount>, function: impl FnOnce() -> T) -> T {
+    let meter = Meter::new(account);
     let stack_address = get_stack_address();
     run_in_scope(Scope { context: ptr::null(), meter: &meter, stack_address }, function)
 }

@@ -147,41 +147,51 @@ impl<'a> Statement<'a> {
 
     /// Returns a column of the current row.
     pub fn get_value(&self, index: usize) -> Result<ValueRef<'_>, Error> {
-        let (statement, index) = (self.raw.0, index as c_int);
         let mut value = ValueRef::Null;
-        // SAFETY: SQLite checks the index. Each value is read as its own type, so the bytes stay valid
-        // until the next step. Expanding a zeroblob or converting UTF-16 can fail to allocate.
-        self.connection.call(|| unsafe {
-            let get_bytes = |start: *const u8| match start.is_null() {
-                true => &[][..],
-                false => slice::from_raw_parts(
-                    start,
-                    ffi::sqlite3_column_bytes(statement, index) as usize,
-                ),
-            };
-            value = match ffi::sqlite3_column_type(statement, index) {
-                ffi::SQLITE_INTEGER => {
-                    ValueRef::Integer(ffi::sqlite3_column_int64(statement, index))
-                }
-                ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_column_double(statement, index)),
-                ffi::SQLITE_TEXT => {
-                    ValueRef::Text(get_bytes(ffi::sqlite3_column_text(statement, index)))
-                }
-                ffi::SQLITE_BLOB => {
-                    ValueRef::Blob(get_bytes(ffi::sqlite3_column_blob(statement, index).cast()))
-                }
-                _ => ValueRef::Null,
-            };
-            match value {
-                ValueRef::Text([]) | ValueRef::Blob([])
-                    if ffi::sqlite3_errcode(self.connection.get_handle()) == ffi::SQLITE_NOMEM =>
-                {
-                    ffi::SQLITE_NOMEM
-                }
-                _ => ffi::SQLITE_OK,
+        // SAFETY: The statement is valid, and cannot be stepped while the value is borrowed.
+        self.connection.call(|| match unsafe { read_column(self.raw.0, index) } {
+            Some(column) => {
+                value = column;
+                ffi::SQLITE_OK
             }
+            None => ffi::SQLITE_NOMEM,
         })?;
         Ok(value)
+    }
+}
+
+/// Returns a column of the current row, or `None` if expanding a zeroblob or converting UTF-16 fails to
+/// allocate.
+///
+/// # Safety
+/// `statement` is valid, and is neither stepped nor reset during `'a`.
+pub unsafe fn read_column<'a>(
+    statement: *mut ffi::sqlite3_stmt,
+    index: usize,
+) -> Option<ValueRef<'a>> {
+    let index = index as c_int;
+    // SAFETY: SQLite checks the index. Each value is read as its own type, so the bytes stay valid
+    // until the next step.
+    unsafe {
+        let get_bytes = |start: *const u8| match start.is_null() {
+            true => (ffi::sqlite3_errcode(ffi::sqlite3_db_handle(statement)) != ffi::SQLITE_NOMEM)
+                .then_some(&[][..]),
+            false => {
+                let length = ffi::sqlite3_column_bytes(statement, index) as usize;
+                Some(slice::from_raw_parts(start, length))
+            }
+        };
+        Some(match ffi::sqlite3_column_type(statement, index) {
+            ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_column_int64(statement, index)),
+            ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_column_double(statement, index)),
+            ffi::SQLITE_TEXT => {
+                ValueRef::Text(get_bytes(ffi::sqlite3_column_text(statement, index))?)
+            }
+            ffi::SQLITE_BLOB => {
+                ValueRef::Blob(get_bytes(ffi::sqlite3_column_blob(statement, index).cast())?)
+            }
+            _ => ValueRef::Null,
+        })
     }
 }
 

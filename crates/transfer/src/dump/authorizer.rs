@@ -8,47 +8,47 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 
 use rusqlite::{Connection, ffi};
 
-/// Pragmas that determine the content, or that virtual tables execute.
-const ALLOWED_PRAGMAS: &[&str] = &[
+/// Pragmas that determine the content, that virtual tables execute, or whose rows a statement can store.
+/// Any other only tunes a connection, and is ignored, as SQLite ignores an unknown one.
+const EXECUTED_PRAGMAS: &[&str] = &[
     "application_id",
     "auto_vacuum",
     "case_sensitive_like",
+    "collation_list",
+    "compile_options",
     "data_version",
     "defer_foreign_keys",
     "encoding",
     "foreign_key_check",
+    "foreign_key_list",
     "foreign_keys",
+    "freelist_count",
+    "function_list",
     "ignore_check_constraints",
+    "index_info",
+    "index_list",
+    "index_xinfo",
     "legacy_alter_table",
+    "module_list",
+    "page_count",
     "page_size",
+    "pragma_list",
     "quick_check",
     "recursive_triggers",
+    "table_info",
+    "table_list",
+    "table_xinfo",
     "user_version",
     "writable_schema",
 ];
 
-/// Pragmas that only tune a connection, and are common at the top of scripts.
-const IGNORED_PRAGMAS: &[&str] = &[
-    "analysis_limit",
-    "busy_timeout",
-    "cache_size",
-    "integrity_check",
-    "journal_mode",
-    "journal_size_limit",
-    "locking_mode",
-    "mmap_size",
-    "optimize",
-    "secure_delete",
-    "synchronous",
-    "temp_store",
-    "trusted_schema",
-    "wal_autocheckpoint",
-    "wal_checkpoint",
-];
+/// Pragmas that reach files or the process.
+const DENIED_PRAGMAS: &[&str] =
+    &["data_store_directory", "database_list", "hard_heap_limit", "temp_store_directory"];
 
 #[derive(Default)]
 pub(super) struct DumpAuthorizer {
-    pub has_seen_transaction: Cell<bool>,
+    pub has_seen_commit: Cell<bool>,
     pub has_seen_writable_schema: Cell<bool>,
 }
 
@@ -78,13 +78,11 @@ impl DumpAuthorizer {
         };
         match action {
             ffi::SQLITE_ATTACH => return ffi::SQLITE_DENY,
-            // Without a journal, the effect of a rollback is undefined.
-            ffi::SQLITE_TRANSACTION | ffi::SQLITE_SAVEPOINT if first_argument == b"ROLLBACK" => {
-                return ffi::SQLITE_DENY;
+            ffi::SQLITE_TRANSACTION if first_argument == b"COMMIT" => {
+                self.has_seen_commit.set(true)
             }
-            ffi::SQLITE_TRANSACTION => self.has_seen_transaction.set(true),
-            ffi::SQLITE_PRAGMA if is_listed(IGNORED_PRAGMAS) => return ffi::SQLITE_IGNORE,
-            ffi::SQLITE_PRAGMA if !is_listed(ALLOWED_PRAGMAS) => return ffi::SQLITE_DENY,
+            ffi::SQLITE_PRAGMA if is_listed(DENIED_PRAGMAS) => return ffi::SQLITE_DENY,
+            ffi::SQLITE_PRAGMA if !is_listed(EXECUTED_PRAGMAS) => return ffi::SQLITE_IGNORE,
             ffi::SQLITE_PRAGMA if is_listed(&["writable_schema"]) => {
                 self.has_seen_writable_schema.set(true);
             }

@@ -4,7 +4,8 @@ use std::io::{self, Read};
 
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
-const CHUNK_BYTES: usize = 64 << 10;
+/// Large, because the splitter rescans an unfinished token, of up to 64 MiB, with each chunk.
+const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LineEnding {

@@ -1,13 +1,9 @@
-//! SQL literals and identifiers that restore to exactly the same value.
+//! SQL literals that restore to exactly the same value.
 
 use std::io::{self, Write};
 
 use flotilla_sqlite::MAX_VALUE_BYTES;
 use rusqlite::types::ValueRef;
-
-pub(crate) fn quote_identifier(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
 
 pub(crate) fn write_literal(output: &mut impl Write, value: ValueRef<'_>) -> io::Result<()> {
     match value {

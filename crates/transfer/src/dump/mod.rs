@@ -1,6 +1,7 @@
 //! SQL dumps in the format of the `sqlite3` shell's `.dump` command.
 
 mod authorizer;
+mod collations;
 mod decode;
 mod literal;
 mod restore;

@@ -2,18 +2,17 @@
 
 use std::io::Write;
 use std::path::Path;
+use std::string::FromUtf8Error;
 
+use flotilla_sqlite::lexer::quote_identifier;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
-use super::literal::{quote_identifier, write_literal};
+use super::Splitter;
+use super::literal::write_literal;
 use crate::TransferError;
-use crate::sandbox::{Supervisor, run_supervised};
-
-struct SchemaEntry {
-    name: String,
-    sql: String,
-}
+use crate::sandbox::{Supervisor, run_in_sandbox};
+use crate::statement::{RawStatement, query_texts};
 
 /// Writes the dump of the SQLite file `path` and flushes `output`. The last line is `COMMIT;`, so
 /// a truncated dump restores nothing.
@@ -22,7 +21,7 @@ pub fn write_dump(
     output: &mut impl Write,
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
-    run_supervised(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
         output.write_all(b"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n")?;
         // Rows may have been written with this pragma on, and violate their constraints.
         output.write_all(b"PRAGMA ignore_check_constraints=ON;\n")?;
@@ -36,8 +35,8 @@ pub fn write_dump(
         write_virtual_tables(connection, output)?;
         // Triggers follow the rows, so that they do not fire. A trigger may belong to a view.
         for kind in ["index", "view", "trigger"] {
-            for entry in read_schema(connection, &format!("type = '{kind}'"))? {
-                write_definition(output, &entry.sql)?;
+            for sql in query_schema(connection, "sql", &format!("type = '{kind}'"))? {
+                write_definition(output, &sql)?;
             }
         }
         output.write_all(b"PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n")?;
@@ -45,33 +44,66 @@ pub fn write_dump(
     })
 }
 
-fn read_schema(connection: &Connection, condition: &str) -> rusqlite::Result<Vec<SchemaEntry>> {
+fn query_schema(
+    connection: &Connection,
+    column: &str,
+    condition: &str,
+) -> rusqlite::Result<Vec<Vec<u8>>> {
     let query = format!(
-        "SELECT name, sql FROM sqlite_schema WHERE sql NOT NULL AND {condition} ORDER BY rowid"
+        "SELECT CAST(ifnull({column}, '') AS TEXT) FROM sqlite_schema
+         WHERE sql NOT NULL AND {condition} ORDER BY rowid"
     );
-    let mut statement = connection.prepare(&query)?;
-    statement
-        .query_map([], |row| Ok(SchemaEntry { name: row.get(0)?, sql: row.get(1)? }))?
-        .collect()
+    query_texts(connection, &query)
 }
 
-fn write_definition(output: &mut impl Write, sql: &str) -> Result<(), TransferError> {
+/// Returns the name and the definition of each table for which `condition` holds.
+fn query_tables(
+    connection: &Connection,
+    condition: &str,
+) -> Result<Vec<(String, Vec<u8>)>, TransferError> {
+    let condition = format!("type = 'table' AND {condition}");
+    let names = decode_names(query_schema(connection, "name", &condition)?)?;
+    Ok(names.into_iter().zip(query_schema(connection, "sql", &condition)?).collect())
+}
+
+fn decode_names(names: Vec<Vec<u8>>) -> Result<Vec<String>, TransferError> {
+    let describe_error = |error: FromUtf8Error| {
+        let name = error.as_bytes().escape_ascii().to_string();
+        TransferError::Invalid(format!("the name {name:.100} is not UTF-8; export a SQLite file"))
+    };
+    names.into_iter().map(|name| String::from_utf8(name).map_err(describe_error)).collect()
+}
+
+/// Runs `query`, in which `?1` stands for `table_name`.
+fn query_names(
+    connection: &Connection,
+    query: &str,
+    table_name: &str,
+) -> Result<Vec<String>, TransferError> {
+    let literal = format!("'{}'", table_name.replace('\'', "''"));
+    decode_names(query_texts(connection, &query.replace("?1", &literal))?)
+}
+
+fn write_definition(output: &mut impl Write, sql: &[u8]) -> Result<(), TransferError> {
     // The stored text of an index or a view may end inside a comment.
     let is_complete = |terminator: &&str| {
-        let text = format!("{sql}{terminator}");
-        super::Splitter::default().split_statement(&mut text.as_bytes()).is_some()
+        let mut splitter = Splitter::default();
+        splitter.append_text(sql);
+        splitter.append_text(terminator.as_bytes());
+        splitter.split_statement().is_some()
     };
     let terminator = [";", "\n;"].into_iter().find(is_complete).unwrap_or("*/;");
-    Ok(writeln!(output, "{sql}{terminator}")?)
+    output.write_all(sql)?;
+    Ok(writeln!(output, "{terminator}")?)
 }
 
 fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), TransferError> {
-    let condition = r"type = 'table' AND rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
+    let condition = r"rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
     let mut has_sequence_table = false;
-    for table in read_schema(connection, condition)? {
-        write_definition(output, &table.sql)?;
-        write_rows(connection, output, &table.name)?;
-        has_sequence_table |= has_autoincrement(connection, &table.name)?;
+    for (name, sql) in query_tables(connection, condition)? {
+        write_definition(output, &sql)?;
+        write_rows(connection, output, &name)?;
+        has_sequence_table |= has_autoincrement(connection, &name)?;
     }
     // `sqlite_sequence` outlives the last AUTOINCREMENT table, but only such a table creates it.
     if has_sequence_table {
@@ -85,10 +117,9 @@ fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), 
     Ok(())
 }
 
-fn has_autoincrement(connection: &Connection, table_name: &str) -> rusqlite::Result<bool> {
+fn has_autoincrement(connection: &Connection, table_name: &str) -> Result<bool, TransferError> {
     let query = "SELECT min(name) FROM pragma_table_info(?1) WHERE pk";
-    let column: Option<String> = connection.query_row(query, [table_name], |row| row.get(0))?;
-    let Some(column) = column else { return Ok(false) };
+    let Some(column) = query_names(connection, query, table_name)?.pop() else { return Ok(false) };
     let (.., is_autoincrement) = connection.column_metadata(None, table_name, &column)?;
     Ok(is_autoincrement)
 }
@@ -99,11 +130,11 @@ fn write_virtual_tables(
     connection: &Connection,
     output: &mut impl Write,
 ) -> Result<(), TransferError> {
-    for table in read_schema(connection, "type = 'table' AND ifnull(rootpage, 0) = 0")? {
+    for (name, sql) in query_tables(connection, "ifnull(rootpage, 0) = 0")? {
         output.write_all(b"PRAGMA writable_schema=ON;\n")?;
-        let name = ValueRef::from(table.name.as_str());
-        let values = ["table".into(), name, name, ValueRef::Integer(0), table.sql.as_str().into()];
-        write_insert(output, "sqlite_schema(type,name,tbl_name,rootpage,sql)", values)?;
+        let name = ValueRef::from(name.as_str());
+        let values = ["table".into(), name, name, ValueRef::Integer(0), ValueRef::Text(&sql)];
+        write_insert(output, "sqlite_schema(type,name,tbl_name,rootpage,sql)", values.map(Ok))?;
         output.write_all(b"PRAGMA writable_schema=OFF;\n")?;
     }
     Ok(())
@@ -116,10 +147,8 @@ fn write_rows(
 ) -> Result<(), TransferError> {
     let table = quote_identifier(table_name);
     // `table_info` omits generated columns.
-    let mut columns: Vec<String> = connection
-        .prepare("SELECT name FROM pragma_table_info(?1)")?
-        .query_map([table_name], |row| Ok(quote_identifier(&row.get::<_, String>(0)?)))?
-        .collect::<Result<_, _>>()?;
+    let names = query_names(connection, "SELECT name FROM pragma_table_info(?1)", table_name)?;
+    let mut columns: Vec<String> = names.iter().map(|name| quote_identifier(name)).collect();
     let mut target = table.clone();
     let mut order = String::new();
     if let Some(rowid) = find_implicit_rowid(connection, table_name)? {
@@ -131,11 +160,10 @@ fn write_rows(
             target = format!("{table}({})", columns.join(","));
         }
     }
-    let mut statement =
-        connection.prepare(&format!("SELECT {} FROM {table} {order}", columns.join(",")))?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
-        write_insert(output, &target, (0..columns.len()).map(|index| row.get_ref_unwrap(index)))?;
+    let query = format!("SELECT {} FROM {table} {order}", columns.join(","));
+    let mut statement = RawStatement::prepare(connection, query.as_bytes())?;
+    while statement.step()? {
+        write_insert(output, &target, (0..columns.len()).map(|index| statement.get_value(index)))?;
     }
     Ok(())
 }
@@ -144,7 +172,7 @@ fn write_rows(
 fn find_implicit_rowid(
     connection: &Connection,
     table_name: &str,
-) -> rusqlite::Result<Option<String>> {
+) -> Result<Option<String>, TransferError> {
     // `index_info` has rows for a table WITHOUT ROWID. `table_list` would compile every view, which
     // can take any amount of memory.
     let query = "
@@ -153,18 +181,18 @@ fn find_implicit_rowid(
           AND NOT EXISTS (SELECT 1 FROM pragma_index_info(?1))
           AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk)
                OR EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk'))";
-    connection.query_row(query, [table_name], |row| row.get(0))
+    Ok(query_names(connection, query, table_name)?.pop())
 }
 
 fn write_insert<'a>(
     output: &mut impl Write,
     target: &str,
-    values: impl IntoIterator<Item = ValueRef<'a>>,
-) -> std::io::Result<()> {
+    values: impl IntoIterator<Item = rusqlite::Result<ValueRef<'a>>>,
+) -> Result<(), TransferError> {
     write!(output, "INSERT INTO {target} VALUES")?;
     for (index, value) in values.into_iter().enumerate() {
         output.write_all(if index == 0 { b"(" } else { b"," })?;
-        write_literal(output, value)?;
+        write_literal(output, value?)?;
     }
-    output.write_all(b");\n")
+    Ok(output.write_all(b");\n")?)
 }

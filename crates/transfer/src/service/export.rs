@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use tempfile::NamedTempFile;
 use tokio::sync::mpsc;
 
+use super::admission::TransferKind;
 use super::directory::create_temporary_file;
 use super::job::{Job, JobGuard};
 use super::regions::{CONCURRENT_REGION_COUNT, ExportSource, RegionSource, get_region_offset};
@@ -44,7 +45,11 @@ impl Transfers {
         database: DatabaseName,
         format: ExportFormat,
     ) -> Result<Export, NodeError> {
-        let guard = self.start_job(executor, credential).await?;
+        let kind = match credential {
+            Credential::Admin => TransferKind::AdminStream,
+            Credential::Token { .. } => TransferKind::TokenStream,
+        };
+        let guard = self.start_job(executor, credential, kind).await?;
         match format {
             ExportFormat::Sqlite => export_file(guard, database).await,
             ExportFormat::Sql => export_dump(guard, database).await,

@@ -8,9 +8,10 @@ use bytes::{Buf, Bytes};
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, NodeError, Operation};
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, future};
 use tempfile::NamedTempFile;
 
+use super::admission::TransferKind;
 use super::directory::create_temporary_file;
 use super::job::{Job, check_size};
 use super::regions::{
@@ -20,9 +21,9 @@ use super::{RequestExecutor, Transfers};
 use crate::header::{
     FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
 };
+use crate::integrity::{check_integrity, rebuild_expression_indexes};
 use crate::local::read_prefix;
 use crate::quota::run_with_quota;
-use crate::sandbox::check_integrity;
 use crate::{Supervisor, TransferError, restore_dump};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -51,7 +52,7 @@ impl Transfers {
         options: ImportOptions,
         input: BoxStream<'static, io::Result<Bytes>>,
     ) -> Result<DatabaseInfo, NodeError> {
-        let guard = self.start_job(executor, Credential::Admin).await?;
+        let guard = self.start_job(executor, Credential::Admin, TransferKind::AdminStream).await?;
         guard.run_in_background(|job| run_import(job, database, options, input)).await
     }
 
@@ -64,7 +65,7 @@ impl Transfers {
         target: DatabaseName,
         max_size_bytes: Option<u64>,
     ) -> Result<DatabaseInfo, NodeError> {
-        let guard = self.start_job(executor, Credential::Admin).await?;
+        let guard = self.start_job(executor, Credential::Admin, TransferKind::Fork).await?;
         let run_fork = |job: Arc<Job>| async move {
             job.retry_lost_transfer(|| attempt_fork(&job, &source, &target, max_size_bytes)).await
         };
@@ -108,16 +109,46 @@ async fn run_import(
     let ((), received) = futures::try_join!(probe_import(&job, &database), reception)?;
 
     let ReceivedFile { file, dimensions, needs_integrity_check } = received;
-    let (file, path) = file.into_parts();
-    let source = FileSource { file, dimensions };
-    let validate = move || match needs_integrity_check {
-        true => Ok(check_integrity(&path, &supervisor)?),
-        false => Ok(()),
+    let file = Arc::new(file);
+    let validation = job.runtime.run_blocking({
+        let (file, supervisor) = (file.clone(), supervisor.clone());
+        move || match needs_integrity_check {
+            true => Ok(check_integrity(file.path(), &supervisor)?),
+            false => Ok(()),
+        }
+    });
+    let (validation, size_limit) = (validation.shared(), options.max_size_bytes);
+    let source = FileSource { file: file.clone(), dimensions };
+    let attempt = || import_regions(&job, &database, &source, size_limit, validation.clone());
+    let result = job.retry_lost_transfer(attempt).await;
+    if !matches!(validation.peek(), Some(Err(_))) {
+        return result;
+    }
+    let repair = job.runtime.run_blocking(move || repair_file(&file, max_bytes, &supervisor));
+    let source = match repair.await {
+        Ok(dimensions) => FileSource { dimensions, ..source },
+        Err(TransferError::Invalid(_)) => return result,
+        Err(error) => return Err(error.into()),
     };
-    let validation = job.runtime.run_blocking(validate).shared();
-    let attempt =
-        || import_regions(&job, &database, &source, options.max_size_bytes, validation.clone());
+    let attempt = || import_regions(&job, &database, &source, size_limit, future::ok(()));
     job.retry_lost_transfer(attempt).await
+}
+
+/// SQLite's sorter holds an index up to twice: as runs, and as their merge.
+fn get_sorter_quota(max_bytes: u64) -> u64 {
+    max_bytes.saturating_mul(2)
+}
+
+/// Makes a file that has failed its integrity check pass it, if only its expression indexes are stale.
+fn repair_file(
+    file: &NamedTempFile,
+    max_bytes: u64,
+    supervisor: &Supervisor,
+) -> Result<Dimensions, TransferError> {
+    let rebuild = || rebuild_expression_indexes(file.path(), supervisor);
+    run_with_quota(get_sorter_quota(max_bytes), rebuild)?;
+    check_integrity(file.path(), supervisor)?;
+    read_dimensions(file)
 }
 
 fn receive_input(
@@ -145,12 +176,11 @@ fn receive_input(
         copy_input(input, &mut file, supervisor)?;
         file.as_file().write_all_at(&ROLLBACK_JOURNAL_VERSIONS, JOURNAL_VERSIONS_OFFSET as u64)?;
     } else {
-        // SQLite's sorter holds an index up to twice: as runs, and as their merge.
-        run_with_quota(max_bytes.saturating_mul(2), || {
+        run_with_quota(get_sorter_quota(max_bytes), || {
             restore_dump(input, file.path(), supervisor)
         })?;
     }
-    let dimensions = read_dimensions(&mut file)?;
+    let dimensions = read_dimensions(&file)?;
     check_size(dimensions.get_size_bytes(), max_bytes)?;
     Ok(ReceivedFile { file, dimensions, needs_integrity_check: input_header.is_some() })
 }
@@ -162,7 +192,7 @@ fn copy_input(
 ) -> Result<(), TransferError> {
     let mut buffer = vec![0; COPY_BUFFER_BYTES];
     loop {
-        supervisor()?;
+        supervisor.check_job()?;
         match input.read(&mut buffer)? {
             0 => return Ok(()),
             length => output.write_all(&buffer[..length])?,
@@ -170,7 +200,7 @@ fn copy_input(
     }
 }
 
-fn read_dimensions(file: &mut NamedTempFile) -> Result<Dimensions, TransferError> {
+fn read_dimensions(mut file: &NamedTempFile) -> Result<Dimensions, TransferError> {
     // A dump without tables writes no page.
     if file.as_file().metadata()?.len() == 0 {
         file.write_all(&create_empty_file(4096))?;

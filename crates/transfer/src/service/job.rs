@@ -9,8 +9,10 @@ use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, NodeError, Operation, Reply, Request};
 use flotilla_runtime::{Pool, Runtime};
+use flotilla_sqlite::MemoryBudget;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::admission::TransferKind;
 use super::{RequestExecutor, TransferConfig, Transfers};
 use crate::{Supervisor, TransferError};
 
@@ -27,8 +29,9 @@ pub(super) struct Job {
     executor: Arc<dyn RequestExecutor>,
     credential: Credential,
     start_time: Duration,
+    heap_budget: Arc<MemoryBudget>,
     /// Held until the last task and thread of the transfer has ended.
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// The caller's reference to a job, without which the job is cancelled.
@@ -50,19 +53,9 @@ impl Transfers {
         &self,
         executor: Arc<dyn RequestExecutor>,
         credential: Credential,
+        kind: TransferKind,
     ) -> Result<JobGuard, TransferError> {
-        let admission_permits = match credential {
-            Credential::Admin => &self.admin_admission_permits,
-            Credential::Token { .. } => &self.token_admission_permits,
-        };
-        let admission =
-            admission_permits.clone().try_acquire_owned().or(Err(TransferError::Busy))?;
-        let running_permit = self.running_permits.clone().acquire_owned();
-        let Some(Ok(running_permit)) =
-            self.runtime.run_with_timeout(self.config.idle_timeout, running_permit).await
-        else {
-            return Err(TransferError::Busy);
-        };
+        let permits = self.admission.acquire_permits(&self.runtime, kind).await?;
         let job = Arc::new(Job {
             runtime: self.runtime.create_child(),
             config: self.config.clone(),
@@ -70,7 +63,8 @@ impl Transfers {
             executor,
             credential,
             start_time: self.runtime.get_monotonic_time(),
-            _permits: [admission, running_permit],
+            heap_budget: self.heap_budget.clone(),
+            _permits: permits,
         });
         Ok(JobGuard { cancellation: CancellationGuard(job.runtime.clone()), job })
     }
@@ -110,14 +104,26 @@ impl Job {
         operation: Operation,
         body: Bytes,
     ) -> Result<Reply, NodeError> {
-        self.check_deadline()?;
-        self.send_request(database, operation, body).await.map_err(|error| match &*error.code {
-            "OUTCOME_UNKNOWN" => {
-                let message = format!("the transfer lost contact with the owner of {database}");
-                NodeError::new(503, "TRANSFER_LOST", message)
+        loop {
+            self.check_deadline()?;
+            match self.send_request(database, operation.clone(), body.clone()).await {
+                Err(error) if error.is_outcome_unknown() => {
+                    let cause = format!("the transfer lost contact with the owner of {database}");
+                    return Err(NodeError { status: 503, ..NodeError::from_lost_transfer(cause) });
+                }
+                // Transfers through other nodes occupy the owner. The limit on a tenant's is final.
+                Err(error)
+                    if error.is_transfer_limit()
+                        && matches!(self.credential, Credential::Admin) =>
+                {
+                    self.runtime.sleep_with_jitter(RETRY_DELAY).await;
+                    if self.runtime.is_cancelled() {
+                        return Err(error);
+                    }
+                }
+                result => return result,
             }
-            _ => error,
-        })
+        }
     }
 
     /// Repeats `attempt` while it fails because its database moved to another node.
@@ -127,7 +133,7 @@ impl Job {
     {
         for _ in 1..MAX_ATTEMPT_COUNT {
             match attempt().await {
-                Err(error) if error.code == "TRANSFER_LOST" => {
+                Err(error) if error.is_lost_transfer() => {
                     tracing::info!(%error, "restarting a transfer");
                     self.runtime.sleep(RETRY_DELAY).await;
                 }
@@ -176,7 +182,7 @@ impl Job {
     pub fn create_supervisor(self: &Arc<Self>, path: PathBuf, max_bytes: u64) -> Supervisor {
         let job = self.clone();
         let next_check_ms = AtomicU64::new(0);
-        Arc::new(move || {
+        let check = move || {
             job.runtime.yield_blocking();
             let elapsed_ms = job.runtime.get_elapsed_time(job.start_time).as_millis() as u64;
             if elapsed_ms < next_check_ms.load(Ordering::Relaxed) {
@@ -189,7 +195,8 @@ impl Job {
             job.check_deadline()?;
             job.check_free_space(0)?;
             check_size(path.metadata()?.len(), max_bytes)
-        })
+        };
+        Supervisor::new(check).with_heap_budget(&self.heap_budget)
     }
 }
 

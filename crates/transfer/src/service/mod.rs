@@ -1,5 +1,6 @@
 //! Imports, exports and forks on the node that received the request, which need not be the owner.
 
+mod admission;
 mod directory;
 mod export;
 mod import;
@@ -13,8 +14,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use flotilla_node::{Node, NodeError, Reply, Request};
 use flotilla_runtime::Runtime;
-use tokio::sync::Semaphore;
+use flotilla_sqlite::MemoryBudget;
 
+use crate::sandbox::create_heap_budget;
+use admission::Admission;
 pub use directory::{TEMPORARY_FILE_PREFIX, set_temporary_directory};
 pub use export::{Export, ExportFormat};
 pub use import::ImportOptions;
@@ -36,8 +39,10 @@ impl RequestExecutor for Node {
 pub struct TransferConfig {
     /// An existing directory for temporary files.
     pub directory: PathBuf,
+    /// How many imports and exports run at once. As many forks run beside them.
     pub max_running_count: usize,
-    /// How many more transfers may wait to run, each for at most `idle_timeout`.
+    /// How many more transfers of each kind may wait to run: the admin's for `timeout`, and those
+    /// with a database's token for `idle_timeout`.
     pub max_waiting_count: usize,
     /// A transfer fails rather than leave less free space than this in `directory`.
     pub min_free_bytes: u64,
@@ -63,21 +68,22 @@ impl TransferConfig {
 pub struct Transfers {
     runtime: Runtime,
     config: Arc<TransferConfig>,
-    admin_admission_permits: Arc<Semaphore>,
-    /// Half of the running transfers, so that tenants with slow downloads cannot block the admin.
-    token_admission_permits: Arc<Semaphore>,
-    running_permits: Arc<Semaphore>,
+    admission: Admission,
+    heap_budget: Arc<MemoryBudget>,
 }
 
 impl Transfers {
     pub fn new(runtime: Runtime, config: TransferConfig) -> Self {
-        let admitted_count = config.max_running_count + config.max_waiting_count;
         Self {
             runtime,
-            admin_admission_permits: Arc::new(Semaphore::new(admitted_count)),
-            token_admission_permits: Arc::new(Semaphore::new(config.max_running_count.div_ceil(2))),
-            running_permits: Arc::new(Semaphore::new(config.max_running_count)),
+            admission: Admission::new(&config),
+            heap_budget: create_heap_budget(config.max_running_count),
             config: Arc::new(config),
         }
+    }
+
+    /// Returns the size of SQLite's heap in all running transfers.
+    pub fn get_heap_bytes(&self) -> usize {
+        self.heap_budget.get_used_bytes()
     }
 }

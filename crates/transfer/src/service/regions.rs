@@ -1,6 +1,5 @@
 //! Copies a SQLite file between its owner and this node, several regions at a time.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -10,6 +9,7 @@ use flotilla_format::{DatabaseName, REGION_BYTES};
 use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, TransferId};
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
+use tempfile::NamedTempFile;
 
 use super::job::Job;
 use crate::{TransferError, create_empty_file};
@@ -50,7 +50,7 @@ pub(super) trait RegionSource: Sync {
 }
 
 pub(super) struct FileSource {
-    pub file: File,
+    pub file: Arc<NamedTempFile>,
     pub dimensions: Dimensions,
 }
 
@@ -63,6 +63,7 @@ impl RegionSource for FileSource {
     async fn read_region(&self, region: u32) -> Result<Bytes, NodeError> {
         let mut bytes = vec![0; self.dimensions.get_region_length(region)];
         self.file
+            .as_file()
             .read_exact_at(&mut bytes, get_region_offset(region))
             .map_err(TransferError::from)?;
         Ok(bytes.into())

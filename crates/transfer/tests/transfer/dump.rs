@@ -1,4 +1,3 @@
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -44,8 +43,8 @@ fn dump_compiles_no_view() {
         sql += &format!("CREATE VIEW v{index} AS SELECT 1 FROM v{previous} a, v{previous} b;");
     }
     let database = create_database(&sql);
-    let call_count = Arc::new(AtomicU32::new(0));
-    let supervisor: Supervisor = Arc::new(move || match call_count.fetch_add(1, Relaxed) {
+    let call_count = AtomicU32::new(0);
+    let supervisor = Supervisor::new(move || match call_count.fetch_add(1, Relaxed) {
         ..10 => Ok(()),
         _ => Err(TransferError::Cancelled),
     });
@@ -96,7 +95,7 @@ fn every_truncation_of_a_dump_is_refused() {
     let original =
         create_database("CREATE TABLE t(a); INSERT INTO t VALUES (12), ('é;'), (x'00');");
     let dump = dump_database(original.path());
-    for length in 0..dump.trim_end().len() {
+    for length in 0..dump.trim_end_matches([';', '\n']).len() {
         let message = get_restore_error(&dump.as_bytes()[..length]);
         assert!(message.contains("truncated"), "length {length}: {message}");
     }
@@ -108,7 +107,7 @@ fn errors_name_the_line() {
         (b"CREATE TABLE t(a);\n\n-- c\nINSERT INTO u VALUES (1);", "line 4: no such table: u"),
         (b"CREATE TABLE t(\r\na,\r\n, b);", "line 3: near \",\": syntax error"),
         (b"CREATE TABLE t(a UNIQUE);\nINSERT INTO t VALUES (1), (1);", "line 2: UNIQUE"),
-        (b"CREATE TABLE t(a);\nINSERT INTO t\nVALUES ('\xe9');", "line 3: found invalid UTF-8"),
+        (b"CREATE TABLE t(a);\n\x8b\xe9;", "line 2: expected an uncompressed"),
         (b"C\0R\0E\0", "line 1: found a NUL byte"),
         (b"BEGIN;\nROLLBACK; -- due to errors\n", "line 2: the dump has a ROLLBACK"),
         (b"CREATE VIRTUAL TABLE t USING missing(a);", "line 1: no such module: missing"),

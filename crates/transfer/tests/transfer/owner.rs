@@ -19,6 +19,8 @@ pub struct OwnerState {
     pub transfers: BTreeMap<TransferId, BTreeMap<u32, Bytes>>,
     /// The next request for this region has an unknown outcome, and all transfers are lost.
     pub failing_region: Option<u32>,
+    /// How many more requests to begin a transfer exceed the limit.
+    pub refusal_count: u32,
     transfer_count: u64,
 }
 
@@ -77,6 +79,10 @@ impl MemoryOwner {
         let name = request.database;
         Ok(match request.operation {
             Operation::Describe => state.describe_database(name)?,
+            Operation::BeginExport | Operation::BeginImport { .. } if state.refusal_count > 0 => {
+                state.refusal_count -= 1;
+                return Err(NodeError::from_transfer_limit("busy"));
+            }
             Operation::BeginExport => {
                 let file = state.get_file(&name)?;
                 let regions = file.chunks(REGION_BYTES as usize).map(|chunk| file.slice_ref(chunk));

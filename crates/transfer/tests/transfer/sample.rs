@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use flotilla_transfer::{TransferError, create_unlimited_supervisor, restore_dump, write_dump};
+use flotilla_transfer::{Supervisor, TransferError, restore_dump, write_dump};
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
@@ -23,13 +23,13 @@ pub fn save_file(bytes: &[u8]) -> NamedTempFile {
 
 pub fn dump_database(path: &Path) -> String {
     let mut dump = Vec::new();
-    write_dump(path, &mut dump, &create_unlimited_supervisor()).unwrap();
+    write_dump(path, &mut dump, &Supervisor::default()).unwrap();
     String::from_utf8(dump).unwrap()
 }
 
 pub fn restore_database(dump: &[u8]) -> Result<NamedTempFile, TransferError> {
     let file = NamedTempFile::new().unwrap();
-    restore_dump(dump, file.path(), &create_unlimited_supervisor()).map(|()| file)
+    restore_dump(dump, file.path(), &Supervisor::default()).map(|()| file)
 }
 
 /// Returns each row of the query `sql`, with the exact type and bytes of each value.

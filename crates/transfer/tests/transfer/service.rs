@@ -8,7 +8,7 @@ use flotilla_node::{Credential, NodeError, TokenScope};
 use flotilla_runtime::Runtime;
 use flotilla_system::SystemPlatform;
 use flotilla_transfer::{Export, ExportFormat, ImportOptions, TransferConfig, Transfers};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use rusqlite::Connection;
 use tempfile::TempDir;
 
@@ -173,6 +173,89 @@ fn damaged_or_incomplete_files_leave_no_database() {
 }
 
 #[test]
+fn files_of_older_versions_and_their_dumps_are_imported() {
+    // The index has the values that a version with 15 significant digits computes.
+    const STALE_EXPRESSION_INDEX: &str = "
+        CREATE TABLE t(price); INSERT INTO t VALUES (1.1 * 3), (0.1 + 0.2), (2.5);
+        CREATE INDEX i ON t(printf('%.15g', price));
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t(CAST(price AS TEXT))' WHERE name = 'i';";
+    const STALE_FTS4_INDEX: &str = "
+        CREATE TABLE t(body); CREATE VIRTUAL TABLE f USING fts4(content='t', body);
+        INSERT INTO t VALUES ('a fox'); INSERT INTO f(f) VALUES ('rebuild');
+        INSERT INTO t VALUES ('the fox');";
+    const UNKNOWN_COLLATION: &str = "
+        CREATE TABLE t(name COLLATE NOCASE); INSERT INTO t VALUES ('a'), ('b');
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, 'NOCASE', 'LOCALIZED');";
+    let indexed_query =
+        "SELECT count(*) FROM t INDEXED BY i WHERE CAST(price AS TEXT) = CAST(1.1 * 3 AS TEXT)";
+    run_test(
+        |_| {},
+        async |fixture| {
+            for (name, sql, query, expected) in [
+                ("index", STALE_EXPRESSION_INDEX, indexed_query, "Integer(1)"),
+                ("fts", STALE_FTS4_INDEX, "SELECT docid FROM f WHERE f MATCH 'fox'", "Integer(1)"),
+                ("collation", UNKNOWN_COLLATION, "SELECT count(name) FROM t", "Integer(2)"),
+            ] {
+                let file = fixture.import_bytes(name, create_file_bytes(sql), Default::default());
+                let file = file.await.expect(name);
+                let dump = fixture.export_bytes(name, ExportFormat::Sql).await.unwrap();
+                let copy_name = format!("{name}-copy");
+                let copy = fixture.import_bytes(&copy_name, dump, Default::default());
+                for bytes in [file, copy.await.expect(name)] {
+                    assert_eq!(query_rows(save_file(&bytes).path(), query), [expected], "{name}");
+                }
+            }
+        },
+    );
+}
+
+#[test]
+fn dump_export_has_a_memory_limit() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            // Converting each text from UTF-16 allocates outside of any step.
+            let columns = ["printf('%.*c', 15000000, 'a')"; 7].join(",");
+            let sql = format!("PRAGMA encoding = 'UTF-16'; CREATE TABLE t AS SELECT {columns};");
+            let bytes = create_file_bytes(&format!("PRAGMA page_size = 512; {sql}"));
+            fixture.owner.0.lock().unwrap().files.insert(parse_name("app"), bytes.into());
+            let error = fixture.export_bytes("app", ExportFormat::Sql).await.map(drop).unwrap_err();
+            assert!(error.message.starts_with("out of memory"), "{error}");
+            assert_eq!(fixture.transfers.get_heap_bytes(), 0);
+        },
+    );
+}
+
+#[test]
+fn fork_runs_beside_stalled_imports_and_waits_for_a_busy_owner() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let bytes = fixture.import_bytes("app", SAMPLE_SQL, Default::default()).await.unwrap();
+            let (transfers, owner) = (&fixture.transfers, &fixture.owner);
+            let mut imports = future::join_all(["a", "b", "c", "d"].map(|name| {
+                let input = stream::pending().boxed();
+                transfers.import_database(
+                    owner.clone(),
+                    parse_name(name),
+                    Default::default(),
+                    input,
+                )
+            }));
+            assert!((&mut imports).now_or_never().is_none());
+            owner.0.lock().unwrap().refusal_count = 8;
+            let fork =
+                transfers.fork_database(owner.clone(), parse_name("app"), parse_name("e"), None);
+            fork.await.unwrap();
+            assert!(owner.0.lock().unwrap().files[&parse_name("e")] == bytes);
+            assert!(imports.now_or_never().is_none());
+        },
+    );
+}
+
+#[test]
 fn file_in_wal_mode_requires_the_checkpointed_option() {
     run_test(
         |_| {},
@@ -291,7 +374,7 @@ fn transfers_past_the_limit_are_refused_and_cancellation_frees_resources() {
 #[test]
 fn tokens_cannot_occupy_all_transfers() {
     run_test(
-        |config| config.max_running_count = 2,
+        |config| (config.max_running_count, config.max_waiting_count) = (2, 0),
         async |fixture| {
             fixture.import_bytes("app", LARGE_SQL, Default::default()).await.unwrap();
             let begin_token_export = || {
@@ -305,9 +388,14 @@ fn tokens_cannot_occupy_all_transfers() {
                     ExportFormat::Sqlite,
                 )
             };
-            let _stalled_export = begin_token_export().await.unwrap();
+            let stalled_export = begin_token_export().await.unwrap();
+            let mut waiting_export = Box::pin(begin_token_export());
+            assert!((&mut waiting_export).now_or_never().is_none());
             assert_eq!(begin_token_export().await.err().unwrap().code, "TOO_MANY_TRANSFERS");
             fixture.export_bytes("app", ExportFormat::Sqlite).await.unwrap();
+            assert!((&mut waiting_export).now_or_never().is_none());
+            drop(stalled_export);
+            waiting_export.await.unwrap();
         },
     );
 }

@@ -5,7 +5,7 @@ use std::io::{BufWriter, Write};
 use anyhow::{Context, Result};
 use flotilla_format::DatabaseName;
 use flotilla_pages::PageError;
-use flotilla_transfer::{create_empty_file, create_unlimited_supervisor, write_dump};
+use flotilla_transfer::{Supervisor, create_empty_file, write_dump};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
 use tokio::io::AsyncReadExt;
@@ -62,9 +62,8 @@ async fn write_export(
     let (mut receiver, sender) = tokio::io::duplex(4 * DUMP_CHUNK_BYTES);
     let path = file.path().to_owned();
     let mut writer = BufWriter::with_capacity(DUMP_CHUNK_BYTES, SyncIoBridge::new(sender));
-    let dump = tokio::task::spawn_blocking(move || {
-        write_dump(&path, &mut writer, &create_unlimited_supervisor())
-    });
+    let dump =
+        tokio::task::spawn_blocking(move || write_dump(&path, &mut writer, &Supervisor::default()));
     let progress = output.start_progress(None);
     let mut chunk = Vec::with_capacity(DUMP_CHUNK_BYTES);
     while receiver.read_buf(&mut chunk).await? > 0 {

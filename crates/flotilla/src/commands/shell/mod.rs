@@ -7,7 +7,7 @@ use std::io::{self, BufRead, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
-use flotilla_transfer::Splitter;
+use flotilla_transfer::{Splitter, Statement};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 
@@ -15,6 +15,8 @@ use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
 use super::output::print_line;
 use session::Session;
+
+const DUMP_FIRST_STATEMENT: &str = "PRAGMA foreign_keys=OFF;";
 
 const HELP: &str = "\
 End a statement with a semicolon. Ctrl-C discards the input, and Ctrl-D exits.
@@ -52,6 +54,8 @@ struct Shell {
     splitter: Splitter,
     is_json: bool,
     is_interactive: bool,
+    /// Whether the input has had the first statement of a dump.
+    is_dump: bool,
     has_quit: bool,
 }
 
@@ -61,6 +65,7 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
         splitter: Splitter::default(),
         is_json: api.json,
         is_interactive: sql.is_none() && io::stdin().is_terminal(),
+        is_dump: false,
         has_quit: false,
     };
     let result = match sql {
@@ -68,6 +73,10 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
         None if shell.is_interactive => shell.run_prompt(&name).await,
         None => shell.run_script(io::stdin().lock(), false).await,
     };
+    if result.is_err() && shell.is_dump {
+        // A dump may write the schema directly, and outlast the limits of a transaction.
+        eprintln!("The input is a dump. Restore it with `flotilla db import NAME FILE`.");
+    }
     shell.session.close_stream().await;
     result
 }
@@ -86,7 +95,7 @@ impl Shell {
         if is_argument {
             self.run_line(";").await?;
         }
-        if let Some(line_number) = self.splitter.get_pending_line_number() {
+        if let Some(Statement { line_number, .. }) = self.splitter.get_pending_statement() {
             bail!("line {line_number}: the statement has no final semicolon, and was not run");
         }
         ensure!(
@@ -119,7 +128,7 @@ impl Shell {
                 self.splitter = Splitter::default();
             }
             entry.extend([&line, "\n"]);
-            if self.splitter.get_pending_line_number().is_none() {
+            if self.splitter.get_pending_statement().is_none() {
                 editor.add_history_entry(std::mem::take(&mut entry).trim_end())?;
                 drop(editor.append_history(&history_path));
             }
@@ -132,7 +141,7 @@ impl Shell {
 
     fn format_prompt(&self, name: &DatabaseName) -> String {
         let label = format!("{name}{}", if self.session.is_in_transaction() { "*" } else { "" });
-        match self.splitter.get_pending_line_number() {
+        match self.splitter.get_pending_statement() {
             Some(_) => format!("{:>width$}> ", "...", width = label.len()),
             None => format!("{label}> "),
         }
@@ -157,18 +166,20 @@ impl Shell {
 
     async fn run_line(&mut self, line: &str) -> Result<()> {
         let is_command =
-            self.splitter.get_pending_line_number().is_none() && line.trim_start().starts_with('.');
+            self.splitter.get_pending_statement().is_none() && line.trim_start().starts_with('.');
         if is_command {
             self.run_command(line).await?;
         }
         // The splitter counts the lines of commands too.
         let text = format!("{}\n", if is_command { "" } else { line });
-        let mut input = text.as_bytes();
-        while let Some(statement) = self.splitter.split_statement(&mut input) {
-            let result = self.run_statement(str::from_utf8(&statement.sql)?).await;
+        self.splitter.append_text(text.as_bytes());
+        while let Some(Statement { sql, line_number, .. }) = self.splitter.split_statement() {
+            let sql = str::from_utf8(sql)?.to_owned();
+            self.is_dump |= sql == DUMP_FIRST_STATEMENT;
+            let result = self.run_statement(&sql).await;
             match self.is_interactive {
                 true => result?,
-                false => result.with_context(|| format!("line {}", statement.line_number))?,
+                false => result.with_context(|| format!("line {line_number}"))?,
             }
         }
         Ok(())

@@ -1,0 +1,76 @@
+//! Decides when a transfer may run. Transfers wait in the order of their arrival.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_runtime::Runtime;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::TransferConfig;
+use crate::TransferError;
+
+#[derive(Clone, Copy)]
+pub(super) enum TransferKind {
+    /// An import or an export of the admin. Its client decides how long it runs.
+    AdminStream,
+    /// An export with a database's token.
+    TokenStream,
+    /// Depends on no client, so it does not wait for those that do.
+    Fork,
+}
+
+/// The transfers of one kind.
+struct Queue {
+    /// One permit for each transfer that runs or waits.
+    admission: Arc<Semaphore>,
+    /// A transfer runs once it has a permit of each.
+    gates: Vec<Arc<Semaphore>>,
+    timeout: Duration,
+}
+
+pub(super) struct Admission {
+    admin_streams: Queue,
+    token_streams: Queue,
+    forks: Queue,
+}
+
+impl Admission {
+    pub fn new(config: &TransferConfig) -> Self {
+        let create_gate = |count| Arc::new(Semaphore::new(count));
+        let create_queue = |gates, timeout| Queue {
+            admission: create_gate(config.max_running_count + config.max_waiting_count),
+            gates,
+            timeout,
+        };
+        let streams = create_gate(config.max_running_count);
+        // Half of the streams, so that tenants with slow downloads cannot block the admin.
+        let token_share = create_gate(config.max_running_count.div_ceil(2));
+        Self {
+            admin_streams: create_queue(vec![streams.clone()], config.timeout),
+            token_streams: create_queue(vec![token_share, streams], config.idle_timeout),
+            forks: create_queue(vec![create_gate(config.max_running_count)], config.timeout),
+        }
+    }
+
+    /// Returns the permits that the transfer holds while it runs.
+    pub async fn acquire_permits(
+        &self,
+        runtime: &Runtime,
+        kind: TransferKind,
+    ) -> Result<Vec<OwnedSemaphorePermit>, TransferError> {
+        let queue = match kind {
+            TransferKind::AdminStream => &self.admin_streams,
+            TransferKind::TokenStream => &self.token_streams,
+            TransferKind::Fork => &self.forks,
+        };
+        let acquisition = async {
+            let mut permits = vec![queue.admission.clone().try_acquire_owned().ok()?];
+            for gate in &queue.gates {
+                permits.push(gate.clone().acquire_owned().await.ok()?);
+            }
+            Some(permits)
+        };
+        let permits = runtime.run_with_timeout(queue.timeout, acquisition).await;
+        permits.flatten().ok_or(TransferError::Busy)
+    }
+}
