@@ -10,7 +10,7 @@ pub enum Pool {
     Foreground,
     /// Log uploads, read confirmation, heartbeats and pings, which no other work may delay.
     Log,
-    /// Checkpoints, large transfers and replay, at a lower scheduling priority. A task may compute
+    /// Checkpoints, large transfers and replay, which other threads preempt. A task may compute
     /// for milliseconds and may write to the cache file.
     Background,
 }
@@ -28,6 +28,12 @@ pub trait Platform: Send + Sync + 'static {
     /// A preemption point, which a job of `spawn_blocking` calls about every 100 µs of computation.
     /// A job that has run for long may be suspended here, so that short jobs always find a free core.
     fn yield_blocking(&self);
+
+    /// Returns the mean time for which the latest foreground tasks and blocking jobs waited for a thread.
+    /// It is under a millisecond unless the processor is saturated or taken by other processes.
+    fn get_scheduling_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Returns the time since an arbitrary origin, including time in which the machine was suspended.
     fn get_monotonic_time(&self) -> Duration;

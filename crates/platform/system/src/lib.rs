@@ -1,10 +1,11 @@
-//! The production `Platform`, on Linux. `journal/threading.md` explains the choice of threads.
+//! The production `Platform`, on Linux. `journal/request-path.md` explains the choice of threads.
 
-mod blocking;
 mod clock;
 mod descriptors;
+mod foreground;
 mod platform;
 mod priority;
+mod tokio_runtime;
 
 pub use descriptors::reserve_descriptors;
 pub use platform::SystemPlatform;

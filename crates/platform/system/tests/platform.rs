@@ -7,8 +7,7 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_system::{SystemPlatform, abort_on_panic};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rustix::process::{Signal, getpid, getpriority_process};
-use rustix::thread::gettid;
+use rustix::process::Signal;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,24 +19,71 @@ fn run_test(test: impl AsyncFnOnce(Runtime)) {
     platform.run_main(runtime.run_with_timeout(TIMEOUT, test(runtime.clone()))).expect("timeout");
 }
 
-fn get_nice_value() -> i32 {
-    getpriority_process(Some(gettid())).unwrap()
+/// Returns the calling thread's nice value and whether it has the policy `SCHED_BATCH`.
+fn get_priority() -> (i32, bool) {
+    let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let fields: Vec<_> = status.rsplit_once(") ").unwrap().1.split(' ').collect();
+    (fields[16].parse().unwrap(), fields[38] == "3")
 }
 
 fn compute_until_demoted(runtime: &Runtime) {
-    let main_thread_nice_value = getpriority_process(Some(getpid())).unwrap();
-    while get_nice_value() == main_thread_nice_value {
+    while !get_priority().1 {
         runtime.yield_blocking();
     }
 }
 
 #[test]
-fn only_background_tasks_have_a_lower_priority() {
+fn only_background_tasks_are_preemptible_and_no_pool_has_a_lower_weight() {
     run_test(async |runtime| {
-        let normal = get_nice_value();
-        assert_eq!(runtime.run_on(Pool::Foreground, async { get_nice_value() }).await, normal);
-        assert_eq!(runtime.run_on(Pool::Log, async { get_nice_value() }).await, normal);
-        assert!(runtime.run_on(Pool::Background, async { get_nice_value() }).await > normal);
+        let (nice_value, _) = get_priority();
+        for pool in [Pool::Foreground, Pool::Log, Pool::Background] {
+            let expected = (nice_value, pool == Pool::Background);
+            assert_eq!(runtime.run_on(pool, async { get_priority() }).await, expected);
+        }
+    });
+}
+
+#[test]
+fn tasks_and_timers_advance_beside_jobs_that_never_yield() {
+    run_test(async |runtime| {
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        for _ in 0..4 {
+            let is_stopped = is_stopped.clone();
+            runtime.spawn_blocking(Box::new(move || while !is_stopped.load(SeqCst) {}));
+        }
+        for _ in 0..20 {
+            runtime.run_on(Pool::Foreground, runtime.sleep(Duration::from_millis(1))).await;
+        }
+        is_stopped.store(true, SeqCst);
+    });
+}
+
+#[test]
+fn timers_and_jobs_advance_beside_tasks_that_are_always_ready() {
+    run_test(async |runtime| {
+        for _ in 0..8 {
+            runtime.spawn(Pool::Foreground, async {
+                let permits = Semaphore::new(1);
+                while permits.acquire().await.is_ok() {}
+            });
+        }
+        runtime.sleep(Duration::from_millis(5)).await;
+        runtime.run_blocking(|| ()).await;
+        runtime.cancel();
+    });
+}
+
+#[test]
+fn job_is_not_demoted_for_time_in_which_it_does_not_run() {
+    run_test(async |runtime| {
+        let inner = runtime.clone();
+        let job = move || {
+            inner.yield_blocking();
+            std::thread::sleep(Duration::from_millis(100));
+            inner.yield_blocking();
+            get_priority().1
+        };
+        assert!(!runtime.run_blocking(job).await);
     });
 }
 
@@ -115,24 +161,22 @@ fn jobs_that_never_yield_lose_their_slots() {
 #[test]
 fn short_jobs_never_inherit_a_low_priority() {
     run_test(async |runtime| {
-        let normal = get_nice_value();
         let inner = runtime.clone();
         let submitter = runtime.run_on(Pool::Background, async move {
-            let mut nice_values = Vec::new();
             for _ in 0..9 {
                 let job_runtime = inner.clone();
                 let job = move || {
-                    let nice_value = get_nice_value();
+                    let (_, is_demoted) = get_priority();
                     compute_until_demoted(&job_runtime);
-                    nice_value
+                    is_demoted
                 };
-                nice_values.push(inner.run_blocking(job).await);
+                if inner.run_blocking(job).await {
+                    return false;
+                }
             }
-            nice_values
+            true
         });
-        // On a busy machine, a thread can be demoted while it waits 50 ms for a core.
-        let normal_count = submitter.await.iter().filter(|value| **value == normal).count();
-        assert!(normal_count >= 7, "{normal_count} of 9 jobs started at normal priority");
+        assert!(submitter.await, "a job started as a long job");
     });
 }
 

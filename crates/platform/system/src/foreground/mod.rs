@@ -1,0 +1,62 @@
+//! The threads that serve requests. They run foreground tasks, SQL jobs and the I/O driver from one queue,
+//! so that a request wakes no further thread between its socket and SQLite (`journal/request-path.md`).
+//!
+//! A thread works only while it has one of about a *slot* per core (`scheduler`). A job that blocks gives up
+//! its slot to another thread. So does a *long job*, after 2 ms of computation, which then runs only during
+//! time slices (`time_slices`).
+
+mod run_queue;
+mod scheduler;
+mod time_slices;
+mod worker;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::runtime::Handle;
+
+use run_queue::Work;
+use scheduler::Scheduler;
+pub use worker::{block_on, yield_job};
+
+pub struct ForegroundPool(Arc<Scheduler>);
+
+impl ForegroundPool {
+    pub fn start(core_count: usize) -> io::Result<Self> {
+        let scheduler = Arc::new(Scheduler::new(core_count)?);
+        let supervised = scheduler.clone();
+        std::thread::Builder::new()
+            .name("supervisor".into())
+            .spawn(move || supervised.run_supervisor())?;
+        Ok(Self(scheduler))
+    }
+
+    /// Returns the tokio runtime of the pool's sockets and timers.
+    pub fn get_handle(&self) -> &Handle {
+        &self.0.driver.handle
+    }
+
+    pub fn spawn_task(&self, future: BoxFuture<'static, ()>) {
+        let scheduler = self.0.clone();
+        let schedule = move |runnable| scheduler.submit_work(Work::Task(runnable));
+        let (runnable, task) = async_task::spawn(future, schedule);
+        task.detach();
+        runnable.schedule();
+    }
+
+    pub fn submit_job(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.submit_work(Work::Job(job));
+    }
+
+    pub fn get_scheduling_delay(&self) -> Duration {
+        self.0.get_scheduling_delay()
+    }
+}
+
+impl Drop for ForegroundPool {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}

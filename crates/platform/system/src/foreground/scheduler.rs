@@ -1,0 +1,290 @@
+//! Decides which threads work, which one waits for I/O, and when a further one is woken.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::thread::{self, Thread, ThreadId};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Builder;
+
+use super::run_queue::{RunQueue, Work};
+use super::time_slices::TimeSlices;
+use super::worker::{get_thread_id, start_worker};
+use crate::tokio_runtime::TokioRuntime;
+
+/// A wake-up costs more than most tasks, so running threads get this long to finish the queue and to return
+/// to the I/O driver before a further thread is woken. Busy threads also poll for I/O at this interval.
+const WAKE_UP_INTERVAL: Duration = Duration::from_micros(500);
+/// A job that neither ends, blocks nor yields for this long loses its slot.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
+const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
+/// The supervisor stops its timer once no work has started for this long.
+const SUPERVISOR_IDLE_TIMEOUT: Duration = Duration::from_millis(4);
+/// Each started job has a thread.
+const MAX_JOB_COUNT: usize = 4096;
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Scheduler {
+    state: Mutex<State>,
+    supervisor_signal: Condvar,
+    slot_count: usize,
+    pub time_slices: TimeSlices,
+    /// It has no threads of its own, and runs on the thread in `State::poller`.
+    pub driver: TokioRuntime,
+}
+
+struct Slot {
+    thread_id: ThreadId,
+    /// When the job started or resumed. `None` for a task.
+    job_start_time: Option<Instant>,
+}
+
+struct State {
+    queue: RunQueue,
+    slots: Vec<Slot>,
+    /// A stack: the most recently used thread has warm caches, and surplus threads time out.
+    idle_threads: Vec<Thread>,
+    poller: Option<ThreadId>,
+    /// Ends the wait of `poller`.
+    poller_waker: Option<Waker>,
+    last_poll_time: Instant,
+    last_wake_up_time: Instant,
+    last_start_time: Instant,
+    /// Whether a thread has been started or unparked, and has not yet looked at the queue.
+    is_wake_up_pending: bool,
+    thread_count: usize,
+    job_count: usize,
+    is_supervisor_idle: bool,
+    is_stopped: bool,
+}
+
+impl State {
+    fn has_work(&self) -> bool {
+        self.queue.has_work(self.job_count < MAX_JOB_COUNT)
+    }
+
+    fn remove_slot(&mut self, thread_id: ThreadId) {
+        self.slots.retain(|slot| slot.thread_id != thread_id);
+    }
+}
+
+impl Scheduler {
+    pub fn new(core_count: usize) -> io::Result<Self> {
+        let now = Instant::now();
+        let state = State {
+            queue: RunQueue::default(),
+            slots: Vec::new(),
+            idle_threads: Vec::new(),
+            poller: None,
+            poller_waker: None,
+            last_poll_time: now,
+            last_wake_up_time: now,
+            last_start_time: now,
+            is_wake_up_pending: false,
+            thread_count: 0,
+            job_count: 0,
+            is_supervisor_idle: false,
+            is_stopped: false,
+        };
+        Ok(Self {
+            state: Mutex::new(state),
+            supervisor_signal: Condvar::new(),
+            slot_count: core_count.max(2),
+            time_slices: TimeSlices::new((core_count / 2).max(1)),
+            driver: TokioRuntime::build(&mut Builder::new_current_thread())?,
+        })
+    }
+
+    pub fn submit_work(self: &Arc<Self>, work: Work) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.queue.push_work(work, now);
+        if state.poller != Some(get_thread_id()) {
+            self.wake_thread_if_needed(state, now);
+        } else if let Some(waker) = state.poller_waker.take() {
+            drop(state);
+            waker.wake();
+        }
+    }
+
+    /// Called by a job that blocks or has become long.
+    pub fn release_slot(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        state.remove_slot(get_thread_id());
+        self.wake_thread_if_needed(state, Instant::now());
+    }
+
+    /// Takes a slot even if none is free, because a job that resumes may hold a write lock.
+    pub fn resume_job(&self) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        self.add_slot(&mut state, true, now);
+    }
+
+    /// Called by a job that keeps its slot, so that the queue and the sockets do not wait for its end.
+    pub fn check_backlog(self: &Arc<Self>) {
+        self.wake_thread_if_needed(self.state.lock(), Instant::now());
+    }
+
+    pub fn get_scheduling_delay(&self) -> Duration {
+        self.state.lock().queue.mean_delay
+    }
+
+    /// Calls `run_work` for the calling thread's share of the queue, until the thread must exit.
+    pub fn serve_queue(self: &Arc<Self>, mut run_work: impl FnMut(Work)) {
+        let thread_id = get_thread_id();
+        let mut state = self.state.lock();
+        state.is_wake_up_pending = false;
+        let mut has_polled = false;
+        while !state.is_stopped {
+            let now = Instant::now();
+            let has_free_slot = state.slots.len() < self.slot_count;
+            let allows_jobs = state.job_count < MAX_JOB_COUNT;
+            let is_poll_due = !has_polled && now >= state.last_poll_time + WAKE_UP_INTERVAL;
+            has_polled =
+                has_free_slot && state.poller.is_none() && (is_poll_due || !state.has_work());
+            if has_polled {
+                self.poll_driver(&mut state);
+            } else if has_free_slot && let Some(work) = state.queue.pop_work(allows_jobs, now) {
+                let is_job = matches!(work, Work::Job(_));
+                state.job_count += usize::from(is_job);
+                self.add_slot(&mut state, is_job, now);
+                self.wake_thread_if_needed(state, now);
+                run_work(work);
+                state = self.state.lock();
+                state.job_count -= usize::from(is_job);
+                state.remove_slot(thread_id);
+            } else if !self.wait_for_wake_up(&mut state) {
+                break;
+            }
+        }
+        state.thread_count -= 1;
+        metrics::gauge!("flotilla_sql_threads").set(state.thread_count as f64);
+    }
+
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.idle_threads.drain(..).for_each(|thread| thread.unpark());
+        let (waker, queue) = (state.poller_waker.take(), std::mem::take(&mut state.queue));
+        drop(state);
+        drop(queue);
+        waker.into_iter().for_each(Waker::wake);
+        self.supervisor_signal.notify_one();
+    }
+
+    /// Replaces threads that are in one long operation, wait for a mutex, or have been preempted.
+    pub fn run_supervisor(self: &Arc<Self>) {
+        loop {
+            let now = Instant::now();
+            let mut state = self.state.lock();
+            state
+                .slots
+                .retain(|slot| slot.job_start_time.is_none_or(|time| now < time + SLOT_TIMEOUT));
+            self.wake_thread_if_needed(state, now);
+            let mut state = self.state.lock();
+            if state.is_stopped {
+                return;
+            }
+            state.is_supervisor_idle = state.slots.is_empty()
+                && state.poller_waker.is_some()
+                && now >= state.last_start_time + SUPERVISOR_IDLE_TIMEOUT;
+            match state.is_supervisor_idle {
+                true => self.supervisor_signal.wait(&mut state),
+                false => drop(self.supervisor_signal.wait_for(&mut state, SUPERVISOR_PERIOD)),
+            }
+        }
+    }
+
+    fn add_slot(&self, state: &mut State, is_job: bool, now: Instant) {
+        state
+            .slots
+            .push(Slot { thread_id: get_thread_id(), job_start_time: is_job.then_some(now) });
+        state.last_start_time = now;
+        if std::mem::take(&mut state.is_supervisor_idle) {
+            self.supervisor_signal.notify_one();
+        }
+    }
+
+    /// Runs the I/O driver and its timers. Blocks until there is work, if there is none.
+    fn poll_driver(&self, state: &mut MutexGuard<State>) {
+        let is_blocking = !state.has_work();
+        state.poller = Some(get_thread_id());
+        let wait_for_work = std::future::poll_fn(|context| {
+            let mut state = self.state.lock();
+            if state.has_work() || state.is_stopped {
+                return Poll::Ready(());
+            }
+            state.poller_waker = Some(context.waker().clone());
+            Poll::Pending
+        });
+        MutexGuard::unlocked(state, || match is_blocking {
+            true => self.driver.drive_until(wait_for_work),
+            false => self.driver.drive_until(tokio::task::yield_now()),
+        });
+        (state.poller, state.poller_waker, state.last_poll_time) = (None, None, Instant::now());
+        if is_blocking {
+            state.last_wake_up_time = state.last_poll_time;
+        }
+    }
+
+    /// Returns false if the calling thread is surplus, and must exit.
+    fn wait_for_wake_up(&self, state: &mut MutexGuard<State>) -> bool {
+        let (thread_id, deadline) = (get_thread_id(), Instant::now() + IDLE_THREAD_TIMEOUT);
+        state.idle_threads.push(thread::current());
+        loop {
+            MutexGuard::unlocked(state, || thread::park_timeout(IDLE_THREAD_TIMEOUT));
+            let index = state.idle_threads.iter().rposition(|thread| thread.id() == thread_id);
+            let Some(index) = index else {
+                state.is_wake_up_pending = false;
+                return true;
+            };
+            if Instant::now() >= deadline && state.idle_threads.len() > self.slot_count {
+                state.idle_threads.remove(index);
+                return false;
+            }
+        }
+    }
+
+    /// Wakes a thread if the queue or the I/O driver is unattended. Its system call is made without the lock.
+    fn wake_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        let is_due = state.slots.is_empty() || now >= state.last_wake_up_time + WAKE_UP_INTERVAL;
+        if !is_due || state.slots.len() >= self.slot_count || state.is_stopped {
+            return;
+        }
+        if state.poller.is_some() {
+            // Without a waker, the poller is about to look at the queue.
+            if state.has_work()
+                && let Some(waker) = state.poller_waker.take()
+            {
+                drop(state);
+                waker.wake();
+            }
+            return;
+        }
+        if std::mem::replace(&mut state.is_wake_up_pending, true) {
+            return;
+        }
+        state.last_wake_up_time = now;
+        let thread = state.idle_threads.pop();
+        state.thread_count += usize::from(thread.is_none());
+        let thread_count = state.thread_count;
+        drop(state);
+        match thread {
+            Some(thread) => thread.unpark(),
+            None => self.start_thread(thread_count),
+        }
+    }
+
+    fn start_thread(self: &Arc<Self>, thread_count: usize) {
+        metrics::gauge!("flotilla_sql_threads").set(thread_count as f64);
+        if let Err(error) = start_worker(self.clone()) {
+            tracing::warn!(%error, thread_count, "cannot start a foreground thread");
+            let mut state = self.state.lock();
+            state.thread_count -= 1;
+            state.is_wake_up_pending = false;
+        }
+    }
+}

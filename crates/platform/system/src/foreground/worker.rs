@@ -1,0 +1,155 @@
+//! One thread of the pool, and the calls that its job makes.
+
+use std::cell::{Cell, OnceCell};
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::thread::{self, Thread, ThreadId};
+use std::time::{Duration, Instant};
+
+use rustix::time::ClockId;
+
+use super::run_queue::Work;
+use super::scheduler::Scheduler;
+use super::time_slices::TIME_SLICE;
+use crate::clock::read_clock;
+use crate::priority::{SchedulingClass, set_scheduling_class, yield_core};
+
+/// SQLite recurses over expressions, compound queries and triggers. Unused stack is not resident.
+const STACK_BYTES: usize = 16 << 20;
+const SHORT_JOB_CPU_TIME: Duration = Duration::from_millis(2);
+
+thread_local! {
+    static WORKER: OnceCell<Worker> = const { OnceCell::new() };
+    static THREAD_WAKER: Waker = Arc::new(ThreadWaker(thread::current())).into();
+    static THREAD_ID: ThreadId = thread::current().id();
+}
+
+pub fn get_thread_id() -> ThreadId {
+    THREAD_ID.with(|id| *id)
+}
+
+pub fn start_worker(scheduler: Arc<Scheduler>) -> io::Result<()> {
+    let builder = thread::Builder::new().name("foreground".into()).stack_size(STACK_BYTES);
+    builder.spawn(|| {
+        WORKER.with(|cell| cell.get_or_init(|| Worker { scheduler, job: Cell::new(None) }).run());
+    })?;
+    Ok(())
+}
+
+/// Blocks the calling thread until `future` completes. Its job frees its core meanwhile.
+pub fn block_on(mut future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
+    THREAD_WAKER.with(|waker| {
+        let mut is_pending = || future.as_mut().poll(&mut Context::from_waker(waker)).is_pending();
+        if is_pending() {
+            call_in_job(Worker::suspend_job);
+            // A wake-up may have been consumed by a lock, so poll before each park.
+            while is_pending() {
+                thread::park();
+            }
+            call_in_job(Worker::resume_job);
+        }
+    });
+}
+
+/// Outside the pool, as in a background task, this only yields the core.
+pub fn yield_job() {
+    match WORKER.with(|cell| cell.get().is_some()) {
+        true => call_in_job(Worker::yield_job),
+        false => yield_core(),
+    }
+}
+
+fn call_in_job(function: fn(&Worker, JobState) -> JobState) {
+    WORKER.with(|cell| {
+        if let Some(worker) = cell.get() {
+            worker.job.set(worker.job.get().map(|job| function(worker, job)));
+        }
+    });
+}
+
+#[derive(Clone, Copy, Default)]
+struct JobState {
+    /// The thread's CPU time at the job's first yield. Most jobs never yield, and skip the system call.
+    initial_cpu_time: Option<Duration>,
+    is_long: bool,
+    /// Set while the job has a time slice.
+    slice_deadline: Option<Instant>,
+}
+
+struct Worker {
+    scheduler: Arc<Scheduler>,
+    /// `None` outside a job.
+    job: Cell<Option<JobState>>,
+}
+
+impl Worker {
+    fn run(&self) {
+        let handle = &self.scheduler.driver.handle;
+        let _context = handle.enter();
+        set_scheduling_class(SchedulingClass::Interactive);
+        self.scheduler.serve_queue(|work| match work {
+            // Tokio gives this poll a budget, so that a task whose socket is always ready yields.
+            Work::Task(runnable) => drop(handle.block_on(async { runnable.run() })),
+            Work::Job(job) => self.run_job(job),
+        });
+    }
+
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
+        self.job.set(Some(JobState::default()));
+        job();
+        if let Some(job) = self.job.take().filter(|job| job.is_long) {
+            self.end_time_slice(job);
+            set_scheduling_class(SchedulingClass::Interactive);
+        }
+    }
+
+    fn suspend_job(&self, job: JobState) -> JobState {
+        self.scheduler.release_slot();
+        self.end_time_slice(job)
+    }
+
+    /// A long job waits for a time slice at its next yield instead.
+    fn resume_job(&self, job: JobState) -> JobState {
+        if !job.is_long {
+            self.scheduler.resume_job();
+        }
+        job
+    }
+
+    fn yield_job(&self, mut job: JobState) -> JobState {
+        if job.slice_deadline.is_some_and(|deadline| Instant::now() < deadline) {
+            yield_core();
+            return job;
+        }
+        let cpu_time = read_clock(ClockId::ThreadCPUTime);
+        let used_cpu_time = cpu_time.saturating_sub(*job.initial_cpu_time.get_or_insert(cpu_time));
+        if used_cpu_time < SHORT_JOB_CPU_TIME {
+            self.scheduler.check_backlog();
+            return job;
+        }
+        if !std::mem::replace(&mut job.is_long, true) {
+            self.scheduler.release_slot();
+            set_scheduling_class(SchedulingClass::Batch);
+            metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
+        }
+        self.scheduler.time_slices.acquire_permit(used_cpu_time);
+        JobState { slice_deadline: Some(Instant::now() + TIME_SLICE), ..job }
+    }
+
+    fn end_time_slice(&self, job: JobState) -> JobState {
+        if job.slice_deadline.is_some() {
+            self.scheduler.time_slices.release_permit();
+        }
+        JobState { slice_deadline: None, ..job }
+    }
+}
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
