@@ -1,7 +1,6 @@
 //! Presents a database of a shard to the SQL engine.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
@@ -11,8 +10,6 @@ use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
 
 use super::Executor;
 use crate::{Credential, Request};
-
-const WARMING_PERIOD: Duration = Duration::from_secs(10);
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
     VolumeId { database_id: database_id.0, epoch: shard.epoch }
@@ -72,11 +69,6 @@ impl Volume for ShardVolume {
         self.page_size
     }
 
-    fn is_warming(&self) -> bool {
-        self.shard.epoch > 1
-            && self.context.runtime.get_elapsed_time(self.shard.claim_time) < WARMING_PERIOD
-    }
-
     fn check_access(&self) -> Result<u64, VolumeError> {
         let (DatabaseView { metadata, .. }, _) =
             self.shard.find_database(&self.name).map_err(|_| VolumeError::Closed)?;
@@ -119,8 +111,8 @@ impl Snapshot for ShardSnapshot {
             return Ok(page);
         }
         let volume_id = create_volume_id(&self.shard, version.database_id);
-        let request_count =
-            self.engine.upgrade().map_or(0, |engine| engine.get_request_count(volume_id));
+        let page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
+        let request_count = page_wait.as_ref().map_or(0, |wait| wait.request_count);
         page_store.prefetch_for_queue(version, request_count.saturating_sub(1));
         match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
             Some(Ok(page)) => Ok(page),

@@ -9,11 +9,10 @@ use std::time::Duration;
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::MemoryAccount;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
-use crate::admission::{Queue, RateState};
+use crate::admission::{BacklogCounters, Permit, Queue};
 use crate::connection_pool::PoolKey;
-use crate::dispatch::WaitingWriters;
 use crate::stream_table::StreamTable;
 use crate::{EngineConfig, SqlError, Volume, VolumeError};
 
@@ -41,7 +40,7 @@ impl Drop for CounterGuard {
 }
 
 pub(crate) struct WriteLock {
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
     pub acquisition_time: Duration,
 }
 
@@ -53,18 +52,12 @@ pub(crate) struct Database {
     pub streams: Mutex<StreamTable>,
     pub request_count: Counter,
     pub transaction_count: Counter,
-    pub waiting_writer_count: Counter,
-    pub waiting_upgrade_count: Counter,
-    pub waiting_writers: Mutex<WaitingWriters>,
-    pub writer_queue: Queue,
-    pub reader_queue: Queue,
-    pub rate_state: RateState,
-    // Tokio's semaphores are first in, first out.
-    write_lock: Arc<Semaphore>,
-    pub reader_permits: Arc<Semaphore>,
+    /// Its one permit is the write lock.
+    pub writer_queue: Arc<Queue>,
+    pub reader_queue: Arc<Queue>,
     /// For open transactions, which must not wait behind new requests.
-    pub transaction_permits: Arc<Semaphore>,
-    pub decoder_permits: Arc<Semaphore>,
+    pub transaction_queue: Arc<Queue>,
+    pub decoder_queue: Arc<Queue>,
     pub stream_permits: Arc<Semaphore>,
 }
 
@@ -73,56 +66,49 @@ impl Database {
         runtime: Runtime,
         pool_key: PoolKey,
         account: Arc<MemoryAccount>,
+        backlog: &Arc<BacklogCounters>,
         config: &EngineConfig,
     ) -> Self {
-        let create_semaphore = |permit_count| Arc::new(Semaphore::new(permit_count));
+        let create_queue = |permit_count| Queue::new(&runtime, backlog, permit_count);
         Self {
+            writer_queue: create_queue(1),
+            reader_queue: create_queue(config.max_readers_per_database),
+            transaction_queue: create_queue(config.max_readers_per_database),
+            decoder_queue: create_queue(1),
+            stream_permits: Arc::new(Semaphore::new(config.max_streams_per_database)),
             runtime,
             pool_key,
             account,
             streams: Mutex::default(),
             request_count: Counter::default(),
             transaction_count: Counter::default(),
-            waiting_writer_count: Counter::default(),
-            waiting_upgrade_count: Counter::default(),
-            waiting_writers: Mutex::default(),
-            writer_queue: Queue::default(),
-            reader_queue: Queue::default(),
-            rate_state: RateState::default(),
-            write_lock: create_semaphore(1),
-            reader_permits: create_semaphore(config.max_readers_per_database),
-            transaction_permits: create_semaphore(config.max_readers_per_database),
-            decoder_permits: create_semaphore(1),
-            stream_permits: create_semaphore(config.max_streams_per_database),
         }
     }
 
-    pub async fn wait_for_write_capacity(
+    /// Also waits for write capacity, so that only the first of the database's writers does.
+    pub async fn acquire_write_lock(
         &self,
         volume: &dyn Volume,
+        may_be_shed: bool,
         deadline: Duration,
-    ) -> Result<(), SqlError> {
+    ) -> Result<WriteLock, SqlError> {
+        let queue = &self.writer_queue;
+        let permit = self.acquire_permit(queue, may_be_shed, deadline, "the write lock").await?;
         if !self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await? {
             let message = "checkpoints are behind, and too many writes are waiting; retry later";
             return Err(SqlError::refuse(429, "OVERLOADED", message));
         }
-        Ok(())
-    }
-
-    pub async fn acquire_write_lock(&self, deadline: Duration) -> Result<WriteLock, SqlError> {
-        let _waiting_writer = self.waiting_writer_count.increment();
-        let permit = self.acquire_permit(&self.write_lock, deadline, "the write lock").await?;
         Ok(WriteLock { _permit: permit, acquisition_time: self.runtime.get_monotonic_time() })
     }
 
     pub async fn acquire_permit(
         &self,
-        semaphore: &Arc<Semaphore>,
+        queue: &Arc<Queue>,
+        may_be_shed: bool,
         deadline: Duration,
         resource_name: &str,
-    ) -> Result<OwnedSemaphorePermit, SqlError> {
-        let permit = self.wait_until(deadline, resource_name, semaphore.clone().acquire_owned());
-        Ok(permit.await?.expect("the semaphore is never closed"))
+    ) -> Result<Permit, SqlError> {
+        self.wait_until(deadline, resource_name, queue.acquire_permit(may_be_shed)).await?
     }
 
     async fn wait_until<T>(

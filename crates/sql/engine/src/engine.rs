@@ -8,11 +8,10 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
 
-use crate::admission::{NodeMonitor, wait_unless_abandoned};
+use crate::admission::BacklogCounters;
 use crate::baton::{ABORT_PREFIX, Baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
-use crate::dispatch::AdmittedRequest;
 use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
@@ -37,7 +36,7 @@ pub struct Engine {
     budget: Arc<MemoryBudget>,
     pub(crate) databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
     next_pool_key: AtomicU64,
-    pub(crate) monitor: NodeMonitor,
+    pub(crate) backlog: Arc<BacklogCounters>,
 }
 
 impl Engine {
@@ -50,7 +49,7 @@ impl Engine {
             config,
             databases: RwLock::default(),
             next_pool_key: AtomicU64::new(0),
-            monitor: NodeMonitor::default(),
+            backlog: Arc::default(),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine
@@ -83,16 +82,25 @@ impl Engine {
         };
         if job.plan.is_stream_close && stream.connection.is_none() {
             // It makes no call into SQLite, so it needs no thread and joins no queue.
-            return execution::run(self, &database, &job, stream, committer).0;
+            return execution::run(self, &database, &job, stream, committer);
         }
         let deadline = arrival_time + self.config.queue_timeout;
-        let admission = self.admit(&database, &job, &mut stream, &mut reservation, deadline);
-        let admission = match wait_unless_abandoned(&abandonment, admission).await {
+        let admission =
+            self.admit_request(&database, &job, &mut stream, &mut reservation, deadline);
+        // A transaction that began for a caller that has left would block writers until its timeout.
+        let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
+            Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
+        });
+        let admission = match admission {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
-        let request = AdmittedRequest { job, stream, committer, admission, reservation };
-        self.run_request(database, request, &abandonment, deadline).await
+        let engine = self.clone();
+        let run_job = move || {
+            let _guards = (admission, reservation);
+            execution::run(&engine, &database, &job, stream, committer)
+        };
+        self.runtime.run_blocking(run_job).await
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.
@@ -109,11 +117,6 @@ impl Engine {
     pub fn has_open_transaction(&self, id: VolumeId) -> bool {
         let databases = self.databases.read();
         databases.get(&id).is_some_and(|database| database.transaction_count.get_value() > 0)
-    }
-
-    /// Returns the number of the volume's waiting and running requests outside transactions.
-    pub fn get_request_count(&self, id: VolumeId) -> usize {
-        self.databases.read().get(&id).map_or(0, |database| database.request_count.get_value())
     }
 
     /// Returns the memory of connections, requests, uncommitted pages and large responses.
@@ -133,7 +136,7 @@ impl Engine {
         let create_database = || {
             let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
             let (runtime, account) = (self.runtime.create_child(), self.budget.create_account());
-            Arc::new(Database::new(runtime, pool_key, account, &self.config))
+            Arc::new(Database::new(runtime, pool_key, account, &self.backlog, &self.config))
         };
         self.databases.write().entry(id).or_insert_with(create_database).clone()
     }
@@ -152,7 +155,7 @@ impl Engine {
         reservation.resize(body.len())?;
         let deadline = arrival_time + self.config.queue_timeout;
         let _permit =
-            database.acquire_permit(&database.decoder_permits, deadline, "a thread").await?;
+            database.acquire_permit(&database.decoder_queue, true, deadline, "a thread").await?;
         let decode_body = move || {
             reservation.resize(Plan::estimate_decoding_bytes(&body))?;
             let plan = Plan::decode(endpoint, &body)?;
@@ -189,6 +192,7 @@ impl Engine {
                 }
             }
         }
+        self.export_admission_gauges();
         metrics::gauge!("flotilla_sql_memory_bytes").set(self.get_memory_bytes() as f64);
         metrics::gauge!("flotilla_sql_idle_connections")
             .set(self.pool.get_connection_count() as f64);

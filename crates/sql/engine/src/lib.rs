@@ -8,7 +8,6 @@ mod baton;
 mod config;
 mod connection_pool;
 mod database;
-mod dispatch;
 mod engine;
 mod execution;
 mod job;
@@ -21,6 +20,7 @@ mod stream;
 mod stream_table;
 mod volume;
 
+pub use admission::PageWait;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};

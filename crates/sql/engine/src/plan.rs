@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest};
 
-use crate::admission::contains_baton;
 use crate::stored_sql::StoredSql;
 use crate::{Endpoint, SqlError, sql};
 
@@ -67,7 +66,6 @@ impl Plan {
 /// resources, so it is never refused for load.
 pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
     body.len() <= MAX_STREAM_CLOSE_BYTES
-        && contains_baton(body)
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
 }
 

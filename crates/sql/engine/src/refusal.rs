@@ -11,7 +11,6 @@ use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
 use crate::Endpoint;
-use crate::admission::contains_baton;
 use crate::baton::mark_transaction_as_aborted;
 use crate::plan::decode_pipeline;
 use crate::sql::{StatementKind, split_statements};
@@ -38,10 +37,6 @@ pub fn build_aborting_response(
         code: &'a str,
     }
 
-    // An overloaded node cannot afford to parse each request that it refuses.
-    if !contains_baton(body) {
-        return None;
-    }
     let summary = BodySummary::parse(body);
     let baton = mark_transaction_as_aborted(&summary.baton?)?;
     // Status 200 is final for a request with a key, and another attempt at it may have committed.

@@ -84,7 +84,7 @@ impl Stream {
         let reason = if now >= start_time + config.transaction_timeout {
             format!("it was open for {:?}", config.transaction_timeout)
         } else if now >= self.write_lock.as_ref()?.acquisition_time + lock_timeout
-            && database.waiting_writer_count.get_value() > 0
+            && database.writer_queue.has_waiters()
         {
             format!("it held the write lock for {lock_timeout:?} and another writer was waiting")
         } else {

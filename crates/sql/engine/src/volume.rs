@@ -20,12 +20,6 @@ pub trait Volume: Send + Sync {
     /// Returns the page size, which never changes.
     fn get_page_size(&self) -> u32;
 
-    /// Returns whether the volume has just come from another node. Its queue may then grow until its
-    /// pages are cached, which is no overload.
-    fn is_warming(&self) -> bool {
-        false
-    }
-
     /// Returns the database's present size limit, or `Closed` if the request's credential is no longer
     /// valid. Both can change while a request waits, so the engine calls it for each statement, after
     /// it has selected the snapshot.

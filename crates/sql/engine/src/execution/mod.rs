@@ -14,7 +14,7 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use crate::baton::{Baton, generate_stream_id};
-use crate::database::{Database, WriteLock};
+use crate::database::Database;
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Committer, Engine, SqlError, SqlOutcome, Volume, VolumeError, sql};
@@ -36,14 +36,13 @@ struct Execution<'a> {
     needs_confirmation: bool,
 }
 
-/// Also returns the write lock, if the request has ended normally and its stream no longer needs it.
 pub(crate) fn run(
     engine: &Engine,
     database: &Database,
     job: &Job,
     mut stream: Stream,
     committer: Committer,
-) -> (Result<SqlOutcome, SqlError>, Option<WriteLock>) {
+) -> Result<SqlOutcome, SqlError> {
     let Job { ref volume, ref plan, endpoint, access, .. } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
@@ -64,16 +63,16 @@ pub(crate) fn run(
     let result = execution.run_requests(&plan.pipeline.requests);
     let Execution { transaction_id, needs_confirmation, .. } = execution;
     let error = match result.and_then(|()| execution.finish(job, committer)) {
-        Ok((outcome, write_lock)) => return (Ok(outcome), write_lock),
+        Ok(outcome) => return Ok(outcome),
         Err(error) => error,
     };
     let outcome = match job.refuse(engine, database, None, error) {
         Ok(outcome) => outcome,
         // An error such as RESPONSE_TOO_LARGE shows what the statements have read.
         Err(error @ SqlError::Refused { .. }) => job.create_outcome(Err(error)),
-        Err(error) => return (Err(error), None),
+        Err(error) => return Err(error),
     };
-    (Ok(SqlOutcome { transaction_id, needs_confirmation, ..outcome }), None)
+    Ok(SqlOutcome { transaction_id, needs_confirmation, ..outcome })
 }
 
 impl Execution<'_> {
@@ -190,11 +189,7 @@ impl Execution<'_> {
     }
 
     /// Publishes the request's commits with its response, and stores the stream.
-    fn finish(
-        mut self,
-        job: &Job,
-        committer: Committer,
-    ) -> Result<(SqlOutcome, Option<WriteLock>), SqlError> {
+    fn finish(mut self, job: &Job, committer: Committer) -> Result<SqlOutcome, SqlError> {
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(job.baton.as_ref()));
@@ -232,12 +227,12 @@ impl Execution<'_> {
         }
         let is_writing =
             stream.connection.as_ref().is_some_and(|connection| connection.is_writing());
-        let write_lock = stream.write_lock.take_if(|_| !is_writing);
+        let _write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {
             outcome.has_changed_stream |= stream.has_state();
             database.streams.lock().insert(&baton, access, Some(stream), now);
         }
-        Ok((outcome, write_lock))
+        Ok(outcome)
     }
 
     fn save_stream_state(&mut self) -> Result<(), SqlError> {

@@ -69,11 +69,7 @@ impl Execution<'_> {
         self.check_write_access()?;
         if self.stream.write_lock.is_none() {
             let (database, volume, deadline) = (self.database, self.volume, self.deadline);
-            let acquisition = async {
-                database.wait_for_write_capacity(volume, deadline).await?;
-                let _waiting_upgrade = database.waiting_upgrade_count.increment();
-                database.acquire_write_lock(deadline).await
-            };
+            let acquisition = database.acquire_write_lock(volume, false, deadline);
             let write_lock = self.database.runtime.block_on(acquisition);
             match write_lock.unwrap_or(Err(VolumeError::Closed.into())) {
                 Ok(write_lock) => self.stream.write_lock = Some(write_lock),

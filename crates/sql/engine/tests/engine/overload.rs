@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flotilla_engine::{EngineConfig, Volume};
+use flotilla_engine::{EngineConfig, SqlError, Volume};
+use futures::future::BoxFuture;
 use serde_json::json;
 
 use crate::support::*;
@@ -78,15 +79,19 @@ fn waiting_writers_run_in_order() {
     assert_eq!(client.execute("SELECT count(*) FROM items WHERE value = rowid"), "200");
 }
 
-/// In each 50 ms, three transactions arrive and one ends. Returns the first refusal, or `None` once 200 wait.
-fn grow_queue(client: &mut Client) -> Option<(u16, &'static str)> {
+/// In each 50 ms, three transactions arrive and one ends, which has waited for a page for `page_wait_ms`.
+/// Returns the first refusal, or `None` once 200 wait.
+fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<(u16, &'static str)> {
     let mut writers = VecDeque::new();
     client.execute("BEGIN IMMEDIATE");
     while writers.len() < 200 {
         writers.extend(
             (0..3).map(|_| client.open_stream().start(build_requests(&["BEGIN IMMEDIATE"]))),
         );
-        client.platform.advance_clock(Duration::from_millis(50));
+        let page_wait = client.engine.begin_page_wait(client.volume.get_id());
+        client.platform.advance_clock(Duration::from_millis(page_wait_ms));
+        drop(page_wait);
+        client.platform.advance_clock(Duration::from_millis(50 - page_wait_ms));
         client.execute("COMMIT");
         match wait_for(writers.pop_front().unwrap()) {
             Ok(response) => client.baton = response.baton,
@@ -99,93 +104,62 @@ fn grow_queue(client: &mut Client) -> Option<(u16, &'static str)> {
 #[test]
 fn growing_queue_is_refused() {
     let mut client = Client::with_table();
-    assert_eq!(grow_queue(&mut client), Some((429, "OVERLOADED")));
+    assert_eq!(grow_queue(&mut client, 0), Some((429, "OVERLOADED")));
     client.open_database(2).create_table();
     assert_eq!(client.open_stream().execute(COUNT), "0");
 }
 
 #[test]
-fn growing_queue_is_not_refused_just_after_a_takeover() {
-    let mut client = Client::with_table();
-    client.volume = client.volume.create_successor();
-    assert_eq!(grow_queue(&mut client), None);
+fn queue_that_grows_behind_page_fetches_is_not_refused() {
+    assert_eq!(grow_queue(&mut Client::with_table(), 45), None);
 }
 
-fn start_shedding(client: &Client) {
-    // In each window of the monitor, 600 more requests wait for a thread.
-    let blocked_jobs = client.platform.job_lock.write();
-    let mut readers = Vec::new();
-    while !client.engine.is_overloaded() {
-        assert!(readers.len() <= 3000, "the overload was not detected");
-        let ids = (3 + readers.len()..).take(600);
-        readers.extend(
-            ids.map(|id| client.open_database(id as _).start(build_requests(&["SELECT 1"]))),
-        );
-        client.platform.advance_clock(Duration::from_millis(200));
-    }
-    drop(blocked_jobs);
-    wait_for(futures::future::join_all(readers));
+fn start_query(client: &Client) -> BoxFuture<'static, Result<Response, SqlError>> {
+    client.start(json!([{"type": "execute", "stmt": {"sql": "SELECT 1"}}, {"type": "close"}]))
+}
+
+fn count_refusals(requests: Vec<BoxFuture<Result<Response, SqlError>>>) -> usize {
+    let results = wait_for(futures::future::join_all(requests));
+    let refusals = results.into_iter().filter(Result::is_err).map(get_refusal);
+    refusals.inspect(|refusal| assert_eq!(*refusal, (429, "OVERLOADED"))).count()
 }
 
 #[test]
-fn overloaded_node_refuses_the_busiest_database_first() {
+fn overloaded_node_refuses_the_busiest_databases_first() {
     let client = Client::with_table();
-    let mut busy_client = client.open_database(2);
-    busy_client.open_stream().execute("BEGIN IMMEDIATE");
-    let start_writers = |count| -> Vec<_> {
-        (0..count).map(|_| busy_client.start(build_requests(&["CREATE TABLE a(b)"]))).collect()
-    };
-    let backlog = start_writers(20);
-    start_shedding(&client);
-    for writer in backlog {
-        assert_eq!(get_refusal(wait_for(writer)), (429, "OVERLOADED"));
-    }
+    let blocked_jobs = client.platform.job_lock.write();
+    let requests = [(2, 10), (3, 200), (4, 10_000), (5, 10_000)].map(|(id, request_count)| {
+        let client = client.open_database(id);
+        (0..request_count).map(|_| start_query(&client)).collect::<Vec<_>>()
+    });
+    client.platform.advance_clock(Duration::from_millis(100));
+    drop(blocked_jobs);
+    let refusal_counts = requests.map(count_refusals);
+    assert_eq!(refusal_counts[..2], [0, 0]);
+    assert!(refusal_counts[2] + refusal_counts[3] > 4096, "{refusal_counts:?}");
 
-    let _waiting_writers = start_writers(32);
-    let is_admitted = |client: &Client, body: &str| {
-        client.engine.check_overload(client.volume.get_id(), body.as_bytes()).is_ok()
-    };
-    assert!(!is_admitted(&busy_client, "{}"));
-    assert!(is_admitted(&busy_client, r#"{"baton":"a"}"#) && is_admitted(&client, "{}"));
-    let result = busy_client.try_send(build_requests(&["SELECT 1"]));
-    assert_eq!(get_refusal(result), (429, "OVERLOADED"));
-    client.platform.advance_clock(Duration::from_millis(600));
-    assert_eq!(busy_client.execute("SELECT 1"), "1");
+    client.platform.advance_clock(Duration::from_secs(1));
+    let client = client.open_database(4);
+    let blocked_jobs = client.platform.job_lock.write();
+    let requests = (0..1000).map(|_| start_query(&client)).collect();
+    client.platform.advance_clock(Duration::from_millis(100));
+    drop(blocked_jobs);
+    assert_eq!(count_refusals(requests), 0);
 }
 
-/// The requests of these tests bypass `check_overload`, like those with a baton or a large body.
 #[test]
-fn rate_limit_applies_to_all_new_requests_and_ends_on_an_idle_node() {
-    let bystander = Client::with_table();
-    let busy_clients = [2, 3, 4].map(|id| bystander.open_database(id));
-    busy_clients.iter().for_each(Client::create_table);
-    start_shedding(&bystander);
-    let platform = &bystander.platform;
-    let start_query = |client: &Client| {
-        let query = json!({"type": "execute", "stmt": {"sql": "SELECT 1"}});
-        client.start(json!([query, {"type": "close"}]))
-    };
-    let count_refusals = |requests: Vec<_>| {
-        let results: Vec<Result<_, _>> = wait_for(futures::future::join_all(requests));
-        results.iter().filter(|result| result.is_err()).count()
-    };
-    // For 3 s, the bystander sends 100 requests a second, and each busy database 2,000.
-    let mut busy_refusal_count = 0;
-    for _ in 0..300 {
-        let blocked_jobs = platform.job_lock.write();
-        let mut requests = Vec::new();
-        for _ in 0..20 {
-            requests.extend(busy_clients.iter().map(start_query));
-            platform.advance_clock(Duration::from_micros(500));
-        }
-        drop(blocked_jobs);
-        busy_refusal_count += count_refusals(requests);
-        assert_eq!(count_refusals(vec![start_query(&bystander)]), 0);
-    }
-    assert!(busy_refusal_count > 6000, "{busy_refusal_count} of 18000 were refused");
-    assert!(bystander.engine.is_overloaded());
-    platform.advance_clock(Duration::from_millis(590));
-    assert_eq!(count_refusals((0..20).map(|_| start_query(&bystander)).collect()), 0);
+fn blocked_databases_do_not_cause_the_refusal_of_others() {
+    let client = Client::with_table();
+    let _blocked_writers = [2, 3].map(|id| {
+        let client = client.open_database(id);
+        client.open_stream().execute("BEGIN IMMEDIATE");
+        (0..5000).map(|_| client.start(build_requests(&[INSERT]))).collect::<Vec<_>>()
+    });
+    let blocked_jobs = client.platform.job_lock.write();
+    let requests = (0..6000).map(|_| start_query(&client)).collect();
+    client.platform.advance_clock(Duration::from_millis(100));
+    drop(blocked_jobs);
+    assert_eq!(count_refusals(requests), 0);
 }
 
 #[test]

@@ -157,10 +157,6 @@ impl Volume for MemoryVolume {
         self.page_size
     }
 
-    fn is_warming(&self) -> bool {
-        self.id.epoch > 1
-    }
-
     fn check_access(&self) -> Result<u64, VolumeError> {
         Ok(self.max_size_bytes.load(Relaxed))
     }
