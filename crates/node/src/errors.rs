@@ -20,6 +20,9 @@ impl Failure {
     pub fn from_shard_error(error: ShardError, name: &DatabaseName) -> Self {
         let (status, code, cause) = match error {
             ShardError::Stopped => return Self::Moved,
+            ShardError::Overloaded { .. } => {
+                return NodeError::new(429, "OVERLOADED", error.to_string()).into();
+            }
             ShardError::NotFound => (404, "DATABASE_NOT_FOUND", "does not exist"),
             ShardError::AlreadyExists => (400, "DATABASE_EXISTS", "already exists"),
             ShardError::Unauthorized => {

@@ -16,3 +16,4 @@ mod random;
 mod sql;
 mod store_errors;
 mod tenants;
+mod write_budget;

@@ -126,7 +126,7 @@ impl Execution {
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
             let result =
                 shard.commit(&name, id, commit, |database| credential.is_valid_for(database));
-            drop(sender.send(result.map_err(|_| VolumeError::Closed)?));
+            drop(sender.send(result.map_err(convert_commit_error)?));
             Ok(base_transaction_id + 1)
         };
         (Box::new(committer), receiver)
@@ -162,7 +162,17 @@ impl Execution {
             SqlError::Volume(VolumeError::Closed) => {
                 self.open_database().await.err().unwrap_or(Failure::Moved)
             }
+            SqlError::Volume(VolumeError::Overloaded(message)) => {
+                NodeError::new(429, "OVERLOADED", message).into()
+            }
             SqlError::Volume(VolumeError::Failed(cause)) => self.report_page_failure(cause).await,
         }
+    }
+}
+
+fn convert_commit_error(error: ShardError) -> VolumeError {
+    match error {
+        ShardError::Overloaded { .. } => VolumeError::Overloaded(error.to_string()),
+        _ => VolumeError::Closed,
     }
 }

@@ -39,6 +39,9 @@ impl Job {
             SqlError::Volume(VolumeError::Failed(message)) => {
                 Some(Error::new("SQLITE_IOERR", message))
             }
+            SqlError::Volume(VolumeError::Overloaded(message)) => {
+                Some(Error::new("OVERLOADED", message))
+            }
             SqlError::Volume(VolumeError::Closed) => None,
         };
         if let Some(statement_error) = statement_error {

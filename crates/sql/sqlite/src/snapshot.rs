@@ -12,6 +12,9 @@ pub enum VolumeError {
     Closed,
     #[error("{0}")]
     Failed(String),
+    /// A commit was refused for lack of capacity, and has had no effect.
+    #[error("{0}")]
+    Overloaded(String),
 }
 
 /// An immutable state of a database.

@@ -65,19 +65,17 @@ impl PageStore {
         if !(1..=version.page_count).contains(&page_number) {
             return Err(PageError::Missing(page_number));
         }
-        let diffs = match version.changed_pages.get(&page_number).map(|page| &page.content) {
+        let diff = match version.changed_pages.get(&page_number).map(|page| &page.content) {
             Some(PageContent::Image(page)) => return Ok(page.clone()),
-            Some(PageContent::Diffs(diffs)) => diffs,
+            Some(PageContent::Diff(diff)) => diff,
             None => return self.find_stored_page(version, page_number, on_miss).await,
         };
-        let key = (version.database_id, page_number, diffs.last().map_or(0, |diff| diff.hash));
+        let key = (version.database_id, page_number, diff.hash);
         if let Some(page) = self.pages.get(&key) {
             return Ok(page);
         }
         let mut page = self.find_stored_page(version, page_number, on_miss).await?;
-        for diff in diffs.iter() {
-            diff.apply(Arc::make_mut(&mut page))?;
-        }
+        diff.apply(Arc::make_mut(&mut page))?;
         self.pages.insert(key, page.clone());
         Ok(page)
     }

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use flotilla_budget::{Account, Charge, Kind};
 use flotilla_format::{DatabaseId, FormatError, PageDiff, REGION_BYTES};
 use imbl::OrdMap;
 
@@ -9,18 +10,33 @@ use crate::Layers;
 
 pub type Page = Arc<[u8]>;
 
+/// The memory of a changed page apart from its content: its entry, and its part of the map nodes that
+/// a commit copies.
+pub const PAGE_OVERHEAD_BYTES: u64 = 256;
+
 #[derive(Clone)]
 pub(crate) enum PageContent {
     Image(Page),
     /// Replayed changes to the page in the layers. They are applied on the first read, so that a
     /// takeover fetches no page.
-    Diffs(Arc<Vec<PageDiff>>),
+    Diff(PageDiff),
 }
 
-#[derive(Clone)]
+impl PageContent {
+    pub fn apply_diff(self, diff: PageDiff) -> Result<Self, FormatError> {
+        match self {
+            Self::Image(mut page) => {
+                diff.apply(Arc::make_mut(&mut page)).map(|()| Self::Image(page))
+            }
+            Self::Diff(previous) => previous.combine_with(&diff).map(Self::Diff),
+        }
+    }
+}
+
 pub(crate) struct ChangedPage {
     pub transaction_id: u64,
     pub content: PageContent,
+    _charge: Charge,
 }
 
 /// One state of a database. A clone is cheap, and is not affected by changes to the original.
@@ -33,7 +49,7 @@ pub struct Version {
     pub page_size: u32,
     pub page_count: u32,
     pub layers: Layers,
-    pub(crate) changed_pages: OrdMap<u32, ChangedPage>,
+    pub(crate) changed_pages: OrdMap<u32, Arc<ChangedPage>>,
 }
 
 impl Version {
@@ -54,7 +70,7 @@ impl Version {
 
     /// Returns the memory that pages which are not in layers take at most.
     pub fn get_changed_bytes(&self) -> u64 {
-        self.changed_pages.len() as u64 * u64::from(self.page_size)
+        self.changed_pages.len() as u64 * (u64::from(self.page_size) + PAGE_OVERHEAD_BYTES)
     }
 
     pub fn get_region_count(&self) -> u32 {
@@ -67,7 +83,7 @@ impl Version {
 
     pub(crate) fn needs_base_page(&self, page_number: u32) -> bool {
         let page = self.changed_pages.get(&page_number);
-        page.is_some_and(|page| matches!(page.content, PageContent::Diffs(_)))
+        page.is_some_and(|page| matches!(page.content, PageContent::Diff(_)))
     }
 
     /// `region` must be below the region count.
@@ -85,34 +101,43 @@ impl Version {
         }
     }
 
-    /// Applies the next transaction, whose `pages` include all new pages.
-    pub fn apply_pages(&mut self, page_count: u32, pages: BTreeMap<u32, Page>) {
+    /// Applies the next transaction, whose `pages` include all new pages. Each takes its part of `charge`.
+    pub fn apply_pages(
+        &mut self,
+        page_count: u32,
+        pages: BTreeMap<u32, Page>,
+        charge: &mut Charge,
+    ) {
         self.begin_transaction(page_count);
         for (page_number, page) in pages {
-            self.set_page(page_number, PageContent::Image(page));
+            let charge = charge.split_off(Kind::Pages, page.len() as u64 + PAGE_OVERHEAD_BYTES);
+            self.set_page(page_number, PageContent::Image(page), charge);
         }
     }
 
-    /// Applies the next transaction from its log record.
+    /// Applies the next transaction from its log record, and charges `account` as for inherited pages.
     pub fn apply_diffs(
         &mut self,
         page_count: u32,
         diffs: Vec<PageDiff>,
+        account: &Arc<Account>,
     ) -> Result<(), FormatError> {
         self.begin_transaction(page_count);
         for diff in diffs {
             let page_number = diff.page_number;
-            let previous = self.changed_pages.remove(&page_number).map(|page| page.content);
-            let mut content = match previous {
-                _ if !diff.has_base => PageContent::Image(self.create_zero_page()),
-                Some(content) => content,
-                None => PageContent::Diffs(Arc::default()),
+            let previous = self.changed_pages.remove(&page_number).map(|page| page.content.clone());
+            let content = match previous {
+                _ if !diff.has_base => PageContent::Image(self.create_zero_page()).apply_diff(diff),
+                Some(content) => content.apply_diff(diff),
+                None => Ok(PageContent::Diff(diff)),
+            }?;
+            let content_bytes = match &content {
+                PageContent::Image(page) => page.len(),
+                PageContent::Diff(diff) => diff.get_size(),
             };
-            match &mut content {
-                PageContent::Image(page) => diff.apply(Arc::make_mut(page))?,
-                PageContent::Diffs(diffs) => Arc::make_mut(diffs).push(diff),
-            }
-            self.set_page(page_number, content);
+            let charge =
+                account.force_charge(Kind::Inherited, content_bytes as u64 + PAGE_OVERHEAD_BYTES);
+            self.set_page(page_number, content, charge);
         }
         Ok(())
     }
@@ -135,9 +160,9 @@ impl Version {
         self.page_count = page_count;
     }
 
-    fn set_page(&mut self, page_number: u32, content: PageContent) {
-        let transaction_id = self.transaction_id;
-        self.changed_pages.insert(page_number, ChangedPage { transaction_id, content });
+    fn set_page(&mut self, page_number: u32, content: PageContent, charge: Charge) {
+        let page = ChangedPage { transaction_id: self.transaction_id, content, _charge: charge };
+        self.changed_pages.insert(page_number, Arc::new(page));
     }
 
     fn create_zero_page(&self) -> Page {

@@ -1,50 +1,42 @@
-//! The limit on what is not in snapshots. `journal/checkpoints.md` explains the rules.
+//! The charges of a shard's records that are in no snapshot.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::VecDeque;
 
-/// A number of bytes in log records and changed pages that are not in snapshots. It measures both this
-/// node's memory and the work that its successors would inherit.
+use flotilla_budget::Charge;
+use flotilla_format::Sequence;
+
+struct Entry {
+    sequence: Sequence,
+    /// The bytes of `_charge`, and of the pages that the record has added to its version.
+    bytes: u64,
+    _charge: Charge,
+}
+
 #[derive(Default)]
-pub(crate) struct Backlog(AtomicU64);
+pub(crate) struct Backlog {
+    entries: VecDeque<Entry>,
+    bytes: u64,
+}
 
 impl Backlog {
+    /// Returns the bytes that a snapshot would free, unless readers hold the pages.
     pub fn get_bytes(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.bytes
     }
 
-    pub fn add(&self, bytes: u64) {
-        self.0.fetch_add(bytes, Ordering::Relaxed);
+    pub fn add_record(&mut self, sequence: Sequence, charge: Charge, page_bytes: u64) {
+        let bytes = charge.get_bytes() + page_bytes;
+        self.bytes += bytes;
+        self.entries.push_back(Entry { sequence, bytes, _charge: charge });
     }
 
-    pub fn subtract(&self, bytes: u64) {
-        let previous = self.0.fetch_sub(bytes, Ordering::Relaxed);
-        assert!(previous >= bytes, "cannot subtract {bytes} bytes from a backlog of {previous}");
-    }
-}
-
-/// Returns how many more bytes a node may add to its backlog.
-///
-/// An inherited backlog raises the limit by more than its own size. So the databases of a takeover can
-/// commit even if the successor was at its limit, and the total stays within 2.25 times `max_bytes`.
-pub(crate) fn compute_free_bytes(max_bytes: u64, own_bytes: u64, inherited_bytes: u64) -> u64 {
-    let allowance = (inherited_bytes + inherited_bytes / 2).min(max_bytes + max_bytes / 4);
-    (max_bytes + allowance).saturating_sub(own_bytes + inherited_bytes)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_at_its_limit_has_capacity_after_a_takeover() {
-        assert_eq!(compute_free_bytes(800, 800, 0), 0);
-        assert_eq!(compute_free_bytes(800, 800, 400), 200);
-        assert_eq!(compute_free_bytes(800, 800, 800), 200);
-    }
-
-    #[test]
-    fn repeated_takeovers_do_not_raise_the_limit_further() {
-        assert_eq!(compute_free_bytes(800, 0, 1799), 1);
-        assert_eq!(compute_free_bytes(800, 0, 5000), 0);
+    /// Returns the records up to `checkpoint`, so that the caller can drop them without its lock.
+    pub fn remove_records(&mut self, checkpoint: Sequence) -> Self {
+        let removed_count = self.entries.partition_point(|entry| entry.sequence <= checkpoint);
+        let later_entries = self.entries.split_off(removed_count);
+        let bytes = later_entries.iter().map(|entry| entry.bytes).sum();
+        let mut removed = std::mem::replace(self, Self { entries: later_entries, bytes });
+        removed.bytes -= bytes;
+        removed
     }
 }

@@ -152,7 +152,9 @@ async fn load_shard(
 ) -> Result<Arc<Shard>, PageError> {
     let packs = PackSet::new(id, context.page_store.clone());
     let entries = sections.decode()?;
-    let contents = ShardContents::load(&context.store, &packs, &manifest.value, entries).await?;
+    context.wait_for_claim_capacity().await;
+    let (store, budget) = (&context.store, &context.budget);
+    let contents = ShardContents::load(store, &packs, budget, &manifest.value, entries).await?;
     let epoch = manifest.value.epoch;
     // An earlier owner may have left packs behind, so the first maintenance sweeps for them.
     let stored = StoredSnapshot::new(&manifest, if epoch > 1 { 0 } else { 2 });

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use flotilla_budget::Kind;
 use flotilla_format::{
     BlobRef, Change, DatabaseId, DatabaseMetadata, DatabaseName, Lsn, PageDiff, Payload, Receipt,
     ReceiptKey, Record,
 };
-use flotilla_pages::{Page, Version};
+use flotilla_pages::{PAGE_OVERHEAD_BYTES, Page, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use tokio::sync::oneshot;
@@ -33,7 +35,7 @@ pub struct CommitTicket(oneshot::Receiver<Lsn>);
 impl Shard {
     /// Makes `commit` the latest version of the database. Call it from a blocking job that holds the
     /// database's write lock. `is_authorized` is evaluated in one step with the change, so that no
-    /// commit follows the revocation of its token.
+    /// commit follows the revocation of its token. It blocks while the write budget has no capacity.
     pub fn commit(
         self: &Arc<Self>,
         name: &DatabaseName,
@@ -41,6 +43,13 @@ impl Shard {
         Commit { base_transaction_id, page_count, mut pages, receipt }: Commit,
         is_authorized: impl FnOnce(&DatabaseMetadata) -> bool,
     ) -> Result<CommitTicket, ShardError> {
+        // The record holds at most each page and the response again. The base version is taken after
+        // the wait, since it would keep its pages charged.
+        let receipt_bytes = receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64);
+        let page_size = pages.values().next().map_or(0, |page| page.len() as u64);
+        let max_bytes =
+            2 * (pages.len() as u64 * (page_size + PAGE_OVERHEAD_BYTES) + receipt_bytes);
+        let mut reservation = self.admit_commit(name, database_id, max_bytes)?;
         let base = self.get_latest_version(name, database_id)?;
         assert_eq!(base.transaction_id, base_transaction_id, "{name} had two writers");
         base.fill_unwritten_pages(page_count, &mut pages);
@@ -50,9 +59,10 @@ impl Shard {
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
         let mut version = Version::clone(&base);
-        version.apply_pages(page_count, pages);
+        version.apply_pages(page_count, pages, &mut reservation);
         let page_bytes = version.get_changed_bytes().saturating_sub(base.get_changed_bytes());
-        let backlog_bytes = bytes.len() as u64 + page_bytes;
+        let charge = reservation.split_off(Kind::Records, bytes.len() as u64 + receipt_bytes);
+        drop(reservation);
 
         let mut state = self.lock_if_serving()?;
         let database = state.get_database(name, database_id)?;
@@ -66,7 +76,6 @@ impl Shard {
         }
         let payload = self.context.log.create_payload(&bytes);
         let (lsn_sender, lsn_receiver) = oneshot::channel();
-        self.context.backlog.add(backlog_bytes);
         database.unlogged.push_back(UnloggedCommit {
             version: Arc::new(version),
             is_uploading: matches!(payload, Payload::Blob(_)),
@@ -74,7 +83,8 @@ impl Shard {
             receipt: record.receipt,
             unix_time_ms,
             record_bytes: bytes.len() as u64,
-            backlog_bytes,
+            charge,
+            page_bytes,
             lsn_sender,
         });
         self.log_ready_commits(&mut state, name);
@@ -151,8 +161,8 @@ impl Shard {
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
             contents.sequence += 1;
             let lsn = self.append_entry(positions, contents.sequence, commit.payload);
-            contents.backlog_bytes += commit.backlog_bytes;
-            database.backlog_bytes += commit.backlog_bytes;
+            contents.backlog.add_record(contents.sequence, commit.charge, commit.page_bytes);
+            self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
             database.metadata.last_commit_at_ms = commit.unix_time_ms;
             database.metadata.written_bytes += commit.record_bytes;
             database.add_logged_version(lsn, commit.version);
@@ -170,8 +180,8 @@ impl Shard {
 
     /// Withdraws the commits that are not in the log. Their requests fail with `ShardError::Stopped`.
     pub(crate) fn drop_unlogged_commits(&self, database: &mut Database) {
+        database.account.cancel_waiters();
         for commit in database.unlogged.drain(..) {
-            self.context.backlog.subtract(commit.backlog_bytes);
             if let Payload::Blob(blob) = commit.payload {
                 self.context.log.discard_blob(blob);
             }

@@ -1,7 +1,9 @@
 //! The databases of a shard, and how a manifest and log records produce them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use flotilla_budget::{Account, Kind, WriteBudget};
 use flotilla_format::{
     Change, DatabaseMetadata, DatabaseName, FormatError, LogEntry, Manifest, Payload, Record,
     Sequence,
@@ -12,6 +14,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::Store;
 use futures::{StreamExt, stream};
 
+use crate::backlog::Backlog;
 use crate::database::Database;
 use crate::receipts::Receipts;
 
@@ -22,10 +25,10 @@ pub(crate) struct ShardContents {
     pub sequence: Sequence,
     pub databases: BTreeMap<DatabaseName, Database>,
     pub receipts: Receipts,
-    /// The share of the node's backlog from logged records, those of deleted databases included.
-    pub backlog_bytes: u64,
-    /// The backlog from replayed records, which the first snapshot frees.
-    pub inherited_bytes: u64,
+    /// Includes the records of deleted databases.
+    pub backlog: Backlog,
+    /// Is charged for replayed records, and for changes of metadata.
+    account: Arc<Account>,
 }
 
 impl ShardContents {
@@ -34,10 +37,11 @@ impl ShardContents {
     pub async fn load(
         store: &Store,
         packs: &PackSet,
+        budget: &Arc<WriteBudget>,
         manifest: &Manifest,
         mut entries: Vec<LogEntry>,
     ) -> Result<Self, PageError> {
-        let mut contents = Self::load_snapshot(packs, manifest);
+        let mut contents = Self::load_snapshot(packs, budget, manifest);
         let keeps_all = is_mutated(Mutation::ReplayBeforeCheckpoint);
         entries.retain(|entry| entry.sequence > manifest.checkpoint || keeps_all);
         entries.sort_by_key(|entry| entry.sequence);
@@ -58,13 +62,12 @@ impl ShardContents {
                 Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
             };
             store.get_runtime().yield_blocking();
-            contents.apply_record(packs, Record::decode(&bytes)?, bytes.len() as u64)?;
+            contents.apply_record(packs, Record::decode(&bytes)?, bytes.len(), Kind::Inherited)?;
         }
-        contents.inherited_bytes = std::mem::take(&mut contents.backlog_bytes);
         Ok(contents)
     }
 
-    fn load_snapshot(packs: &PackSet, manifest: &Manifest) -> Self {
+    fn load_snapshot(packs: &PackSet, budget: &Arc<WriteBudget>, manifest: &Manifest) -> Self {
         for &(id, size) in &manifest.pack_sizes {
             packs.register_pack(id, size);
         }
@@ -73,7 +76,7 @@ impl ShardContents {
             let (id, transaction_id) = (entry.metadata.id, entry.transaction_id);
             let version =
                 Version::new(id, transaction_id, entry.page_size, entry.page_count, layers);
-            (entry.name.clone(), Database::new(entry.metadata, version))
+            (entry.name.clone(), Database::new(entry.metadata, version, budget.create_account()))
         });
         let mut receipts = Receipts::default();
         manifest.receipts.iter().for_each(|receipt| receipts.insert(receipt.clone()));
@@ -82,8 +85,8 @@ impl ShardContents {
             sequence: manifest.checkpoint,
             databases,
             receipts,
-            backlog_bytes: 0,
-            inherited_bytes: 0,
+            backlog: Backlog::default(),
+            account: budget.create_account(),
         }
     }
 
@@ -92,11 +95,14 @@ impl ShardContents {
         &mut self,
         packs: &PackSet,
         record: Record,
-        record_bytes: u64,
+        record_bytes: usize,
+        kind: Kind,
     ) -> Result<(), FormatError> {
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         self.sequence += 1;
-        self.backlog_bytes += record_bytes;
+        let receipt_bytes = receipt.as_ref().map_or(0, |receipt| receipt.response.len());
+        let charge = self.account.force_charge(kind, (record_bytes + receipt_bytes) as u64);
+        let mut page_bytes = 0;
         if let Some(receipt) = receipt {
             self.receipts.insert(receipt);
         }
@@ -116,7 +122,8 @@ impl ShardContents {
                     written_bytes: 0,
                 };
                 let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
-                self.databases.insert(name, Database::new(metadata, version));
+                let account = self.account.get_budget().create_account();
+                self.databases.insert(name, Database::new(metadata, version, account));
             }
             (Change::Create { .. }, Some(_)) => return Err(report("it already exists")),
             (_, None) => return Err(report("it does not exist")),
@@ -134,13 +141,13 @@ impl ShardContents {
                     return Err(report("the previous transaction is missing"));
                 }
                 let previous_bytes = version.get_changed_bytes();
-                version.apply_diffs(page_count, diffs)?;
-                let page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);
-                self.backlog_bytes += page_bytes;
+                version.apply_diffs(page_count, diffs, &self.account)?;
+                page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);
                 database.metadata.last_commit_at_ms = unix_time_ms;
-                database.metadata.written_bytes += record_bytes;
+                database.metadata.written_bytes += record_bytes as u64;
             }
         }
+        self.backlog.add_record(sequence, charge, page_bytes);
         Ok(())
     }
 }

@@ -1,23 +1,16 @@
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use flotilla_budget::{Admission, Demand, WriteBudget};
 use flotilla_format::IncarnationId;
 use flotilla_log::Log;
 use flotilla_pages::PageStore;
-use flotilla_runtime::Runtime;
+use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
-use tokio::sync::Semaphore;
 
-use crate::backlog::{Backlog, compute_free_bytes};
 use crate::receipts::SenderProgress;
 use crate::retention::RetentionClock;
-
-const MIN_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(80);
-/// Further writes are refused. They would time out, and a takeover would have to run them all first.
-const MAX_THROTTLED_WRITE_COUNT: usize = 1024;
-/// While over half as many wait, each is refused after this time, before its client would time out.
-const FULL_THROTTLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
@@ -38,11 +31,9 @@ pub struct ShardContext {
     pub senders: SenderProgress,
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) config: ShardConfig,
-    /// From this incarnation's own records.
-    pub(crate) backlog: Backlog,
-    /// From the records that claims have replayed.
-    pub(crate) inherited_backlog: Backlog,
-    throttled_write_permits: Semaphore,
+    pub(crate) budget: Arc<WriteBudget>,
+    /// The size of the records that were logged since the scheduler's last tick.
+    pub(crate) new_record_bytes: AtomicU64,
 }
 
 impl ShardContext {
@@ -52,6 +43,8 @@ impl ShardContext {
         store: Store,
         config: ShardConfig,
     ) -> Arc<Self> {
+        let budget = WriteBudget::new(config.max_backlog_bytes);
+        store.get_runtime().spawn(Pool::Foreground, budget.clone().serve_waiters());
         Arc::new(Self {
             runtime: store.get_runtime().clone(),
             incarnation: log.get_incarnation(),
@@ -62,9 +55,8 @@ impl ShardContext {
             store,
             senders: SenderProgress::default(),
             config,
-            backlog: Backlog::default(),
-            inherited_backlog: Backlog::default(),
-            throttled_write_permits: Semaphore::new(MAX_THROTTLED_WRITE_COUNT),
+            budget,
+            new_record_bytes: AtomicU64::new(0),
         })
     }
 
@@ -72,51 +64,20 @@ impl ShardContext {
         self.runtime.get_unix_time().as_millis() as u64
     }
 
+    /// Waits until the node can log a change of a database's metadata.
     pub async fn wait_for_log_capacity(&self) {
-        self.poll_until(|| self.has_write_capacity(0)).await;
+        self.wait_for_admission(Demand::Commit(0)).await;
     }
 
-    /// Waits until `has_capacity`. Returns false if too many writes are waiting.
-    pub(crate) async fn throttle_write(&self, has_capacity: impl Fn() -> bool) -> bool {
-        if has_capacity() {
-            return true;
+    /// Waits while the node holds too much to replay another shard.
+    pub async fn wait_for_claim_capacity(&self) {
+        self.wait_for_admission(Demand::Claim).await;
+    }
+
+    async fn wait_for_admission(&self, demand: Demand) {
+        let account = self.budget.create_account();
+        if let Admission::Queued(receiver) = account.request_admission(demand) {
+            drop(receiver.await);
         }
-        metrics::counter!("flotilla_write_throttles_total").increment(1);
-        let Ok(_permit) = self.throttled_write_permits.try_acquire() else { return false };
-        let start_time = self.runtime.get_monotonic_time();
-        let is_overdue = || {
-            self.throttled_write_permits.available_permits() < MAX_THROTTLED_WRITE_COUNT / 2
-                && self.runtime.get_elapsed_time(start_time) > FULL_THROTTLE_TIMEOUT
-        };
-        let mut is_refused = false;
-        self.poll_until(|| {
-            has_capacity() || {
-                is_refused = is_overdue();
-                is_refused
-            }
-        })
-        .await;
-        !is_refused
-    }
-
-    async fn poll_until(&self, mut is_done: impl FnMut() -> bool) {
-        let mut interval = MIN_CAPACITY_POLL_INTERVAL;
-        while !is_done() {
-            self.runtime.sleep(interval).await;
-            interval = MAX_CAPACITY_POLL_INTERVAL.min(2 * interval);
-        }
-    }
-
-    /// Returns whether a database with `database_backlog_bytes` of its own may take a write.
-    ///
-    /// A database may use no more than what is still free. So the heaviest writers stop first, and
-    /// light ones only when the backlog is full.
-    pub(crate) fn has_write_capacity(&self, database_backlog_bytes: u64) -> bool {
-        let free_bytes = compute_free_bytes(
-            self.config.max_backlog_bytes,
-            self.backlog.get_bytes(),
-            self.inherited_backlog.get_bytes(),
-        );
-        database_backlog_bytes < free_bytes && self.log.get_free_bytes() > 0
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use flotilla_budget::{Account, Charge};
 use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
 use flotilla_pages::{Layers, Version};
 use tokio::sync::oneshot;
@@ -22,7 +23,10 @@ pub(crate) struct UnloggedCommit {
     pub receipt: Option<Receipt>,
     pub unix_time_ms: u64,
     pub record_bytes: u64,
-    pub backlog_bytes: u64,
+    /// For the record and the receipt.
+    pub charge: Charge,
+    /// The growth of the version's changed pages.
+    pub page_bytes: u64,
     pub lsn_sender: oneshot::Sender<Lsn>,
 }
 
@@ -38,12 +42,13 @@ pub(crate) struct Database {
     /// The layers of the stored snapshot, and the last transaction in them.
     pub layers: Layers,
     pub layers_transaction_id: u64,
-    /// The share of the node's backlog from logged records.
-    pub backlog_bytes: u64,
+    /// Is charged for this owner's commits, but not for replayed ones: a busy database must be able to
+    /// commit after a takeover.
+    pub account: Arc<Account>,
 }
 
 impl Database {
-    pub fn new(metadata: DatabaseMetadata, version: Version) -> Self {
+    pub fn new(metadata: DatabaseMetadata, version: Version, account: Arc<Account>) -> Self {
         Self {
             metadata,
             layers_transaction_id: version.transaction_id,
@@ -52,7 +57,7 @@ impl Database {
             logged: VecDeque::new(),
             unlogged: VecDeque::new(),
             metadata_lsn: 0,
-            backlog_bytes: 0,
+            account,
         }
     }
 
@@ -95,10 +100,6 @@ impl Database {
             Some(index) => self.logged.get(index as usize).map(|(lsn, _)| *lsn),
             None => Some(0),
         }
-    }
-
-    pub fn get_unlogged_bytes(&self) -> u64 {
-        self.unlogged.iter().map(|commit| commit.backlog_bytes).sum()
     }
 
     /// Moves the latest version onto `layers` and returns its predecessor. Older versions keep their

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key, format_node_key};
 use flotilla_format::{
     ClusterRecord, DatabaseName, IncarnationId, LogEntry, Manifest, NodeRecord, NodeStatus,
@@ -99,7 +100,8 @@ impl BucketReader {
         let sections = FetchedSections::fetch(&self.store, manifest.inherited.clone()).await;
         entries.extend(sections.decode()?);
         let packs = PackSet::new(shard, self.page_store.clone());
-        let contents = ShardContents::load(&self.store, &packs, manifest, entries).await?;
+        let budget = WriteBudget::new(u64::MAX);
+        let contents = ShardContents::load(&self.store, &packs, &budget, manifest, entries).await?;
         let databases = contents.databases.into_iter();
         Ok(databases.map(|(name, database)| (name, database.get_view())).collect())
     }

@@ -1,6 +1,7 @@
 //! The shards that one incarnation owns: commits, snapshots, claims and garbage collection.
 
 mod backlog;
+mod capacity;
 mod claim;
 mod collection;
 mod commit;
@@ -15,6 +16,7 @@ mod scheduler;
 mod sections;
 mod shard;
 mod snapshot;
+mod snapshot_policy;
 
 pub use claim::{ClaimOutcome, claim_shards};
 pub use collection::collect_sealed_log;

@@ -1,39 +1,52 @@
-//! The set of owned shards, and when each is snapshotted.
-//!
-//! Shards take turns, so that the oldest records leave the backlog first and whole segments can be
-//! deleted. A round takes one snapshot period, or less while the backlog is over half of its limit.
+//! The set of owned shards, and the task that runs the snapshots which `SnapshotPolicy` chooses.
 
-use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use parking_lot::{Mutex, RwLock};
 
-use crate::backlog::compute_free_bytes;
+use crate::snapshot_policy::{BudgetStatus, Reason, ShardStatus, SnapshotPolicy};
 use crate::{Shard, ShardContext};
 
 const TICK: Duration = Duration::from_millis(25);
-const MAX_CONCURRENT_SNAPSHOTS: usize = 24;
-/// On a congested link, more uploads would only make all of them time out.
-const MAX_CONGESTED_SNAPSHOTS: usize = 3;
-/// A shard with more than one part in this many of the backlog limit does not wait for its turn.
-const LARGE_SHARD_FACTOR: u64 = 16;
+/// Enough for 1,000 snapshots a second, of two store round trips each.
+const MAX_RUNNING_COUNT: usize = 48;
+/// Running snapshots hold at most one part in this many of the backlog limit. On a slow link, further
+/// ones would only fix their content earlier.
+const RUNNING_BYTES_DIVISOR: u64 = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct OwnedShards {
     context: Arc<ShardContext>,
     shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
+    schedule: Mutex<Schedule>,
+}
+
+struct Schedule {
+    policy: SnapshotPolicy,
+    /// The rest of the last tick's plan.
+    plan: VecDeque<(ShardId, Reason)>,
     /// The shards in maintenance, and the backlog that each will free.
-    running: Mutex<BTreeMap<ShardId, u64>>,
+    running: BTreeMap<ShardId, u64>,
+    /// When each shard's last maintenance started.
+    start_times: BTreeMap<ShardId, Duration>,
 }
 
 impl OwnedShards {
     pub fn start(context: Arc<ShardContext>) -> Arc<Self> {
-        let shards =
-            Arc::new(Self { context, shards: RwLock::default(), running: Mutex::default() });
-        shards.context.runtime.spawn(Pool::Background, shards.clone().schedule_snapshots());
+        let schedule = Mutex::new(Schedule {
+            policy: SnapshotPolicy::new(context.config),
+            plan: VecDeque::new(),
+            running: BTreeMap::new(),
+            start_times: BTreeMap::new(),
+        });
+        let shards = Arc::new(Self { context, shards: RwLock::default(), schedule });
+        // It takes every shard's lock, which a thread of a low priority could hold for long.
+        shards.context.runtime.spawn(Pool::Foreground, shards.clone().schedule_snapshots());
         shards
     }
 
@@ -61,87 +74,82 @@ impl OwnedShards {
     }
 
     async fn schedule_snapshots(self: Arc<Self>) {
-        let config = self.context.config;
-        let (mut cursor, mut due_count) = (ShardId(0), 0.0);
+        let ShardContext { runtime, budget, log, .. } = &*self.context;
+        let mut tick_time = runtime.get_monotonic_time();
         loop {
-            self.context.runtime.sleep(TICK).await;
-            let shard_count = self.inspect_shards();
-            let turn_count = shard_count as f64 * TICK.div_duration_f64(config.snapshot_period);
-            due_count = f64::min(due_count + turn_count, shard_count as f64);
-            for _ in 0..shard_count {
-                let running = self.running.lock();
-                let backlog_bytes = self.context.backlog.get_bytes();
-                let remaining_bytes = backlog_bytes.saturating_sub(running.values().sum());
-                // An inherited backlog waits for its turn, so that snapshots do not compete with the
-                // first commits after a takeover, unless it limits writes.
-                let inherited_bytes = self.context.inherited_backlog.get_bytes();
-                let free_bytes =
-                    compute_free_bytes(config.max_backlog_bytes, remaining_bytes, inherited_bytes);
-                let is_due = due_count >= 1.0 || free_bytes < config.max_backlog_bytes / 2;
-                if !is_due || running.len() >= self.get_concurrency_limit() {
-                    break;
-                }
-                drop(running);
-                let Some(shard) = self.find_next_shard(cursor) else { break };
-                (cursor, due_count) = (shard.id, f64::max(due_count - 1.0, 0.0));
-                self.start_maintenance(shard);
+            runtime.sleep(TICK).await;
+            let now = runtime.get_monotonic_time();
+            budget.set_paused(log.get_free_bytes() == 0);
+            budget.export_gauges();
+            let mut shards = self.inspect_shards();
+            let budget_status = BudgetStatus {
+                share_bytes: budget.get_share_bytes(),
+                shortage_bytes: budget.get_shortage_bytes(),
+            };
+            let record_bytes = self.context.new_record_bytes.swap(0, Ordering::Relaxed);
+            let mut schedule = self.schedule.lock();
+            for shard in &mut shards {
+                shard.is_running = schedule.running.contains_key(&shard.id);
+                shard.age =
+                    now.saturating_sub(*schedule.start_times.entry(shard.id).or_insert(now));
             }
+            let elapsed_time = now.saturating_sub(std::mem::replace(&mut tick_time, now));
+            schedule.policy.advance_rotation(shards.len(), elapsed_time, record_bytes);
+            schedule.plan = schedule.policy.plan_snapshots(&shards, budget_status).into();
+            self.start_planned_snapshots(&mut schedule);
+            metrics::gauge!("flotilla_owned_shards").set(shards.len() as f64);
+            metrics::gauge!("flotilla_snapshots_running").set(schedule.running.len() as f64);
+            metrics::gauge!("flotilla_snapshots_planned").set(schedule.plan.len() as f64);
+            metrics::gauge!("flotilla_snapshots_due").set(schedule.policy.get_due_count());
         }
     }
 
-    /// Tells the log which records are in snapshots, starts the snapshots of large shards, and
-    /// returns the number of shards.
-    fn inspect_shards(self: &Arc<Self>) -> usize {
+    /// Also tells the log which records are in snapshots.
+    fn inspect_shards(&self) -> Vec<ShardStatus> {
         // Read first: a record that is appended during the scan has a higher LSN.
         let mut checkpointed_lsn = self.context.log.get_last_lsn();
-        let shards = self.get_all();
-        let large_shard_bytes = self.context.config.max_backlog_bytes / LARGE_SHARD_FACTOR;
-        for shard in &shards {
+        let inspect_shard = |shard: &Arc<Shard>| {
             let state = shard.state.lock();
             if let Some(lsn) = state.positions.first_unsnapshotted_lsn {
                 checkpointed_lsn = checkpointed_lsn.min(lsn - 1);
             }
-            let is_large = state.contents.backlog_bytes > large_shard_bytes;
-            drop(state);
-            if is_large && self.running.lock().len() <= self.get_concurrency_limit() {
-                self.start_maintenance(shard.clone());
-            }
-        }
+            let backlog_bytes = state.contents.backlog.get_bytes();
+            ShardStatus { id: shard.id, backlog_bytes, age: Duration::ZERO, is_running: false }
+        };
+        let shards = self.shards.read().values().map(inspect_shard).collect();
         self.context.log.set_checkpointed_lsn(checkpointed_lsn);
-        let backlog_bytes =
-            self.context.backlog.get_bytes() + self.context.inherited_backlog.get_bytes();
-        metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
-        metrics::gauge!("flotilla_owned_shards").set(shards.len() as f64);
-        shards.len()
+        shards
     }
 
-    fn get_concurrency_limit(&self) -> usize {
-        match self.context.checkpoint_store.has_overdue_operation() {
-            true => MAX_CONGESTED_SNAPSHOTS,
-            false => MAX_CONCURRENT_SNAPSHOTS,
-        }
-    }
-
-    fn find_next_shard(&self, cursor: ShardId) -> Option<Arc<Shard>> {
-        let shards = self.shards.read();
-        shards.range((Excluded(cursor), Unbounded)).chain(&*shards).next().map(|s| s.1.clone())
-    }
-
-    fn start_maintenance(self: &Arc<Self>, shard: Arc<Shard>) {
-        let backlog_bytes = shard.state.lock().contents.backlog_bytes;
-        let mut running = self.running.lock();
-        if running.contains_key(&shard.id) {
-            return;
-        }
-        running.insert(shard.id, backlog_bytes);
-        let shards = self.clone();
-        self.context.runtime.spawn(Pool::Background, async move {
-            if let Err(error) = shard.run_maintenance().await {
-                tracing::error!(shard = %shard.id, %error, "cannot write a snapshot");
-                metrics::counter!("flotilla_snapshot_errors_total").increment(1);
-                shards.context.runtime.sleep(Duration::from_secs(1)).await;
+    fn start_planned_snapshots(self: &Arc<Self>, schedule: &mut Schedule) {
+        let max_running_bytes = self.context.config.max_backlog_bytes / RUNNING_BYTES_DIVISOR;
+        // One large snapshot does not stop all others.
+        let count_bytes = |bytes: &u64| (*bytes).min(max_running_bytes / 4);
+        while schedule.running.len() < MAX_RUNNING_COUNT
+            && schedule.running.values().map(count_bytes).sum::<u64>() <= max_running_bytes
+            && let Some((id, reason)) = schedule.plan.pop_front()
+        {
+            if reason == Reason::Rotation {
+                schedule.policy.record_rotation(id);
             }
-            shards.running.lock().remove(&shard.id);
-        });
+            if let Some(shard) = self.get(id).filter(|_| !schedule.running.contains_key(&id)) {
+                schedule.running.insert(id, shard.state.lock().contents.backlog.get_bytes());
+                schedule.start_times.insert(id, self.context.runtime.get_monotonic_time());
+                self.context.runtime.spawn(Pool::Foreground, self.clone().maintain_shard(shard));
+            }
+        }
+    }
+
+    async fn maintain_shard(self: Arc<Self>, shard: Arc<Shard>) {
+        let (runtime, id) = (&self.context.runtime, shard.id);
+        let maintenance = async move { shard.run_maintenance().await };
+        if let Err(error) = runtime.run_on(Pool::Background, maintenance).await {
+            tracing::error!(shard = %id, %error, "cannot write a snapshot");
+            metrics::counter!("flotilla_snapshot_errors_total").increment(1);
+            runtime.sleep(RETRY_DELAY).await;
+        }
+        let mut schedule = self.schedule.lock();
+        schedule.running.remove(&id);
+        self.start_planned_snapshots(&mut schedule);
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use flotilla_budget::Kind;
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
     Receipt, ReceiptKey, Record, Sequence, ShardId,
@@ -28,6 +29,12 @@ pub enum ShardError {
     AlreadyExists,
     #[error("the request's token is revoked")]
     Unauthorized,
+    /// Nothing was changed.
+    #[error(
+        "the node's write budget has no capacity for a commit of {commit_bytes} bytes; the database \
+         holds {account_bytes} bytes in open read transactions and in commits that are in no checkpoint"
+    )]
+    Overloaded { commit_bytes: u64, account_bytes: u64 },
 }
 
 pub struct NewDatabase {
@@ -90,7 +97,6 @@ impl Shard {
         contents: ShardContents,
         stored: StoredSnapshot,
     ) -> Arc<Self> {
-        context.inherited_backlog.add(contents.inherited_bytes);
         let state = ShardState { is_serving: true, contents, positions: LogPositions::default() };
         Arc::new(Self {
             id,
@@ -163,19 +169,6 @@ impl Shard {
     pub async fn wait_until_durable(&self) {
         let last_lsn = self.state.lock().positions.last_lsn;
         self.context.log.wait_until_durable(last_lsn).await;
-    }
-
-    /// Returns at once if the database is gone, so that the write fails. Returns false if the write
-    /// must be refused.
-    pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
-        let get_backlog_bytes = || {
-            let mut state = self.lock_if_serving()?;
-            let database = state.get_database(name, id)?;
-            Ok::<_, ShardError>(database.backlog_bytes + database.get_unlogged_bytes())
-        };
-        let has_capacity =
-            || get_backlog_bytes().ok().is_none_or(|bytes| self.context.has_write_capacity(bytes));
-        self.context.throttle_write(has_capacity).await
     }
 
     /// The record that holds the result may not be durable yet.
@@ -272,8 +265,7 @@ impl Shard {
         let changes_metadata = !matches!(change, Change::Unchanged);
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
-        self.context.backlog.add(bytes.len() as u64);
-        (state.contents.apply_record(&self.packs, record, bytes.len() as u64))
+        (state.contents.apply_record(&self.packs, record, bytes.len(), Kind::Records))
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;
         let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));

@@ -55,7 +55,6 @@ pub(crate) enum Purpose {
 struct Cut {
     sequence: Sequence,
     last_lsn: Lsn,
-    backlog_bytes: u64,
     databases: Vec<DatabaseCut>,
     receipts: Vec<Receipt>,
 }
@@ -66,7 +65,6 @@ struct DatabaseCut {
     version: Arc<Version>,
     layers: Layers,
     layers_transaction_id: u64,
-    backlog_bytes: u64,
 }
 
 impl Shard {
@@ -157,12 +155,10 @@ impl Shard {
             version: database.get_logged_version().clone(),
             layers: database.layers.clone(),
             layers_transaction_id: database.layers_transaction_id,
-            backlog_bytes: database.backlog_bytes,
         });
         Cut {
             databases: databases.collect(),
             sequence: contents.sequence,
-            backlog_bytes: contents.backlog_bytes,
             receipts: contents.receipts.copy_all(),
             last_lsn: state.positions.last_lsn,
         }
@@ -176,7 +172,6 @@ impl Shard {
             }
             let mut state = self.state.lock();
             if let Ok(database) = state.get_database(&database_cut.name, database_cut.metadata.id) {
-                database.backlog_bytes -= database_cut.backlog_bytes;
                 database.get_durable_version(durable_lsn);
                 let previous_version = database.rebase(database_cut.version.transaction_id, layers);
                 // Freeing its pages takes time, so do that without the lock.
@@ -186,11 +181,9 @@ impl Shard {
         }
         let mut state = self.state.lock();
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
-        state.contents.backlog_bytes -= cut.backlog_bytes;
-        self.context.backlog.subtract(cut.backlog_bytes);
-        self.context
-            .inherited_backlog
-            .subtract(std::mem::take(&mut state.contents.inherited_bytes));
+        let records = state.contents.backlog.remove_records(cut.sequence);
+        drop(state);
+        drop(records);
     }
 
     /// This owner knows every pack of its own or an earlier epoch that any later owner can need.

@@ -1,0 +1,209 @@
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::limits::Limits;
+use crate::{Account, Charge, Kind};
+
+/// Further writes are refused. They would time out, and a takeover would have to run them all first.
+pub(crate) const MAX_WAITER_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// A write that has not run, so that its size is unknown. It is charged nothing.
+    Write,
+    /// A commit that retains at most this many bytes.
+    Commit(u64),
+    /// The replay of a claimed shard. It is charged nothing: its records are forced.
+    Claim,
+}
+
+pub enum Admission {
+    Granted(Charge),
+    /// The channel closes if the demand is displaced from a full queue, or is cancelled.
+    Queued(oneshot::Receiver<Charge>),
+}
+
+struct Waiter {
+    /// Weak, because an account refers to the budget.
+    account: Weak<Account>,
+    demand: Demand,
+    sender: oneshot::Sender<Charge>,
+}
+
+pub struct WriteBudget {
+    limits: Limits,
+    pub(crate) used_bytes: AtomicU64,
+    pub(crate) bytes_by_kind: [AtomicU64; Kind::ALL.len()],
+    is_paused: AtomicBool,
+    /// In order of arrival.
+    waiters: Mutex<Vec<Waiter>>,
+    waiter_count: AtomicUsize,
+    release_signal: Notify,
+}
+
+impl WriteBudget {
+    pub fn new(max_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            limits: Limits { max_bytes },
+            used_bytes: AtomicU64::new(0),
+            bytes_by_kind: Default::default(),
+            is_paused: AtomicBool::new(false),
+            waiters: Mutex::default(),
+            waiter_count: AtomicUsize::new(0),
+            release_signal: Notify::new(),
+        })
+    }
+
+    pub fn create_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account { budget: self.clone(), used_bytes: AtomicU64::new(0) })
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(SeqCst)
+    }
+
+    /// Returns the usage at which an account's writes start to wait.
+    pub fn get_share_bytes(&self) -> u64 {
+        let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
+        self.get_limit_bytes().saturating_sub(self.get_used_bytes() + kept_bytes)
+    }
+
+    /// Returns the bytes that must be released before the first waiter is admitted.
+    pub fn get_shortage_bytes(&self) -> u64 {
+        let waiters = self.waiters.lock();
+        let required_bytes = (waiters.iter().filter(|waiter| !waiter.sender.is_closed()))
+            .find_map(|waiter| self.compute_waiter_requirement(waiter));
+        (self.get_used_bytes() + required_bytes.unwrap_or(0)).saturating_sub(self.get_limit_bytes())
+    }
+
+    /// While paused, no write or commit is admitted.
+    pub fn set_paused(&self, is_paused: bool) {
+        if self.is_paused.load(SeqCst) != is_paused {
+            self.is_paused.store(is_paused, SeqCst);
+            self.release_signal.notify_one();
+        }
+    }
+
+    /// Admits the waiters whenever bytes are released. One task must poll it. It never returns.
+    pub async fn serve_waiters(self: Arc<Self>) {
+        loop {
+            self.release_signal.notified().await;
+            self.admit_waiters();
+        }
+    }
+
+    pub fn export_gauges(&self) {
+        for (kind, label) in Kind::ALL {
+            let bytes = self.bytes_by_kind[kind as usize].load(SeqCst);
+            metrics::gauge!("flotilla_write_budget_bytes", "kind" => label).set(bytes as f64);
+        }
+        metrics::gauge!("flotilla_backlog_bytes").set(self.get_used_bytes() as f64);
+        metrics::gauge!("flotilla_write_budget_limit_bytes").set(self.get_limit_bytes() as f64);
+        metrics::gauge!("flotilla_write_budget_waiters").set(self.waiter_count.load(SeqCst) as f64);
+    }
+
+    pub(crate) fn release_bytes(&self, kind: Kind, bytes: u64) {
+        self.bytes_by_kind[kind as usize].fetch_sub(bytes, SeqCst);
+        self.used_bytes.fetch_sub(bytes, SeqCst);
+        if self.waiter_count.load(SeqCst) > 0 {
+            self.release_signal.notify_one();
+        }
+    }
+
+    pub(crate) fn admit_waiters(&self) {
+        self.edit_waiters(|waiters| {
+            for waiter in std::mem::take(waiters) {
+                let account = waiter.account.upgrade().filter(|_| !waiter.sender.is_closed());
+                match account.map(|account| account.try_admit(waiter.demand)) {
+                    Some(Some(charge)) => drop(waiter.sender.send(charge)),
+                    Some(None) => waiters.push(waiter),
+                    None => {}
+                }
+            }
+        });
+    }
+
+    fn edit_waiters(&self, edit: impl FnOnce(&mut Vec<Waiter>)) {
+        let mut waiters = self.waiters.lock();
+        edit(&mut waiters);
+        self.waiter_count.store(waiters.len(), SeqCst);
+    }
+
+    fn get_limit_bytes(&self) -> u64 {
+        self.limits.compute_limit_bytes(self.bytes_by_kind[Kind::Inherited as usize].load(SeqCst))
+    }
+
+    /// Returns the bytes that must be free for `demand`, or `None` if it is a claim.
+    fn compute_requirement(&self, account: &Account, demand: Demand) -> Option<u64> {
+        let compute = |bytes| self.limits.compute_required_bytes(account.get_used_bytes(), bytes);
+        match demand {
+            Demand::Write => Some(compute(0) + self.limits.get_margin_bytes()),
+            Demand::Commit(bytes) => Some(compute(bytes)),
+            Demand::Claim => None,
+        }
+    }
+
+    fn compute_waiter_requirement(&self, waiter: &Waiter) -> Option<u64> {
+        self.compute_requirement(&*waiter.account.upgrade()?, waiter.demand)
+    }
+
+    /// Removes the newest of the writes that need the most. Commits and claims hold a lock or a shard,
+    /// which bounds their number.
+    fn displace_waiter(&self, waiters: &mut Vec<Waiter>) {
+        let writes =
+            waiters.iter().enumerate().filter(|(_, waiter)| waiter.demand == Demand::Write);
+        let heaviest = writes.max_by_key(|(_, waiter)| self.compute_waiter_requirement(waiter));
+        if let Some((index, _)) = heaviest {
+            waiters.remove(index);
+        }
+    }
+}
+
+impl Account {
+    /// Checks the limit and charges `demand` in one step.
+    pub fn try_admit(self: &Arc<Self>, demand: Demand) -> Option<Charge> {
+        let budget = &self.budget;
+        let max_used_bytes = match budget.compute_requirement(self, demand) {
+            Some(_) if budget.is_paused.load(SeqCst) => return None,
+            Some(required_bytes) => budget.get_limit_bytes().checked_sub(required_bytes)?,
+            None => budget.limits.get_ceiling_bytes(),
+        };
+        let Demand::Commit(bytes) = demand else {
+            let is_admitted = budget.get_used_bytes() <= max_used_bytes;
+            return is_admitted.then(|| Charge::create_empty(self));
+        };
+        let add_bytes = |used_bytes| (used_bytes <= max_used_bytes).then_some(used_bytes + bytes);
+        budget.used_bytes.try_update(SeqCst, SeqCst, add_bytes).ok()?;
+        Some(self.create_charge(Kind::Reserved, bytes))
+    }
+
+    /// Admits `demand`, or else queues it. A demand does not wait behind those of larger accounts.
+    pub fn request_admission(self: &Arc<Self>, demand: Demand) -> Admission {
+        if let Some(charge) = self.try_admit(demand) {
+            return Admission::Granted(charge);
+        }
+        metrics::counter!("flotilla_write_throttles_total").increment(1);
+        let (sender, receiver) = oneshot::channel();
+        self.budget.edit_waiters(|waiters| {
+            waiters.push(Waiter { account: Arc::downgrade(self), demand, sender });
+            if waiters.len() > MAX_WAITER_COUNT {
+                waiters.retain(|waiter| !waiter.sender.is_closed());
+            }
+            if waiters.len() > MAX_WAITER_COUNT {
+                self.budget.displace_waiter(waiters);
+            }
+        });
+        // Bytes may have been released since `try_admit`, when `waiter_count` was still 0.
+        self.budget.release_signal.notify_one();
+        Admission::Queued(receiver)
+    }
+
+    pub fn cancel_waiters(self: &Arc<Self>) {
+        let is_other = |waiter: &Waiter| waiter.account.as_ptr() != Arc::as_ptr(self);
+        self.budget.edit_waiters(|waiters| waiters.retain(is_other));
+    }
+}

@@ -1,0 +1,41 @@
+//! The rule that admits a write. `journal/write-budget.md` has the alternatives.
+
+/// The shares of `max_bytes` that the rule uses.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub max_bytes: u64,
+}
+
+impl Limits {
+    /// Returns the limit on all charges, inherited ones included.
+    pub fn get_ceiling_bytes(self) -> u64 {
+        self.max_bytes.saturating_add(self.max_bytes / 3 * 2)
+    }
+
+    /// Inherited bytes raise the limit by more than their own size, so that the databases of a takeover
+    /// can commit on a successor that was at its limit.
+    pub fn compute_limit_bytes(self, inherited_bytes: u64) -> u64 {
+        self.max_bytes.saturating_add(inherited_bytes * 3 / 2).min(self.get_ceiling_bytes())
+    }
+
+    /// Returns the part of the limit that only small accounts may use.
+    pub fn get_reserve_bytes(self) -> u64 {
+        self.max_bytes / 8
+    }
+
+    /// Returns the bytes that a write leaves free before it runs, for the writes that are running.
+    pub fn get_margin_bytes(self) -> u64 {
+        self.max_bytes / 32
+    }
+
+    /// Returns the bytes that must be free for an account with `account_bytes` to take `commit_bytes`.
+    ///
+    /// After the commit, the reserve and the account's own usage are still free. So the commit never
+    /// blocks an account that uses less. A commit that is too large for this rule needs 7/8 of the limit.
+    pub fn compute_required_bytes(self, account_bytes: u64, commit_bytes: u64) -> u64 {
+        if account_bytes + commit_bytes <= self.max_bytes / 1024 {
+            return commit_bytes;
+        }
+        self.get_reserve_bytes() + account_bytes + (2 * commit_bytes).min(self.max_bytes / 4 * 3)
+    }
+}

@@ -1,0 +1,137 @@
+use std::sync::Arc;
+
+use tokio::sync::oneshot::Receiver;
+use tokio::sync::oneshot::error::TryRecvError;
+
+use crate::budget::MAX_WAITER_COUNT;
+use crate::{Account, Admission, Charge, Demand, Kind, WriteBudget};
+
+const MIB: u64 = 1 << 20;
+const MAX_BYTES: u64 = 768 * MIB;
+
+fn fill_account(account: &Arc<Account>, commit_bytes: u64) -> Vec<Charge> {
+    std::iter::from_fn(|| account.try_admit(Demand::Commit(commit_bytes))).collect()
+}
+
+fn queue_demand(account: &Arc<Account>, demand: Demand) -> Receiver<Charge> {
+    match account.request_admission(demand) {
+        Admission::Granted(_) => panic!("{demand:?} was granted at once"),
+        Admission::Queued(receiver) => receiver,
+    }
+}
+
+#[test]
+fn a_heavy_account_leaves_capacity_for_all_that_use_less() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [heavy, medium] = [(); 2].map(|()| budget.create_account());
+    let _medium_charge = medium.force_charge(Kind::Pages, 50 * MIB);
+    let charges = fill_account(&heavy, 60 * MIB);
+    assert_eq!(charges.len(), 5);
+    assert!(medium.try_admit(Demand::Write).is_some());
+    assert!(medium.try_admit(Demand::Commit(MIB)).is_some());
+}
+
+#[test]
+fn many_heavy_accounts_leave_the_reserve_to_small_ones() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let charges: Vec<_> = (0..1000).map(|_| fill_account(&budget.create_account(), MIB)).collect();
+    assert!(budget.get_used_bytes() <= MAX_BYTES / 8 * 7);
+    let small = budget.create_account();
+    assert!(small.try_admit(Demand::Write).is_some());
+    assert!(small.try_admit(Demand::Commit(64 << 10)).is_some());
+    drop(charges);
+    assert_eq!(budget.get_used_bytes(), 0);
+}
+
+#[test]
+fn concurrent_commits_never_pass_the_limit() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let fill_budget = || -> Vec<_> {
+        std::iter::from_fn(|| budget.create_account().try_admit(Demand::Commit(64 << 10))).collect()
+    };
+    let charges =
+        std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(fill_budget)).map(|t| t.join()));
+    assert_eq!(budget.get_used_bytes(), MAX_BYTES);
+    drop(charges);
+    assert_eq!(budget.get_used_bytes(), 0);
+}
+
+#[test]
+fn a_commit_above_the_limit_is_admitted_only_into_a_nearly_empty_budget() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let other_charge = budget.create_account().force_charge(Kind::Pages, 100 * MIB);
+    let account = budget.create_account();
+    let mut receiver = queue_demand(&account, Demand::Commit(2 * MAX_BYTES));
+    assert_eq!(budget.get_shortage_bytes(), 4 * MIB);
+    drop(other_charge);
+    budget.admit_waiters();
+    assert_eq!(receiver.try_recv().map(|charge| charge.get_bytes()), Ok(2 * MAX_BYTES));
+}
+
+#[test]
+fn waiters_are_admitted_in_order_but_not_behind_a_larger_account() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [heavy, first, second] = [(); 3].map(|()| budget.create_account());
+    let mut heavy_charge = heavy.force_charge(Kind::Pages, MAX_BYTES);
+    let mut receivers =
+        [&heavy, &first, &second].map(|account| queue_demand(account, Demand::Commit(4096)));
+    heavy_charge.shrink_to(MAX_BYTES - 4096);
+    budget.admit_waiters();
+    let results = receivers.each_mut().map(|receiver| receiver.try_recv());
+    assert_eq!(results.each_ref().map(Result::is_ok), [false, true, false]);
+}
+
+#[test]
+fn a_full_queue_displaces_the_writes_of_the_largest_account() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [heavy, light] = [(); 2].map(|()| budget.create_account());
+    let _charge = heavy.force_charge(Kind::Pages, MAX_BYTES);
+    let mut receivers: Vec<_> =
+        (0..MAX_WAITER_COUNT).map(|_| queue_demand(&heavy, Demand::Write)).collect();
+    let mut light_receiver = queue_demand(&light, Demand::Write);
+    assert_eq!(light_receiver.try_recv().err(), Some(TryRecvError::Empty));
+    assert_eq!(receivers[0].try_recv().err(), Some(TryRecvError::Empty));
+    assert_eq!(receivers[MAX_WAITER_COUNT - 1].try_recv().err(), Some(TryRecvError::Closed));
+    heavy.cancel_waiters();
+    assert_eq!(receivers[0].try_recv().err(), Some(TryRecvError::Closed));
+    assert_eq!(light_receiver.try_recv().err(), Some(TryRecvError::Empty));
+}
+
+#[test]
+fn a_node_at_its_limit_has_capacity_after_a_takeover_up_to_the_ceiling() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
+    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
+    assert!(claimed.try_admit(Demand::Write).is_none());
+    assert!(inherited.try_admit(Demand::Claim).is_some());
+    let _first_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
+    assert!(claimed.try_admit(Demand::Write).is_some());
+    let _second_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
+    assert!(claimed.try_admit(Demand::Write).is_none());
+    assert!(inherited.try_admit(Demand::Claim).is_none());
+}
+
+#[test]
+fn a_pause_stops_writes_but_not_claims() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let account = budget.create_account();
+    budget.set_paused(true);
+    let mut receiver = queue_demand(&account, Demand::Commit(1));
+    assert!(account.try_admit(Demand::Claim).is_some());
+    budget.set_paused(false);
+    budget.admit_waiters();
+    assert!(receiver.try_recv().is_ok());
+}
+
+#[test]
+fn a_split_moves_bytes_and_forces_the_missing_ones() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let account = budget.create_account();
+    let mut reserved = account.try_admit(Demand::Commit(100)).expect("the budget is empty");
+    let pages = reserved.split_off(Kind::Pages, 60);
+    assert_eq!((reserved.get_bytes(), account.get_used_bytes()), (40, 100));
+    let record = reserved.split_off(Kind::Records, 70);
+    assert_eq!((reserved.get_bytes(), budget.get_used_bytes()), (0, 130));
+    drop((pages, record));
+    assert_eq!((account.get_used_bytes(), budget.get_used_bytes()), (0, 0));
+}

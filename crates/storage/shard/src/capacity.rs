@@ -1,0 +1,61 @@
+//! Where a write waits for the write budget.
+
+use std::time::Duration;
+
+use flotilla_budget::{Admission, Charge, Demand};
+use flotilla_format::{DatabaseId, DatabaseName};
+
+use crate::{Shard, ShardError};
+
+/// A commit waits with its thread, its write lock and its SQL memory for at most this time.
+const COMMIT_ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Shard {
+    /// Returns whether `wait_for_write_capacity` would return at once.
+    pub fn has_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
+        let Ok(mut state) = self.lock_if_serving() else { return true };
+        let database = state.get_database(name, id).ok();
+        database.is_none_or(|database| database.account.try_admit(Demand::Write).is_some())
+    }
+
+    /// Waits until a small commit would be admitted, so that writes wait as tasks instead of in `commit`.
+    /// Returns false if too many writes wait, and true if the database is gone, so that the write fails.
+    pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
+        let Ok(Admission::Queued(receiver)) = self.request_admission(name, id, Demand::Write)
+        else {
+            return true;
+        };
+        receiver.await.is_ok() || self.has_write_capacity(name, id)
+    }
+
+    /// Charges the database for `commit_bytes`. It blocks while they do not fit.
+    pub(crate) fn admit_commit(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        commit_bytes: u64,
+    ) -> Result<Charge, ShardError> {
+        let receiver = match self.request_admission(name, id, Demand::Commit(commit_bytes))? {
+            Admission::Granted(charge) => return Ok(charge),
+            Admission::Queued(receiver) => receiver,
+        };
+        let runtime = &self.context.runtime;
+        let result = runtime.block_on(runtime.run_with_timeout(COMMIT_ADMISSION_TIMEOUT, receiver));
+        if let Some(Ok(charge)) = result.ok_or(ShardError::Stopped)? {
+            return Ok(charge);
+        }
+        let account_bytes =
+            self.lock_if_serving()?.get_database(name, id)?.account.get_used_bytes();
+        Err(ShardError::Overloaded { commit_bytes, account_bytes })
+    }
+
+    /// The demand is queued under the shard's lock, so that a release or a deletion cancels it.
+    fn request_admission(
+        &self,
+        name: &DatabaseName,
+        id: DatabaseId,
+        demand: Demand,
+    ) -> Result<Admission, ShardError> {
+        Ok(self.lock_if_serving()?.get_database(name, id)?.account.request_admission(demand))
+    }
+}
