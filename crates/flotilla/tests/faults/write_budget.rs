@@ -127,7 +127,7 @@ async fn run_on_stream(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn versions_that_readers_hold_stop_only_their_database() -> Result<()> {
+async fn versions_that_readers_hold_delay_only_their_database() -> Result<()> {
     const QUERY: &str = "SELECT sum(rank) FROM items";
     let (mut fixture, client) = start_fixture().await?;
     // Each reader holds a version that the next write replaces. Snapshots run throughout.
@@ -153,21 +153,29 @@ async fn versions_that_readers_hold_stop_only_their_database() -> Result<()> {
         result = wait_for_pinned_pages => result?,
     }
     insert_items(&client, "light", 1).await?;
-    let take_readers = || std::mem::take(&mut *readers.lock().expect("no holder panics"));
-    let held_readers = take_readers();
-    ensure!(held_readers.len() as i64 <= MAX_RETAINED_WRITE_COUNT, "{held_readers:?}");
-    for (baton, expected) in held_readers {
-        let (baton, actual) = run_on_stream(&client, baton, &[QUERY]).await?;
-        assert_eq!(actual, expected);
-        run_on_stream(&client, baton, &["ROLLBACK"]).await?;
-    }
+    let reader_count = readers.lock().expect("no holder panics").len() as i64;
+    ensure!(reader_count <= MAX_RETAINED_WRITE_COUNT, "{reader_count} readers hold a version");
+    // The waiting write commits once the oldest readers are aborted.
     let wait_for_write = wait_until("the waiting write commits", || async {
-        ensure!(!take_readers().is_empty(), "it has not");
+        ensure!(
+            readers.lock().expect("no holder panics").len() as i64 > reader_count,
+            "it has not"
+        );
         Ok(())
     });
     tokio::select! {
         result = rewrite => result?,
         result = wait_for_write => result?,
     }
+    let mut aborted_count = 0;
+    for (baton, expected) in readers.into_inner()? {
+        // The reader has cached the index, but not the table.
+        match run_on_stream(&client, baton, &[&format!("{QUERY} NOT INDEXED")]).await {
+            Ok((_, actual)) => assert_eq!(actual, expected),
+            Err(error) if error.to_string().contains("OVERLOADED") => aborted_count += 1,
+            Err(error) => return Err(error),
+        }
+    }
+    assert!(aborted_count > 0, "no reader was aborted");
     fixture.verify().await.map(drop)
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
-use flotilla_pages::{Layer, PageError, Version};
+use flotilla_pages::{Layer, PageError};
 use flotilla_runtime::Pool;
-use flotilla_shard::{NewDatabase, ShardError};
+use flotilla_shard::{NewDatabase, ShardError, VersionChoice, VersionPin};
 use parking_lot::Mutex;
 
 use super::Execution;
@@ -23,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Holding a version or a layer keeps its packs from being deleted.
 enum Content {
-    Export(Arc<Version>),
+    Export(Arc<VersionPin>),
     Import { page_size: u32, layers: BTreeMap<u32, Arc<Layer>> },
 }
 
@@ -70,12 +70,12 @@ fn report_lost_transfer() -> Failure {
 impl Execution {
     pub(super) async fn begin_export(&self) -> Result<Reply, Failure> {
         let id = self.open_database().await?.metadata.id;
-        let version =
-            self.check(self.shard.get_durable_version(&self.request.database, id)).await?;
+        let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Durable);
+        let pin = self.check(pin).await?;
         self.confirm_ownership().await?;
-        let Version { page_size, page_count, .. } = *version;
+        let VersionPin { page_size, page_count, .. } = *pin;
         Ok(Reply::Export {
-            transfer: self.add_transfer(Content::Export(version))?,
+            transfer: self.add_transfer(Content::Export(pin))?,
             page_size,
             page_count,
         })
@@ -90,7 +90,7 @@ impl Execution {
             self.open_database().await?;
         }
         let version = self.access_transfer(id, |content| match content {
-            Content::Export(version) => Some(version.clone()),
+            Content::Export(pin) => pin.get_version(),
             Content::Import { .. } => None,
         })?;
         if region >= version.get_region_count() {

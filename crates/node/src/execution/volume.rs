@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
-use flotilla_pages::{PageError, Version};
-use flotilla_shard::{DatabaseView, Shard, ShardContext, ShardError};
+use flotilla_pages::PageError;
+use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
 use super::Executor;
 use crate::{Credential, Request};
@@ -31,7 +31,7 @@ struct ShardSnapshot {
     engine: Weak<Engine>,
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
-    version: Option<Arc<Version>>,
+    pin: Option<Arc<VersionPin>>,
 }
 
 impl ShardVolume {
@@ -52,10 +52,11 @@ impl ShardVolume {
         }
     }
 
-    fn create_snapshot(&self, version: Result<Arc<Version>, ShardError>) -> Arc<dyn Snapshot> {
+    fn create_snapshot(&self, choice: VersionChoice) -> Arc<dyn Snapshot> {
         let (context, engine, shard) =
             (self.context.clone(), self.engine.clone(), self.shard.clone());
-        Arc::new(ShardSnapshot { context, engine, shard, version: version.ok() })
+        let pin = shard.pin_version(&self.name, self.database_id, choice).ok();
+        Arc::new(ShardSnapshot { context, engine, shard, pin })
     }
 }
 
@@ -79,11 +80,11 @@ impl Volume for ShardVolume {
     }
 
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {
-        self.create_snapshot(self.shard.get_latest_version(&self.name, self.database_id))
+        self.create_snapshot(VersionChoice::Latest)
     }
 
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot> {
-        self.create_snapshot(self.shard.get_durable_version(&self.name, self.database_id))
+        self.create_snapshot(VersionChoice::Durable)
     }
 
     fn prepare_read(&self) {
@@ -97,15 +98,25 @@ impl Volume for ShardVolume {
 
 impl Snapshot for ShardSnapshot {
     fn get_transaction_id(&self) -> u64 {
-        self.version.as_ref().map_or(u64::MAX, |version| version.transaction_id)
+        self.pin.as_ref().map_or(u64::MAX, |pin| pin.transaction_id)
     }
 
     fn get_page_count(&self) -> u32 {
-        self.version.as_ref().map_or(1, |version| version.page_count)
+        self.pin.as_ref().map_or(1, |pin| pin.page_count)
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        let version = self.version.as_ref().ok_or(VolumeError::Closed)?;
+        let pin = self.pin.as_ref().ok_or(VolumeError::Closed)?;
+        let version = &pin.get_version().ok_or_else(|| {
+            if !self.shard.is_serving() {
+                return VolumeError::Closed;
+            }
+            VolumeError::Overloaded(format!(
+                "the transaction was aborted, because writes needed the memory of the version that it \
+                 reads (commit {})",
+                pin.transaction_id
+            ))
+        })?;
         let page_store = &self.context.page_store;
         if let Some(page) = page_store.read_cached_page(version, page_number) {
             return Ok(page);

@@ -12,7 +12,7 @@ pub enum VolumeError {
     Closed,
     #[error("{0}")]
     Failed(String),
-    /// A commit was refused for lack of capacity, and has had no effect.
+    /// The node lacks the memory for a commit, or for an old snapshot. The request has had no effect.
     #[error("{0}")]
     Overloaded(String),
 }

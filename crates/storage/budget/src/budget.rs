@@ -72,12 +72,17 @@ impl WriteBudget {
         self.get_limit_bytes().saturating_sub(self.get_used_bytes() + kept_bytes)
     }
 
-    /// Returns the bytes that must be released before the first waiter is admitted.
+    /// Returns the least bytes that must be released before the first waiter is admitted. Those of its
+    /// own account count twice, since they also lower its requirement.
     pub fn get_shortage_bytes(&self) -> u64 {
-        let waiters = self.waiters.lock();
-        let required_bytes = (waiters.iter().filter(|waiter| !waiter.sender.is_closed()))
-            .find_map(|waiter| self.compute_waiter_requirement(waiter));
-        (self.get_used_bytes() + required_bytes.unwrap_or(0)).saturating_sub(self.get_limit_bytes())
+        let compute_shortage = |waiter: &Waiter| {
+            let account = waiter.account.upgrade().filter(|_| !waiter.sender.is_closed())?;
+            let required_bytes = self.compute_requirement(&account, waiter.demand)?;
+            let missing_bytes =
+                (self.get_used_bytes() + required_bytes).saturating_sub(self.get_limit_bytes());
+            Some(missing_bytes - account.get_used_bytes().min(missing_bytes / 2))
+        };
+        self.waiters.lock().iter().find_map(compute_shortage).unwrap_or(0)
     }
 
     /// While paused, no write or commit is admitted.
@@ -147,16 +152,14 @@ impl WriteBudget {
         }
     }
 
-    fn compute_waiter_requirement(&self, waiter: &Waiter) -> Option<u64> {
-        self.compute_requirement(&*waiter.account.upgrade()?, waiter.demand)
-    }
-
-    /// Removes the newest of the writes that need the most. Commits and claims hold a lock or a shard,
+    /// Removes the newest of the writes of the largest account. Commits and claims hold a lock or a shard,
     /// which bounds their number.
     fn displace_waiter(&self, waiters: &mut Vec<Waiter>) {
         let writes =
             waiters.iter().enumerate().filter(|(_, waiter)| waiter.demand == Demand::Write);
-        let heaviest = writes.max_by_key(|(_, waiter)| self.compute_waiter_requirement(waiter));
+        let heaviest = writes.max_by_key(|(_, waiter)| {
+            waiter.account.upgrade().map(|account| account.get_used_bytes())
+        });
         if let Some((index, _)) = heaviest {
             waiters.remove(index);
         }

@@ -21,4 +21,4 @@ pub use layer::{Layer, Layers, Pack, PackSet};
 pub use merge::LayerUpdate;
 pub use pack_writer::PackWriter;
 pub use prefetch::LoadGuard;
-pub use version::{PAGE_OVERHEAD_BYTES, Page, Version};
+pub use version::{PAGE_OVERHEAD_BYTES, Page, Version, VersionSummary};

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use crate::blocks::DiskWrite::{self, Awaited, Deferred};
 use crate::blocks::{BLOCK_BYTES, get_block_count};
 use crate::layer::get_region_layers;
-use crate::{Layer, PageStore, Version};
+use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 
 /// A region whose layers are within this size is fetched whole, in one round trip.
 const WHOLE_FETCH_BYTES: u32 = 4 << 20;
@@ -38,8 +38,8 @@ pub struct LoadGuard {
 }
 
 /// Returns the blocks that a first query is likely to read.
-fn list_initial_blocks(version: &Version) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
-    let layers = get_region_layers(&version.layers, 0);
+fn list_initial_blocks(layers: &Layers) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
+    let layers = get_region_layers(layers, 0);
     let size: u32 = layers.iter().map(|layer| layer.reference.length).sum();
     list_blocks(layers).filter(move |(_, block)| size <= WHOLE_FETCH_BYTES || *block == 0)
 }
@@ -56,15 +56,18 @@ impl PageStore {
     ///
     /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
     /// after a takeover would start one for each database.
-    pub async fn load_initial_blocks(self: &Arc<Self>, version: &Version) -> Option<LoadGuard> {
+    pub async fn load_initial_blocks(
+        self: &Arc<Self>,
+        version: &VersionSummary,
+    ) -> Option<LoadGuard> {
         let mut guard = None;
-        let load = async { guard = Box::pin(self.fetch_initial_blocks(version)).await };
+        let load = async { guard = Box::pin(self.fetch_initial_blocks(&version.layers)).await };
         version.layers.first()?.initial_load.get_or_init(|| load).await;
         guard
     }
 
-    async fn fetch_initial_blocks(self: &Arc<Self>, version: &Version) -> Option<LoadGuard> {
-        let blocks = list_initial_blocks(version);
+    async fn fetch_initial_blocks(self: &Arc<Self>, layers: &Layers) -> Option<LoadGuard> {
+        let blocks = list_initial_blocks(layers);
         let missing_count =
             blocks.filter(|(layer, block)| !self.is_block_cached(&layer.reference, *block)).count();
         if missing_count == 0 {
@@ -72,7 +75,7 @@ impl PageStore {
         }
         let permit_count = missing_count.clamp(2, MAX_LOADING_BLOCKS) as u32;
         let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
-        let fetches = list_initial_blocks(version)
+        let fetches = list_initial_blocks(layers)
             .map(|(layer, block)| self.start_fetches(layer, block..block + 1, Deferred));
         join_all(fetches.collect::<Vec<_>>()).await;
         let (sender, receiver) = oneshot::channel();
@@ -86,7 +89,8 @@ impl PageStore {
 
     /// Fetches the blocks of `load_initial_blocks` at a low priority. Call it on `Pool::Background`.
     pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
-        let blocks = list_initial_blocks(version).map(|(layer, block)| (layer.clone(), block));
+        let blocks =
+            list_initial_blocks(&version.layers).map(|(layer, block)| (layer.clone(), block));
         self.prefetch_blocks(blocks.collect(), IDLE_WINDOW_DIVISOR).await;
     }
 
@@ -112,7 +116,7 @@ impl PageStore {
     }
 
     /// Returns the cached blocks of `version`, for the `warm_cache` of the shard's next owner.
-    pub fn list_cached_blocks(&self, version: &Version) -> Vec<(LayerRef, Vec<u32>)> {
+    pub fn list_cached_blocks(&self, version: &VersionSummary) -> Vec<(LayerRef, Vec<u32>)> {
         let list_layer_blocks = |layer: &Arc<Layer>| {
             let blocks = (0..get_block_count(&layer.reference))
                 .filter(|&block| self.is_block_cached(&layer.reference, block));

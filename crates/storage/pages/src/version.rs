@@ -52,6 +52,21 @@ pub struct Version {
     pub(crate) changed_pages: OrdMap<u32, Arc<ChangedPage>>,
 }
 
+/// A version without its changed pages, which a request can keep while it waits.
+#[derive(Clone)]
+pub struct VersionSummary {
+    pub transaction_id: u64,
+    pub page_size: u32,
+    pub page_count: u32,
+    pub layers: Layers,
+}
+
+impl VersionSummary {
+    pub fn get_size(&self) -> u64 {
+        u64::from(self.page_count) * u64::from(self.page_size)
+    }
+}
+
 impl Version {
     pub fn new(
         database_id: DatabaseId,
@@ -64,8 +79,13 @@ impl Version {
         Self { database_id, transaction_id, page_size, page_count, layers, changed_pages }
     }
 
+    pub fn get_summary(&self) -> VersionSummary {
+        let Self { transaction_id, page_size, page_count, .. } = *self;
+        VersionSummary { transaction_id, page_size, page_count, layers: self.layers.clone() }
+    }
+
     pub fn get_size(&self) -> u64 {
-        u64::from(self.page_count) * u64::from(self.page_size)
+        self.get_summary().get_size()
     }
 
     /// Returns the memory that pages which are not in layers take at most.

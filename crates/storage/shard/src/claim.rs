@@ -152,7 +152,6 @@ async fn load_shard(
 ) -> Result<Arc<Shard>, PageError> {
     let packs = PackSet::new(id, context.page_store.clone());
     let entries = sections.decode()?;
-    context.wait_for_claim_capacity().await;
     let (store, budget) = (&context.store, &context.budget);
     let contents = ShardContents::load(store, &packs, budget, &manifest.value, entries).await?;
     let epoch = manifest.value.epoch;

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge};
 use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
-use flotilla_pages::{Layers, Version};
+use flotilla_pages::{Layers, Version, VersionSummary};
 use tokio::sync::oneshot;
 
 /// A database as of its last logged record, which may not be durable yet.
 #[derive(Clone)]
-pub struct DatabaseView {
+pub struct DatabaseView<V = VersionSummary> {
     pub metadata: DatabaseMetadata,
-    pub version: Arc<Version>,
+    pub version: V,
 }
 
 /// A commit that has no position in the log yet, because its blob or an earlier one is uploading.
@@ -62,7 +62,7 @@ impl Database {
     }
 
     pub fn get_view(&self) -> DatabaseView {
-        DatabaseView { metadata: self.metadata, version: self.get_logged_version().clone() }
+        DatabaseView { metadata: self.metadata, version: self.get_logged_version().get_summary() }
     }
 
     pub fn get_latest_version(&self) -> &Arc<Version> {

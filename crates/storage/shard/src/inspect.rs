@@ -15,13 +15,14 @@ use flotilla_pages::{CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, 
 use flotilla_store::{ObjectError, Store};
 use tokio::sync::Mutex;
 
-use crate::DatabaseView;
 use crate::claim::inherit_sections;
 use crate::contents::ShardContents;
 use crate::sections::FetchedSections;
 
 /// How often a shard is read before an error counts: a running owner deletes objects meanwhile.
 const MAX_ATTEMPT_COUNT: u32 = 5;
+
+pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
 /// The records of one incarnation that may not be in snapshots.
 struct OwnerLog {
@@ -102,8 +103,11 @@ impl BucketReader {
         let packs = PackSet::new(shard, self.page_store.clone());
         let budget = WriteBudget::new(u64::MAX);
         let contents = ShardContents::load(&self.store, &packs, &budget, manifest, entries).await?;
-        let databases = contents.databases.into_iter();
-        Ok(databases.map(|(name, database)| (name, database.get_view())).collect())
+        let databases = contents.databases.into_iter().map(|(name, database)| {
+            let version = database.get_logged_version().clone();
+            (name, DatabaseView { metadata: database.metadata, version })
+        });
+        Ok(databases.collect())
     }
 
     async fn get_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {

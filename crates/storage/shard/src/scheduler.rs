@@ -9,6 +9,7 @@ use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use parking_lot::{Mutex, RwLock};
 
+use crate::pins::revoke_largest_pins;
 use crate::snapshot_policy::{BudgetStatus, Reason, ShardStatus, SnapshotPolicy};
 use crate::{Shard, ShardContext};
 
@@ -18,6 +19,8 @@ const MAX_RUNNING_COUNT: usize = 48;
 /// Running snapshots hold at most one part in this many of the backlog limit. On a slow link, further
 /// ones would only fix their content earlier.
 const RUNNING_BYTES_DIVISOR: u64 = 4;
+/// The search for pins to revoke visits every shard.
+const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct OwnedShards {
@@ -70,12 +73,13 @@ impl OwnedShards {
     /// Call it only once the shard is released.
     pub fn remove(&self, id: ShardId) {
         let shard = self.shards.write().remove(&id);
-        drop(shard);
+        shard.inspect(|shard| shard.revoke_all_pins());
     }
 
     async fn schedule_snapshots(self: Arc<Self>) {
         let ShardContext { runtime, budget, log, .. } = &*self.context;
         let mut tick_time = runtime.get_monotonic_time();
+        let mut revocation_time = tick_time;
         loop {
             runtime.sleep(TICK).await;
             let now = runtime.get_monotonic_time();
@@ -101,6 +105,12 @@ impl OwnedShards {
             metrics::gauge!("flotilla_snapshots_running").set(schedule.running.len() as f64);
             metrics::gauge!("flotilla_snapshots_planned").set(schedule.plan.len() as f64);
             metrics::gauge!("flotilla_snapshots_due").set(schedule.policy.get_due_count());
+            let is_blocked = schedule.policy.is_blocked_by_readers(&shards, budget_status);
+            drop(schedule);
+            if is_blocked && now >= revocation_time {
+                revocation_time = now + REVOCATION_INTERVAL;
+                revoke_largest_pins(&self.get_all(), now);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use crate::contents::ShardContents;
 use crate::database::Database;
+use crate::pins::Pins;
 use crate::snapshot::StoredSnapshot;
 use crate::{DatabaseView, ShardContext};
 
@@ -59,6 +60,7 @@ pub(crate) struct ShardState {
     pub is_serving: bool,
     pub contents: ShardContents,
     pub positions: LogPositions,
+    pub pins: Pins,
 }
 
 pub struct Shard {
@@ -97,7 +99,12 @@ impl Shard {
         contents: ShardContents,
         stored: StoredSnapshot,
     ) -> Arc<Self> {
-        let state = ShardState { is_serving: true, contents, positions: LogPositions::default() };
+        let state = ShardState {
+            is_serving: true,
+            contents,
+            positions: LogPositions::default(),
+            pins: Pins::default(),
+        };
         Arc::new(Self {
             id,
             epoch,

@@ -98,6 +98,13 @@ impl SnapshotPolicy {
         plan
     }
 
+    /// Returns whether a write waits for more bytes than snapshots will free.
+    pub fn is_blocked_by_readers(&self, shards: &[ShardStatus], budget: BudgetStatus) -> bool {
+        let total_bytes: u64 = shards.iter().map(|shard| shard.backlog_bytes).sum();
+        let min_bytes = self.config.max_backlog_bytes / MIN_BACKLOG_DIVISOR;
+        budget.shortage_bytes > total_bytes.saturating_sub(min_bytes)
+    }
+
     /// The target does not depend on the link: a slow one delays snapshots, which then hold more
     /// overwrites. It is relative to the share, so that bytes which no snapshot frees do not cause any.
     fn compute_target_bytes(&self, total_bytes: u64, budget: BudgetStatus) -> u64 {

@@ -13,8 +13,8 @@ use flotilla_format::keys::CLUSTER_KEY;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_pages::{PageError, Version};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::DatabaseView;
 use flotilla_shard::inspect::BucketReader;
+use flotilla_shard::inspect::DatabaseView;
 use flotilla_store::{Store, StoreError};
 use flotilla_system::SystemPlatform;
 
