@@ -2,7 +2,6 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
-COPY .cargo .cargo
 COPY crates crates
 RUN cargo build --release --locked --package flotilla && mkdir /cache
 

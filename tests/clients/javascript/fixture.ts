@@ -12,6 +12,22 @@ export interface Database {
   read_only_token: string;
 }
 
+export const PARENT_AND_CHILD = [
+  "CREATE TABLE parent (id INTEGER PRIMARY KEY, name TEXT)",
+  "CREATE TABLE child (parent_id INTEGER REFERENCES parent (id) ON DELETE CASCADE)",
+  "INSERT INTO parent VALUES (1, 'a')",
+  "INSERT INTO child VALUES (1)",
+];
+/** SQLite's procedure for a change that ALTER TABLE cannot make. */
+export const PARENT_REBUILD = [
+  "PRAGMA foreign_keys = OFF",
+  "CREATE TABLE new_parent (id INTEGER PRIMARY KEY)",
+  "INSERT INTO new_parent SELECT id FROM parent",
+  "DROP TABLE parent",
+  "ALTER TABLE new_parent RENAME TO parent",
+  "PRAGMA foreign_keys = ON",
+];
+
 export const SCHEMES = ["http", "ws"] as const;
 export type Scheme = (typeof SCHEMES)[number];
 

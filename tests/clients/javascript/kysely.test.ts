@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { LibsqlDialect } from "@libsql/kysely-libsql";
-import { type Generated, Kysely, type Migration, Migrator } from "kysely";
+import { type Generated, Kysely, type Migration, Migrator, sql } from "kysely";
 
-import { SCHEMES, createDatabase, getConfig } from "./fixture.ts";
+import { PARENT_AND_CHILD, PARENT_REBUILD, SCHEMES, createDatabase, getConfig } from "./fixture.ts";
 
 interface Tables {
   authors: { id: Generated<number>; name: string };
@@ -25,7 +25,27 @@ const MIGRATIONS: Record<string, Migration> = {
   },
 };
 
+function createMigration(statements: string[]): Migration {
+  return {
+    up: async (builder) => {
+      for (const statement of statements) {
+        await sql.raw(statement).execute(builder);
+      }
+    },
+  };
+}
+
 for (const scheme of SCHEMES) {
+  test(`rebuilding a parent keeps its children over ${scheme}`, async (context) => {
+    const dialect = new LibsqlDialect(getConfig(await createDatabase(), scheme));
+    const builder = new Kysely<Tables>({ dialect });
+    context.after(() => builder.destroy());
+    const migrations = { 1: createMigration(PARENT_AND_CHILD), 2: createMigration(PARENT_REBUILD) };
+    const provider = { getMigrations: async () => migrations };
+    assert.ifError((await new Migrator({ db: builder, provider }).migrateToLatest()).error);
+    assert.deepEqual((await sql`SELECT * FROM child`.execute(builder)).rows, [{ parent_id: 1 }]);
+  });
+
   test(`migrations, introspection and transactions over ${scheme}`, async (context) => {
     const dialect = new LibsqlDialect(getConfig(await createDatabase(), scheme));
     const builder = new Kysely<Tables>({ dialect });

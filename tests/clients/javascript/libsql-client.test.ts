@@ -4,7 +4,15 @@ import { type TestContext, describe, test } from "node:test";
 
 import { type Client, type Config, createClient } from "@libsql/client";
 
-import { SCHEMES, createDatabase, createObserver, getConfig, queryColumn } from "./fixture.ts";
+import {
+  PARENT_AND_CHILD,
+  PARENT_REBUILD,
+  SCHEMES,
+  createDatabase,
+  createObserver,
+  getConfig,
+  queryColumn,
+} from "./fixture.ts";
 
 const MIGRATION = [
   "CREATE TABLE books (id INTEGER PRIMARY KEY, author_id INTEGER REFERENCES authors)",
@@ -29,6 +37,32 @@ for (const scheme of SCHEMES) {
       await client.migrate(MIGRATION);
       return { database, client };
     }
+
+    test("rebuilding a parent keeps its children", async (context) => {
+      const client = openClient(context, getConfig(await createDatabase(), scheme));
+      for (const sql of [...PARENT_AND_CHILD, ...PARENT_REBUILD]) {
+        await client.execute(sql);
+      }
+      assert.deepEqual(await queryColumn(client, "SELECT parent_id FROM child"), [1]);
+    });
+
+    test("a string that is cut inside an emoji is stored with U+FFFD", async (context) => {
+      const client = openClient(context, getConfig(await createDatabase(), scheme));
+      const text = "a😀".slice(0, 2);
+      const statement = { sql: `SELECT ? || '${text}'`, args: [text] };
+      for (const result of [
+        await client.execute(statement),
+        ...(await client.batch([statement])),
+      ]) {
+        assert.equal(result.rows[0][0], "a\ufffda\ufffd");
+      }
+    });
+
+    test("an infinite float is parsed", async (context) => {
+      const client = openClient(context, getConfig(await createDatabase(), scheme));
+      const values = await queryColumn(client, "VALUES (9e999), (-9e999)");
+      assert.deepEqual(values.map(Number), [Infinity, -Infinity]);
+    });
 
     test("values round trip", async (context) => {
       const config = getConfig(await createDatabase(), scheme);

@@ -4,6 +4,13 @@ import libsql
 from fixture import Database
 from sqlalchemy import Engine, create_engine
 
+PARENT_AND_CHILD = [
+    "CREATE TABLE parent (id INTEGER PRIMARY KEY, name TEXT)",
+    "CREATE TABLE child (parent_id INTEGER REFERENCES parent (id) ON DELETE CASCADE)",
+    "INSERT INTO parent VALUES (1, 'a')",
+    "INSERT INTO child VALUES (1)",
+]
+
 
 def connect(database: Database, token: str | None = None, node_index: int = 0) -> Any:
     auth_token = database.token if token is None else token

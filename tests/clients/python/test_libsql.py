@@ -1,5 +1,5 @@
 import pytest
-from connections import connect
+from connections import PARENT_AND_CHILD, connect
 from fixture import Database, create_database
 
 MIGRATION = """
@@ -13,6 +13,26 @@ MIGRATION = """
 def test_values_round_trip(database: Database) -> None:
     values = (None, -(2**31), 1.5, "naïve '\"; 😀", b"\x00\xff\x01\x02")
     assert connect(database).execute("SELECT ?, ?, ?, ?, ?", values).fetchall() == [values]
+
+
+def test_infinite_float_is_parsed(database: Database) -> None:
+    row = connect(database).execute("SELECT 9e999, -9e999").fetchone()
+    assert [float(value) for value in row] == [float("inf"), float("-inf")]
+
+
+def test_rebuilding_a_parent_keeps_its_children(database: Database) -> None:
+    connection = connect(database)
+    connection.executescript(";".join(PARENT_AND_CHILD))
+    for sql in [
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TABLE new_parent (id INTEGER PRIMARY KEY)",
+        "INSERT INTO new_parent SELECT id FROM parent",
+        "DROP TABLE parent",
+        "ALTER TABLE new_parent RENAME TO parent",
+    ]:
+        connection.execute(sql)
+    connection.commit()
+    assert connection.execute("SELECT parent_id FROM child").fetchall() == [(1,)]
 
 
 def test_migration_is_visible_through_every_node(database: Database) -> None:

@@ -2,7 +2,7 @@ import pytest
 from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from alembic.operations import Operations
-from connections import create_libsql_engine
+from connections import PARENT_AND_CHILD, create_libsql_engine
 from fixture import Database
 from sqlalchemy import Column, ForeignKey, Integer, func, inspect, select
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
@@ -60,6 +60,19 @@ def test_alembic_reflects_and_migrates_the_schema(database: Database) -> None:
     with engine.connect() as connection:
         rows = connection.exec_driver_sql("SELECT title, page_count FROM books")
         assert [tuple(row) for row in rows] == [("x", 7)]
+
+
+def test_alembic_rebuilds_a_parent_without_deleting_children(database: Database) -> None:
+    engine = create_libsql_engine(database)
+    with engine.begin() as connection:
+        for sql in PARENT_AND_CHILD:
+            connection.exec_driver_sql(sql)
+    with engine.begin() as connection:
+        operations = Operations(MigrationContext.configure(connection))
+        with operations.batch_alter_table("parent") as table:
+            table.drop_column("name")
+    with engine.connect() as connection:
+        assert connection.exec_driver_sql("SELECT parent_id FROM child").scalars().all() == [1]
 
 
 def test_read_only_token_cannot_write(database: Database) -> None:

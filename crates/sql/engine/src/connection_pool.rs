@@ -72,7 +72,7 @@ impl ConnectionPool {
 
     pub fn insert(&self, key: PoolKey, connection: Connection, insertion_time: Duration) {
         let size_bytes = connection.get_memory_bytes();
-        if size_bytes > MAX_CONNECTION_BYTES {
+        if size_bytes > MAX_CONNECTION_BYTES || connection.has_temporary_database() {
             return;
         }
         let mut state = self.state.lock();

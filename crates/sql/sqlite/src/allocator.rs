@@ -9,10 +9,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 
 use crate::meter::Meter;
-use crate::{Error, scope};
-
-/// One opcode can spend milliseconds on a block of this size, without a call of the progress handler.
-const LARGE_BLOCK_BYTES: usize = 256 * 1024;
+use crate::{Error, extension, scope};
 
 /// Precedes each block.
 struct Header {
@@ -37,6 +34,7 @@ ctor::declarative::ctor! {
         // SAFETY: No other thread exists yet. The arguments have the documented types, and SQLite
         // copies `methods`. These calls only assign global variables.
         let codes = unsafe {
+            extension::install_hooks();
             [
                 ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods),
                 ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0),
@@ -54,8 +52,8 @@ fn get_layout(size_bytes: usize) -> Layout {
         .expect("the size is a positive c_int")
 }
 
-/// Returns whether `meter` accepts `increase_bytes` more.
-fn charge_meter(meter: Option<&Meter>, increase_bytes: usize) -> bool {
+/// Returns whether a block may grow by `increase_bytes`, to `block_bytes`.
+fn charge_meter(meter: Option<&Meter>, increase_bytes: usize, block_bytes: usize) -> bool {
     // Each level of a recursion allocates, and SQLite unwinds from a failed allocation.
     if scope::is_stack_exhausted() {
         let limit = scope::MAX_STACK_BYTES;
@@ -64,9 +62,7 @@ fn charge_meter(meter: Option<&Meter>, increase_bytes: usize) -> bool {
         scope::with_context(|context| context.set_cause(Error::new(ffi::SQLITE_NOMEM, message)));
         return false;
     }
-    if increase_bytes >= LARGE_BLOCK_BYTES
-        && scope::with_context(|context| context.check_progress()) == Some(false)
-    {
+    if scope::with_context(|context| context.record_allocation(block_bytes)) == Some(false) {
         return false;
     }
     let Some(Err(error)) = meter.map(|meter| meter.acquire(increase_bytes)) else { return true };
@@ -77,7 +73,7 @@ fn charge_meter(meter: Option<&Meter>, increase_bytes: usize) -> bool {
 unsafe extern "C" fn allocate(size: c_int) -> *mut c_void {
     let layout = get_layout(size as usize);
     let meter = scope::get_meter();
-    if !charge_meter(meter.as_deref(), layout.size()) {
+    if !charge_meter(meter.as_deref(), layout.size(), layout.size()) {
         return ptr::null_mut();
     }
     // SAFETY: The layout is not empty, and starts with room for an aligned header.
@@ -112,7 +108,7 @@ unsafe extern "C" fn reallocate(block: *mut c_void, size: c_int) -> *mut c_void 
         let old_size = (*header).size_bytes;
         let meter = (*header).meter.as_deref();
         if new_size > old_size {
-            if !charge_meter(meter, new_size - old_size) {
+            if !charge_meter(meter, new_size - old_size, new_size) {
                 return ptr::null_mut();
             }
         } else if let Some(meter) = meter {

@@ -57,6 +57,7 @@ pub(crate) enum Decision {
 pub(crate) struct Authorizer {
     pub mode: Mode,
     pub has_changed_settings: bool,
+    pub has_redefined_like: bool,
     pub has_private_state: bool,
     pub has_used_temporary_schema: bool,
 }
@@ -102,6 +103,7 @@ impl Authorizer {
         let is_executed = self.mode == Mode::Execution;
         if is_executed && SETTING_NAMES.contains(&name) {
             self.has_changed_settings = true;
+            self.has_redefined_like |= name == "case_sensitive_like";
         } else if is_executed && PRIVATE_PRAGMAS.contains(&name) {
             self.has_private_state = true;
         } else if !STATELESS_PRAGMAS.contains(&name) {

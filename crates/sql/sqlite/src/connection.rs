@@ -12,9 +12,12 @@ use rusqlite::types::{Value, ValueRef};
 use crate::authorizer::Mode;
 use crate::context::Context;
 use crate::handle::open_handle;
-use crate::session::{ChangeCounters, DEFAULT_SETTINGS, SETTING_NAMES, build_setting_query};
+use crate::session::{
+    CASE_SENSITIVE_LIKE, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS, SETTING_NAMES,
+    build_setting_query,
+};
 use crate::statement::{RawStatement, Statement};
-use crate::{Error, MemoryAccount, PageChanges, Session, Snapshot, scope};
+use crate::{Error, MemoryAccount, PageChanges, Session, Snapshot, extension, scope};
 
 const CACHED_STATEMENT_COUNT: usize = 32;
 const MAX_CACHED_SQL_BYTES: usize = 4096;
@@ -105,6 +108,7 @@ impl Connection {
     /// Sets the monotonic time at which statements fail with `Error::Timeout`.
     pub fn set_deadline(&self, deadline: Duration) {
         self.context.deadline.set(deadline);
+        self.context.with_state(|state| state.value_work = 0);
     }
 
     pub fn is_autocommit(&self) -> bool {
@@ -237,16 +241,29 @@ impl Connection {
                 self.query(&format!("PRAGMA {name} = {value}"), &[])?;
             }
         }
-        self.settings.set(session.settings);
+        if session.settings & CASE_SENSITIVE_LIKE == 0
+            && std::mem::take(&mut self.context.authorizer.borrow_mut().has_redefined_like)
+        {
+            self.statements.borrow_mut().clear();
+            // SAFETY: The handle is open, and no statement refers to the functions.
+            unsafe { extension::flotilla_restore_builtin_like(self.get_handle()) };
+        }
+        self.settings.set(session.settings & !EXPLICIT_FOREIGN_KEYS);
         self.context.authorizer.borrow_mut().has_changed_settings = false;
+        self.context.file.borrow_mut().commit_count = session.commit_count;
+        let is_default = session.settings & EXPLICIT_FOREIGN_KEYS == 0;
+        self.context.with_state(|state| state.has_default_foreign_keys = is_default.into());
+        let (count, total) = (session.change_count as i64, session.total_change_count as i64);
         // SAFETY: The handle is open.
-        unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_handle(), session.last_insert_rowid) };
-        self.context.change_counters.set(ChangeCounters {
-            initial_change_count: session.change_count,
-            initial_total_change_count: session.total_change_count,
-            connection_total: self.handle.total_changes(),
-            has_run_change: false,
-        });
+        unsafe {
+            ffi::sqlite3_set_last_insert_rowid(self.get_handle(), session.last_insert_rowid);
+            // A client can put any total in its baton, and SQLite's addition must not overflow.
+            extension::flotilla_set_change_counts(
+                self.get_handle(),
+                count,
+                total & (i64::MAX >> 1),
+            );
+        }
         Ok(())
     }
 
@@ -260,21 +277,22 @@ impl Connection {
             }
             self.settings.set(settings);
         }
-        let counters = self.context.change_counters.get();
-        let (change_count, total_change_count) =
-            counters.translate(self.handle.changes(), self.handle.total_changes());
-        let (settings, last_insert_rowid) = (self.settings.get(), self.get_last_insert_rowid());
-        Ok(Session { settings, last_insert_rowid, change_count, total_change_count })
+        let is_default = self.context.with_state(|state| state.has_default_foreign_keys != 0);
+        Ok(Session {
+            settings: self.settings.get() | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
+            commit_count: self.context.file.borrow().commit_count,
+            last_insert_rowid: self.get_last_insert_rowid(),
+            change_count: self.get_change_count(),
+            total_change_count: self.handle.total_changes(),
+        })
     }
 
     pub fn get_last_insert_rowid(&self) -> i64 {
         self.handle.last_insert_rowid()
     }
 
-    /// Returns the number of rows that the last statement changed. Call it after each INSERT, UPDATE and
-    /// DELETE, since SQLite's counter belongs to the connection's previous user until then.
-    pub fn record_change(&self) -> u64 {
-        self.context.change_counters.update(|old| ChangeCounters { has_run_change: true, ..old });
+    /// Returns the number of rows that the last INSERT, UPDATE or DELETE changed.
+    pub fn get_change_count(&self) -> u64 {
         self.handle.changes()
     }
 
@@ -284,6 +302,12 @@ impl Connection {
         self.is_autocommit()
             && !authorizer.has_private_state
             && !authorizer.has_used_temporary_schema
+    }
+
+    /// Returns whether SQL has opened the schema `temp`, which `PRAGMA database_list` then shows.
+    pub fn has_temporary_database(&self) -> bool {
+        // SAFETY: The handle is open.
+        unsafe { extension::flotilla_has_temporary_database(self.get_handle()) != 0 }
     }
 
     pub fn has_temporary_objects(&self) -> Result<bool, Error> {
@@ -300,6 +324,7 @@ impl Connection {
     /// Runs `function`, which calls SQLite and returns its result code.
     pub(crate) fn call(&self, function: impl FnOnce() -> c_int) -> Result<c_int, Error> {
         let code = scope::enter(&self.context, function);
+        self.context.has_call_committed.set(false);
         let cause = self.context.take_cause();
         self.context.check_volume()?;
         if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {

@@ -9,23 +9,31 @@ use flotilla_runtime::Runtime;
 use rusqlite::ffi;
 
 use crate::authorizer::Authorizer;
-use crate::functions::Builtins;
+use crate::extension::State;
 use crate::meter::Meter;
 use crate::page_file::PageFile;
-use crate::session::ChangeCounters;
 use crate::{Error, MemoryAccount, VolumeError, scope};
+
+/// SQLite's default charge for an opcode keeps the checks within milliseconds for smaller values.
+const MIN_LARGE_VALUE_BYTES: usize = 16 * 1024;
+const WORK_PER_CALLBACK: usize = 256;
+const CALLBACK_WORK_PER_PROGRESS_CHECK: usize = 256 * 1024;
 
 pub(crate) struct Context {
     pub runtime: Runtime,
     pub meter: Arc<Meter>,
     pub file: RefCell<PageFile>,
     pub authorizer: RefCell<Authorizer>,
-    pub builtins: RefCell<Builtins>,
-    pub change_counters: Cell<ChangeCounters>,
+    /// Part of the SQLite handle. Null until that is open.
+    pub state: Cell<*mut State>,
     /// The monotonic time at which statements are interrupted.
     pub deadline: Cell<Duration>,
     /// The statement that is inside `sqlite3_step`, or null.
     pub running_statement: Cell<*mut ffi::sqlite3_stmt>,
+    /// Whether the current call has committed. It must then succeed, however late.
+    pub has_call_committed: Cell<bool>,
+    /// The work of allocations and file accesses since they last caused a call of `check_progress`.
+    callback_work: Cell<usize>,
     /// Why a callback failed during the current call, which a result code cannot express.
     cause: Cell<Option<Error>>,
     /// Permanent, because SQLite ignores some read errors, as in `PRAGMA integrity_check`.
@@ -40,10 +48,11 @@ impl Context {
             file: RefCell::new(PageFile::new(page_size, meter.clone())),
             meter,
             authorizer: RefCell::default(),
-            builtins: RefCell::default(),
-            change_counters: Cell::default(),
+            state: Cell::new(ptr::null_mut()),
             deadline: Cell::new(Duration::MAX),
             running_statement: Cell::new(ptr::null_mut()),
+            has_call_committed: Cell::new(false),
+            callback_work: Cell::new(0),
             cause: Cell::new(None),
             volume_error: RefCell::new(None),
         }
@@ -64,9 +73,46 @@ impl Context {
         self.volume_error.borrow().clone().map_or(Ok(()), Err)
     }
 
+    /// Makes progress checks more frequent, since each opcode may now process a value of `size_bytes`.
+    pub fn record_value_size(&self, size_bytes: usize) {
+        if size_bytes >= MIN_LARGE_VALUE_BYTES {
+            self.with_state(|state| state.value_work = state.value_work.max(size_bytes as i64 / 8));
+        }
+    }
+
+    /// Returns whether the allocation may succeed. SQLite unwinds from a failed one wherever it is, which
+    /// stops the parser, the planner and every other loop that allocates.
+    pub fn record_allocation(&self, size_bytes: usize) -> bool {
+        self.record_value_size(size_bytes);
+        self.record_work(size_bytes)
+    }
+
+    /// Records an allocation or a file access, and returns whether the current call may continue.
+    pub fn record_work(&self, size_bytes: usize) -> bool {
+        let work = self.callback_work.get() + WORK_PER_CALLBACK + size_bytes;
+        let is_check_due = work >= CALLBACK_WORK_PER_PROGRESS_CHECK;
+        self.callback_work.set(if is_check_due { 0 } else { work });
+        let may_continue = !is_check_due || self.check_progress();
+        if !may_continue {
+            // The next opcode checks again, because SQLite ignores some failures of reads and allocations.
+            self.with_state(|state| state.work_budget = -1);
+        }
+        may_continue
+    }
+
+    /// Does nothing while the handle opens.
+    pub fn with_state<T: Default>(&self, function: impl FnOnce(&mut State) -> T) -> T {
+        // SAFETY: The handle outlives every use of the context in a scope, and SQLite does not run during
+        // `function`.
+        unsafe { self.state.get().as_mut() }.map(function).unwrap_or_default()
+    }
+
     /// A preemption point. Returns whether the current call may continue.
     pub fn check_progress(&self) -> bool {
         scope::leave(|| self.runtime.yield_blocking());
+        if self.has_call_committed.get() {
+            return true;
+        }
         if self.runtime.is_cancelled() {
             self.set_cause(VolumeError::Closed.into());
             return false;

@@ -9,7 +9,7 @@ use rusqlite::{OpenFlags, ffi};
 
 use crate::authorizer::Decision;
 use crate::context::Context;
-use crate::{Error, functions, scope, vfs};
+use crate::{Error, extension, regexp, scope, vfs};
 
 /// The limit on a string, a blob or a row.
 pub const MAX_VALUE_BYTES: usize = 32 << 20;
@@ -17,7 +17,18 @@ pub const MAX_SQL_BYTES: usize = 32 << 20;
 /// The limit on a LIKE, GLOB or REGEXP pattern.
 pub(crate) const MAX_PATTERN_BYTES: usize = 5000;
 
-const OPCODES_PER_PROGRESS_CHECK: c_int = 2000;
+/// The parser and the planner count steps. Running statements count their work instead.
+const COMPILER_STEPS_PER_PROGRESS_CHECK: c_int = 200;
+
+/// Applies what every connection to untrusted SQL needs: the size limits and `regexp`, without threads or a
+/// way to load native code.
+pub fn confine_connection(connection: &rusqlite::Connection) -> rusqlite::Result<()> {
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES as i32)?;
+    connection.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
+    regexp::register_functions(connection)
+}
 
 /// # Safety
 /// `context` outlives the connection, and does not move.
@@ -35,28 +46,23 @@ fn open_in_scope(context: &Context, page_size: u32) -> rusqlite::Result<rusqlite
     let handle = rusqlite::Connection::open_with_flags_and_vfs("main", flags, vfs::VFS_NAME)?;
     // The engine queues writers itself.
     handle.busy_timeout(Duration::ZERO)?;
-    handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
+    confine_connection(&handle)?;
     handle.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_BYTES as i32)?;
-    handle.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES as i32)?;
-    handle.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
-    functions::register_functions(&handle)?;
-    functions::replace_builtin_functions(&handle)?;
     // A page cache miss costs a copy from the node's cache, so a small cache suffices.
     handle.execute_batch(&format!(
         "PRAGMA page_size = {page_size}; PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF;
          PRAGMA cache_size = 16; PRAGMA foreign_keys = ON"
     ))?;
     handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
-    handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
     let argument = std::ptr::from_ref(context).cast_mut().cast();
     // SAFETY: The handle is open, and `context` outlives it.
     unsafe {
         let handle = handle.handle();
-        ffi::sqlite3_enable_load_extension(handle, 0);
+        context.state.set(extension::flotilla_get_state(handle));
         ffi::sqlite3_set_authorizer(handle, Some(authorize), argument);
         ffi::sqlite3_progress_handler(
             handle,
-            OPCODES_PER_PROGRESS_CHECK,
+            COMPILER_STEPS_PER_PROGRESS_CHECK,
             Some(check_progress),
             argument,
         );
@@ -93,10 +99,5 @@ unsafe extern "C" fn authorize(
 unsafe extern "C" fn check_progress(context: *mut c_void) -> c_int {
     // SAFETY: `open_handle` registered this pointer.
     let context = unsafe { &*context.cast::<Context>() };
-    let statement = context.running_statement.get();
-    // SQLite also calls this handler after a statement has committed, and would then report it as
-    // interrupted.
-    // SAFETY: A non-null statement is inside `sqlite3_step`.
-    let has_finished = !statement.is_null() && unsafe { ffi::sqlite3_stmt_busy(statement) } == 0;
-    c_int::from(!has_finished && !context.check_progress())
+    c_int::from(!context.check_progress())
 }

@@ -1,23 +1,26 @@
 //! SQLite connections on snapshots of pages, confined to one database and one memory account.
 //!
-//! Linking this crate installs its allocator in SQLite before `main`. Plain `rusqlite` connections of
-//! the same process keep working, unmetered.
+//! Linking this crate replaces the process's SQLite with that of `build/`, and installs its allocator before
+//! `main`. Plain `rusqlite` connections keep working, unmetered.
 
 #[allow(unsafe_code)]
 mod allocator;
 mod authorizer;
 #[allow(unsafe_code)]
 mod connection;
+#[allow(unsafe_code)]
 mod context;
 mod error;
 #[allow(unsafe_code)]
-mod functions;
+mod extension;
 #[allow(unsafe_code)]
 mod handle;
 pub mod lexer;
 mod memory;
 mod meter;
 mod page_file;
+#[allow(unsafe_code)]
+mod regexp;
 #[allow(unsafe_code)]
 mod scope;
 mod session;
@@ -30,9 +33,9 @@ mod vfs;
 
 pub use connection::{Connection, Preparation};
 pub use error::Error;
-pub use functions::register_functions;
-pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES};
+pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES, confine_connection};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryLimitError, MemoryLimits, Reservation};
+pub use regexp::register_functions;
 pub use rusqlite::types::{Value, ValueRef};
 pub use scope::run_with_memory_limit;
 pub use session::Session;

@@ -34,8 +34,15 @@ impl Default for MemoryLimits {
 pub enum MemoryLimitError {
     #[error("out of memory: the database's requests need more than {limit_bytes} bytes")]
     Database { limit_bytes: usize },
-    #[error("out of memory: the node's memory for SQL execution is in use; retry later")]
-    Node,
+    #[error(
+        "out of memory: the database's requests are limited to {limit_bytes} bytes. It has just passed a \
+         limit, so it also gets no more while the node's large requests hold {pool_limit_bytes} bytes"
+    )]
+    Throttled { limit_bytes: usize, pool_limit_bytes: usize },
+    #[error(
+        "out of memory: the node's {pool_bytes} bytes for SQL requests of this size are in use; retry later"
+    )]
+    Node { pool_bytes: usize },
 }
 
 /// The memory of all databases of a node.
@@ -119,11 +126,15 @@ impl MemoryAccount {
             increase == 0 || pool.try_update(Relaxed, Relaxed, add).is_ok()
         };
         if !try_add(&budget.base_bytes, new_base - old_base, limits.base_pool_bytes) {
-            return Err(MemoryLimitError::Node);
+            return Err(MemoryLimitError::Node { pool_bytes: limits.base_pool_bytes });
         }
         if !try_add(&budget.burst_bytes, new_burst - old_burst, burst_limit) {
             budget.base_bytes.fetch_sub(new_base - old_base, Relaxed);
-            return Err(MemoryLimitError::Node);
+            let limit_bytes = limits.max_bytes_per_database;
+            return Err(match self.is_throttled() {
+                true => MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit },
+                false => MemoryLimitError::Node { pool_bytes: burst_limit },
+            });
         }
         *used_bytes = new_used_bytes;
         Ok(())

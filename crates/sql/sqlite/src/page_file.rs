@@ -9,6 +9,7 @@ use rusqlite::ffi;
 use crate::meter::{Charge, Meter};
 use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
 
+const CHANGE_COUNTER_OFFSET: u64 = 24;
 const SCHEMA_COOKIE_RANGE: std::ops::Range<usize> = 40..44;
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub(crate) struct PageFile {
     charge: Charge,
     lock_level: i32,
     pub is_writable: bool,
+    /// The number of commits by the connection's current session, modulo 2^32.
+    pub commit_count: u32,
     pub max_size_bytes: u64,
     /// The cookie of the schema that SQLite has cached, if known.
     pub schema_cookie: Option<[u8; 4]>,
@@ -48,6 +51,7 @@ impl PageFile {
             charge: Charge::new(meter),
             lock_level: ffi::SQLITE_LOCK_NONE,
             is_writable: false,
+            commit_count: 0,
             max_size_bytes: u64::MAX,
             schema_cookie: None,
         }
@@ -78,6 +82,13 @@ impl PageFile {
         let mut cookie = [0; SCHEMA_COOKIE_RANGE.end - SCHEMA_COOKIE_RANGE.start];
         self.read(SCHEMA_COOKIE_RANGE.start as u64, &mut cookie)?;
         Ok(cookie)
+    }
+
+    /// Returns a number that changes with each commit of another session.
+    pub fn read_data_version(&self) -> Result<u32, VolumeError> {
+        let mut change_counter = [0; 4];
+        self.read(CHANGE_COUNTER_OFFSET, &mut change_counter)?;
+        Ok(u32::from_be_bytes(change_counter).wrapping_sub(self.commit_count).wrapping_add(1))
     }
 
     /// Fills `buffer`, with zeros past the end of the file. Returns whether it lies within the file.
@@ -137,6 +148,7 @@ impl PageFile {
             return;
         };
         if let Some(first_page) = pages.get(&1) {
+            self.commit_count = self.commit_count.wrapping_add(1);
             self.schema_cookie = first_page[SCHEMA_COOKIE_RANGE].try_into().ok();
         }
         if self.committed.pages.is_empty() {

@@ -20,9 +20,16 @@ pub(crate) const SETTING_NAMES: &[&str] = &[
 /// The first three settings are on by default.
 pub(crate) const DEFAULT_SETTINGS: u16 = 0b111;
 
+pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
+/// The bit of `Session::settings` that is set once the stream has assigned `PRAGMA foreign_keys`.
+pub(crate) const EXPLICIT_FOREIGN_KEYS: u16 = 1 << 15;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedSession", into = "EncodedSession")]
 pub struct Session {
     pub settings: u16,
+    /// The stream's own commits, which `PRAGMA data_version` omits, modulo 2^32.
+    pub commit_count: u32,
     pub last_insert_rowid: i64,
     pub change_count: u64,
     pub total_change_count: u64,
@@ -32,10 +39,30 @@ impl Default for Session {
     fn default() -> Self {
         Self {
             settings: DEFAULT_SETTINGS,
+            commit_count: 0,
             last_insert_rowid: 0,
             change_count: 0,
             total_change_count: 0,
         }
+    }
+}
+
+/// `commit_count` shares a variable-length integer with `settings`, so the batons of 0.1.0 stay valid.
+type EncodedSession = (u64, i64, u64, u64);
+
+impl From<Session> for EncodedSession {
+    fn from(session: Session) -> Self {
+        let combined = u64::from(session.commit_count) << u16::BITS | u64::from(session.settings);
+        (combined, session.last_insert_rowid, session.change_count, session.total_change_count)
+    }
+}
+
+impl From<EncodedSession> for Session {
+    fn from(
+        (combined, last_insert_rowid, change_count, total_change_count): EncodedSession,
+    ) -> Self {
+        let (settings, commit_count) = (combined as u16, (combined >> u16::BITS) as u32);
+        Self { settings, commit_count, last_insert_rowid, change_count, total_change_count }
     }
 }
 
@@ -44,29 +71,5 @@ pub(crate) fn build_setting_query(name: &str) -> String {
         // This pragma cannot be read.
         "case_sensitive_like" => "SELECT 'a' NOT LIKE 'A'".to_owned(),
         _ => format!("PRAGMA {name}"),
-    }
-}
-
-/// Translates a connection's change counters, which SQLite cannot reset, to those of its session.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ChangeCounters {
-    /// The session's counters when it got the connection.
-    pub initial_change_count: u64,
-    pub initial_total_change_count: u64,
-    /// The connection's total at that time.
-    pub connection_total: u64,
-    /// Whether the session has run an INSERT, UPDATE or DELETE since.
-    pub has_run_change: bool,
-}
-
-impl ChangeCounters {
-    /// Returns the values of `changes()` and `total_changes()`, given those of the connection.
-    pub fn translate(self, change_count: u64, total_change_count: u64) -> (u64, u64) {
-        let new_change_count = total_change_count - self.connection_total;
-        let is_current = self.has_run_change || new_change_count > 0;
-        (
-            if is_current { change_count } else { self.initial_change_count },
-            self.initial_total_change_count.wrapping_add(new_change_count),
-        )
     }
 }

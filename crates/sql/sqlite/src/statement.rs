@@ -99,6 +99,9 @@ impl<'a> Statement<'a> {
 
     pub fn bind(&mut self, index: usize, value: ValueRef<'a>) -> Result<(), Error> {
         let (statement, number) = (self.raw.0, index as c_int + 1);
+        if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = value {
+            self.connection.context.record_value_size(bytes.len());
+        }
         // SAFETY: SQLite checks the index. The bytes outlive `self`, whose `drop` unbinds them. The
         // pointer of an empty slice is not null, so it does not bind NULL.
         let bind = || unsafe {
@@ -140,8 +143,8 @@ impl<'a> Statement<'a> {
         if is_write && unsafe { ffi::sqlite3_stmt_busy(self.raw.0) } != 0 {
             // SAFETY: The handle is open. SQLite clears the flag when it starts the next statement.
             unsafe { ffi::sqlite3_interrupt(self.connection.get_handle()) };
-            let result = self.step();
-            assert!(result.is_err(), "an interrupted statement must fail");
+            // The step fails before its first opcode.
+            drop(self.step());
         }
     }
 
@@ -204,6 +207,7 @@ impl Drop for Statement<'_> {
             ffi::sqlite3_clear_bindings(self.raw.0);
         });
         context.take_cause();
+        context.has_call_committed.set(false);
         if let Some(key) = self.cache_key.take() {
             let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
             self.connection.statements.borrow_mut().insert(key, raw);

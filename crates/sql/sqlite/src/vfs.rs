@@ -15,8 +15,6 @@ pub(crate) const VFS_NAME: &CStr = c"flotilla";
 
 /// The Julian day of the Unix epoch, in milliseconds.
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
-/// Large transactions and sorts move many pages per opcode.
-const FILE_OPERATIONS_PER_YIELD: u32 = 64;
 
 #[repr(C)]
 struct File {
@@ -25,7 +23,6 @@ struct File {
     context: *const Context,
     /// `None` for the main database file.
     temporary: Option<TemporaryFile>,
-    operation_count: u32,
 }
 
 static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
@@ -86,7 +83,6 @@ unsafe extern "C" fn open_file(
         base: ffi::sqlite3_file { pMethods: &IO_METHODS },
         context,
         temporary: name.is_null().then(|| TemporaryFile::new(context.meter.clone())),
-        operation_count: 0,
     });
     // SAFETY: `file` has `szOsFile` bytes with 8-byte alignment. `output_flags` is valid or null.
     unsafe {
@@ -149,10 +145,6 @@ unsafe fn access_file(
 ) -> c_int {
     // SAFETY: SQLite uses a file from one thread at a time, and does not call it reentrantly.
     let (file, context) = unsafe { (&mut *file.cast::<File>(), &*(*file.cast::<File>()).context) };
-    file.operation_count = (file.operation_count + 1) % FILE_OPERATIONS_PER_YIELD;
-    if file.operation_count == 0 {
-        scope::leave(|| context.runtime.yield_blocking());
-    }
     operation(context, file.temporary.as_mut()).unwrap_or_else(|error| {
         context.set_cause(error);
         error_code
@@ -176,6 +168,9 @@ unsafe extern "C" fn read_file(
         buffer.write_bytes(0, size as usize);
         let buffer = slice::from_raw_parts_mut(buffer.cast(), size as usize);
         access_file(file, ffi::SQLITE_IOERR_READ, |context, temporary| {
+            if !context.record_work(buffer.len()) {
+                return Ok(ffi::SQLITE_IOERR_READ);
+            }
             let is_complete = match temporary {
                 Some(temporary) => temporary.read(offset as usize, buffer),
                 None => context.file.borrow().read(offset as u64, buffer)?,
@@ -195,6 +190,8 @@ unsafe extern "C" fn write_file(
     unsafe {
         let data = slice::from_raw_parts(data.cast(), size as usize);
         access_file(file, ffi::SQLITE_FULL, |context, temporary| {
+            // The memory limit bounds the writes, and a rollback needs them, so they only yield.
+            context.record_work(data.len());
             match temporary {
                 Some(temporary) => temporary.write(offset as usize, data)?,
                 None => context.file.borrow_mut().write(offset as u64, data)?,
@@ -268,6 +265,7 @@ unsafe extern "C" fn control_file(
     unsafe {
         access_file(file, ffi::SQLITE_IOERR, |context, temporary| {
             if temporary.is_none() {
+                context.has_call_committed.set(true);
                 context.file.borrow_mut().commit();
             }
             Ok(ffi::SQLITE_OK)

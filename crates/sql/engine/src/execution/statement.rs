@@ -170,7 +170,7 @@ fn step_statement(
         statement.abort();
         return Err(failure);
     }
-    let affected_row_count = if kind.changes_rows() { connection.record_change() } else { 0 };
+    let affected_row_count = if kind.changes_rows() { connection.get_change_count() } else { 0 };
     if request.is_some() {
         let rowid = (kind == StatementKind::Insert).then(|| connection.get_last_insert_rowid());
         output.writer.end_statement(affected_row_count, rowid);

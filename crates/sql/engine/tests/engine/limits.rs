@@ -99,17 +99,14 @@ fn statement_timeout_ends_the_request() {
 }
 
 #[test]
-fn uninterruptible_function_call_is_refused() {
-    let mut client = Client::new();
-    let text = "printf('%.*c', 3000000, 'a')";
-    for expression in [
-        format!("instr({text}, {text})"),
-        format!("trim({text}, {text})"),
-        format!("{text} REGEXP 'b'"),
-    ] {
-        assert_starts_with(client.execute_error(&format!("SELECT {expression}")), "SQLITE_TOOBIG");
+fn statement_that_can_never_fit_is_told_the_limit() {
+    let mut client = Client::with_table();
+    let insert = format!("{ENDLESS_ROWS} INSERT INTO items SELECT zeroblob(1000000) FROM numbers");
+    // The database is throttled after the first attempt.
+    for _ in 0..2 {
+        let error = client.execute_error(&insert);
+        assert!(error.contains("268435456 bytes") && !error.contains("retry"), "{error}");
     }
-    assert_eq!(client.execute(&format!("SELECT length(replace({text}, 'aaa', 'b'))")), "1000000");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
 mod differential;
+mod interruption;
 mod isolation;
 mod limits;
 mod overload;
+mod pragmas;
 mod protocol;
 mod sql_features;
 mod streams;

@@ -15,6 +15,8 @@ fn math_functions_follow_sqlite() {
             "4.0,1024.0,9.0,-1.0,180.0",
         ),
         ("sin(0), cos(0), atan2(0, 1), acos(1), radians(180) = pi()", "0.0,1.0,0.0,0.0,1"),
+        ("round(asinh(1e308), 6), round(acosh(1e308), 6)", "709.889356,709.889356"),
+        ("round(atanh(-0.9999999999999999), 6)", "-18.714974"),
         (
             "sqrt(-1), ln(0), log(1, 2), mod(1, 0), sin('x'), ceil(NULL)",
             "null,null,null,null,null,null",
@@ -38,12 +40,21 @@ fn regexp_matches_text_and_numbers() {
 }
 
 #[test]
-fn bounded_functions_match_the_built_in_ones() {
-    let reference = rusqlite::Connection::open_in_memory().unwrap();
+fn functions_match_a_plain_connection_in_every_encoding() {
+    ["UTF-8", "UTF-16le", "UTF-16be"].into_iter().for_each(compare_functions);
+}
+
+fn compare_functions(encoding: &str) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let reference = rusqlite::Connection::open(&file).unwrap();
+    reference.execute_batch(&format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t(a)")).unwrap();
     let mut client = Client::new();
+    client.volume.write_file(&std::fs::read(&file).unwrap());
     let operands =
-        ["NULL", "12", "1.5", "''", "'é1é'", "'é'", "x'31'", "'31 32'", r#"'{"a":{"b":1}}'"#];
+        ["NULL", "12", "1.5", "''", "'é1é'", "'é'", "x'3100'", "'31 32'", r#"'{"a":{"b":1}}'"#];
     for template in [
+        "X LIKE Y",
+        "X GLOB Y",
         "instr(X, Y)",
         "replace(X, Y, 7)",
         "trim(X, Y)",
@@ -57,7 +68,7 @@ fn bounded_functions_match_the_built_in_ones() {
             operands.iter().flat_map(|first| operands.map(|second| (first, second)))
         {
             let sql =
-                format!("SELECT quote({})", template.replace('X', first).replace('Y', second));
+                format!("SELECT hex(quote({}))", template.replace('X', first).replace('Y', second));
             match reference.query_row(&sql, [], |row| row.get::<_, String>(0)) {
                 Ok(expected) => assert_eq!(client.execute(&sql), expected, "{sql}"),
                 Err(error) => {

@@ -1,0 +1,121 @@
+//! Every statement stops at its timeout and when its volume closes, wherever it spends its time.
+
+use flotilla_engine::{EngineConfig, SqlError, Volume, VolumeError};
+use futures::future::BoxFuture;
+use serde_json::json;
+
+use crate::support::*;
+
+/// Far more than a statement below makes before its slow part.
+const PROGRESS_CHECK_COUNT: usize = 500;
+
+const SETUP: &[&str] = &[
+    "CREATE TABLE inputs AS SELECT
+         printf('%.*c', 4000000, 'a') AS long, printf('%.*c', 2000, 'a') || 'b' AS short,
+         printf('%.*c', 4000000, 'z') AS other",
+    "CREATE TABLE documents AS
+         WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 100000)
+         SELECT jsonb_group_object('a' || n, 1) AS a, jsonb_group_object('b' || n, 1) AS b FROM numbers",
+    "CREATE VIRTUAL TABLE search5 USING fts5(body)",
+    "CREATE VIRTUAL TABLE search4 USING fts4(body)",
+    "INSERT INTO search5 SELECT replace(substr(long, 1, 20000), 'a', 'a. ') FROM inputs",
+    "INSERT INTO search4 SELECT body FROM search5",
+];
+
+fn repeat(text: &str, count: usize, separator: &str) -> String {
+    vec![text; count].join(separator)
+}
+
+/// Each spends its time in one opcode, in few opcodes, or in the compiler.
+fn build_slow_statements() -> Vec<String> {
+    let terms = repeat("a", 300, " ");
+    let expressions = [
+        "long LIKE '%' || short".to_owned(),
+        "long GLOB '*[' || upper(short) || ']'".to_owned(),
+        "instr(long || long, long || 'b')".to_owned(),
+        "replace(long || long, long || 'b', '')".to_owned(),
+        "ltrim(long, substr(other, 1, 100000) || 'a')".to_owned(),
+        "rtrim(long, substr(other, 1, 100000) || 'a')".to_owned(),
+        "unhex(other, long || 'z')".to_owned(),
+        "long REGEXP '(a{30}){30}b'".to_owned(),
+        repeat("length(long)", 900, " + "),
+    ];
+    let mut statements: Vec<_> =
+        expressions.iter().map(|expression| format!("SELECT {expression} FROM inputs")).collect();
+    statements.extend([
+        "SELECT json_patch(a, b) FROM documents".to_owned(),
+        format!("SELECT json_extract(a, {}) FROM documents", repeat("'$.missing'", 999, ",")),
+        "SELECT snippet(search5, 0, '', '', '', 5) FROM search5('a')".to_owned(),
+        format!("SELECT rank FROM search5('{terms}')"),
+        format!("SELECT 1 FROM search5('NEAR({terms})')"),
+        format!(
+            "SELECT snippet(search4, '', '', '', 0, 64) FROM search4 WHERE body MATCH '{terms}'"
+        ),
+        format!("SELECT offsets(search4) FROM search4 WHERE body MATCH '{terms}'"),
+        format!("SELECT matchinfo(search4, 's') FROM search4 WHERE body MATCH '{terms}'"),
+        // The parser searches the list of parameters for each one.
+        format!(
+            "SELECT 1 IN ({}, {})",
+            (0..5000).map(|index| format!(":p{index}")).collect::<Vec<_>>().join(","),
+            repeat(":last", 1_000_000, ","),
+        ),
+    ]);
+    statements
+}
+
+/// Starts `sql`, and returns once it is in its slow part.
+fn start_statement(client: &Client, sql: &str) -> BoxFuture<'static, Result<Response, SqlError>> {
+    let yield_count = client.platform.get_yield_count();
+    let response = client.open_stream().start(build_requests(&[sql]));
+    wait_until(|| client.platform.get_yield_count() > yield_count + PROGRESS_CHECK_COUNT);
+    response
+}
+
+#[test]
+fn every_statement_stops_at_its_timeout_and_when_its_volume_closes() {
+    let mut client = Client::new();
+    client.execute_all(SETUP);
+    for sql in build_slow_statements() {
+        let summary = &sql[..sql.len().min(80)];
+        println!("{summary}");
+        let response = start_statement(&client, &sql);
+        client.platform.advance_clock(EngineConfig::default().statement_timeout);
+        let result = &wait_for(response).unwrap().results[0];
+        assert_eq!(result["error"]["code"], "STATEMENT_TIMEOUT", "{summary}");
+
+        let response = start_statement(&client, &sql);
+        client.engine.close_volume(client.volume.get_id());
+        let is_closed = matches!(wait_for(response), Err(SqlError::Volume(VolumeError::Closed)));
+        assert!(is_closed, "{summary}");
+    }
+}
+
+#[test]
+fn incomplete_result_of_a_stopped_function_is_not_stored() {
+    let mut client = Client::with_table();
+    client.execute(SETUP[0]);
+    let response =
+        start_statement(&client, "INSERT INTO items SELECT long LIKE '%' || short FROM inputs");
+    client.platform.advance_clock(EngineConfig::default().statement_timeout);
+    assert_starts_with(format_error(&wait_for(response).unwrap().results[0]), "STATEMENT_TIMEOUT");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn functions_accept_long_arguments() {
+    let mut client = Client::new();
+    client.execute(SETUP[0]);
+    let sql =
+        "SELECT instr(long, long), length(trim(long, short)), long REGEXP 'b', long REGEXP '^a+$',
+               length(replace(long, 'aaaa', 'b')) FROM inputs";
+    assert_eq!(client.execute(sql), "1,0,0,1,1000000");
+}
+
+/// A parameter occupies its memory once, however often it is an argument.
+#[test]
+fn total_size_of_arguments_is_limited() {
+    let sql = format!("SELECT max({})", repeat("?1", 300, ","));
+    let statement = json!({"sql": sql, "args": [{"type": "text", "value": "a".repeat(1 << 20)}]});
+    let response = Client::new().send(json!([{"type": "execute", "stmt": statement}]));
+    assert_starts_with(format_error(&response.results[0]), "SQLITE_TOOBIG");
+}

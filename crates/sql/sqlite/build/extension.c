@@ -1,0 +1,156 @@
+/* SQLite, with the definitions that patches.rs uses and the functions that src/extension.rs declares. */
+
+/* SQLite's source requires this before any system header. */
+#define _GNU_SOURCE
+
+struct sqlite3;
+struct sqlite3_context;
+
+/* Our fields of a connection. `State` in src/extension.rs has the same layout. */
+typedef struct {
+  long long workBudget;
+  long long valueWork;
+  long long readRowCount;
+  int hasDefaultForeignKeys;
+} FlotillaState;
+
+/* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
+struct {
+  int (*fillRandom)(void *buffer, int size);
+  int (*getDataVersion)(int connectionVersion);
+} flotillaHooks;
+
+/* A unit of work is about a nanosecond or less, such as the comparison of one byte. */
+#define FLOTILLA_WORK_PER_PROGRESS_CHECK 131072
+#define FLOTILLA_OPCODE_WORK 64
+/* The limit on the total size of a function's arguments, in multiples of the limit on one value. */
+#define FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR 8
+
+/* Records `work`, and is true if the statement must stop. */
+#define FLOTILLA_CHARGE(db, work) \
+  (__builtin_expect(((db)->flotilla.workBudget -= (work)) < 0, 0) && flotillaCheckProgress(db))
+#define FLOTILLA_CHECK(work) if( FLOTILLA_CHARGE(db, work) ) goto abort_due_to_interrupt
+#define FLOTILLA_CHECK_TEXT(value) if( (value)->flags & MEM_Str ) FLOTILLA_CHECK((value)->n)
+#define FLOTILLA_COUNT_ROW(cursor, count) \
+  if( (cursor)->eCurType==CURTYPE_BTREE && !(cursor)->isEphemeral ) db->flotilla.readRowCount += (count)
+
+static int flotillaCheckProgress(struct sqlite3 *db);
+static int flotillaHasOversizedArguments(struct sqlite3_context *call);
+
+#include "sqlite3.c"
+
+/* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
+static int flotillaCheckProgress(sqlite3 *db){
+  if( AtomicLoad(&db->u1.isInterrupted) || (db->xProgress && db->xProgress(db->pProgressArg)) ){
+    AtomicStore(&db->u1.isInterrupted, 1);
+    db->flotilla.workBudget = -1;
+    return 1;
+  }
+  db->flotilla.workBudget = FLOTILLA_WORK_PER_PROGRESS_CHECK;
+  return 0;
+}
+
+static int flotillaHasOversizedArguments(sqlite3_context *call){
+  i64 size = 0;
+  for(int index = 0; index < call->argc; index++){
+    if( call->argv[index]->flags & (MEM_Str|MEM_Blob) ) size += call->argv[index]->n;
+  }
+  return size > FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR * (i64)call->pOut->db->aLimit[SQLITE_LIMIT_LENGTH];
+}
+
+FlotillaState *flotilla_get_state(sqlite3 *db){
+  return &db->flotilla;
+}
+
+int flotilla_charge_work(sqlite3 *db, i64 work){
+  return FLOTILLA_CHARGE(db, work);
+}
+
+void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
+  db->nChange = changeCount;
+  db->nTotalChange = totalChangeCount;
+}
+
+int flotilla_has_temporary_database(sqlite3 *db){
+  return db->aDb[1].pBt!=0;
+}
+
+/* Returns whether the parsed schema has statistics or virtual tables, which hold values from rows. */
+int flotilla_has_row_dependent_schema(sqlite3 *db){
+  for(HashElem *entry = sqliteHashFirst(&db->aDb[0].pSchema->tblHash); entry; entry = sqliteHashNext(entry)){
+    Table *table = sqliteHashData(entry);
+    if( IsVirtual(table) || (table->tabFlags & TF_HasStat1) ) return 1;
+    for(Index *index = table->pIndex; index; index = index->pNext){
+      if( index->hasStat1 || index->aSample ) return 1;
+    }
+  }
+  return 0;
+}
+
+/* Returns whether a schema has named an unknown collation. SQLite never removes its entry. */
+int flotilla_has_added_collations(sqlite3 *db){
+  const unsigned builtinCollationCount = 3;
+  return db->aCollSeq.count > builtinCollationCount;
+}
+
+/* Removes the functions that `PRAGMA case_sensitive_like` defines. No statement is running. */
+void flotilla_restore_builtin_like(sqlite3 *db){
+  sqlite3ExpirePreparedStatements(db, 0);
+  FuncDef *function = sqlite3HashInsert(&db->aFunc, "like", 0);
+  while( function ){
+    FuncDef *next = function->pNext;
+    sqlite3DbFree(db, function);
+    function = next;
+  }
+}
+
+/* Where the objects of one schema are in another database file. */
+typedef struct {
+  int schemaCookie;
+  Pgno (*mapRootPage)(const void *argument, Pgno rootPage);
+  const void *argument;
+} FlotillaRelocation;
+
+void flotilla_relocate_schema(sqlite3 *db, const FlotillaRelocation *relocation){
+  Schema *schema = db->aDb[0].pSchema;
+  schema->schema_cookie = relocation->schemaCookie;
+  if( !relocation->mapRootPage ) return;
+  for(HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)){
+    Table *table = sqliteHashData(entry);
+    table->tnum = relocation->mapRootPage(relocation->argument, table->tnum);
+    for(Index *index = table->pIndex; index; index = index->pNext){
+      index->tnum = relocation->mapRootPage(relocation->argument, index->tnum);
+    }
+  }
+}
+
+static void flotillaRelocateProgram(Op *opcodes, int opcodeCount, const FlotillaRelocation *relocation){
+  for(Op *op = opcodes; op < opcodes + opcodeCount; op++){
+    int *rootPage = 0;
+    switch( op->opcode ){
+      case OP_Transaction:
+        if( op->p1==0 ) op->p3 = relocation->schemaCookie;
+        break;
+      case OP_OpenRead:
+      case OP_OpenWrite:
+      case OP_ReopenIdx:
+        if( op->p3==0 && !(op->p5 & OPFLAG_P2ISREG) ) rootPage = &op->p2;
+        break;
+      case OP_Clear:
+        if( op->p2==0 ) rootPage = &op->p1;
+        break;
+    }
+    if( rootPage && relocation->mapRootPage ){
+      *rootPage = (int)relocation->mapRootPage(relocation->argument, (Pgno)*rootPage);
+    }
+  }
+}
+
+/* `statement` is a query or a data change. Other statements have root pages in further opcodes. */
+void flotilla_relocate_statement(sqlite3_stmt *statement, const FlotillaRelocation *relocation){
+  Vdbe *vdbe = (Vdbe*)statement;
+  flotillaRelocateProgram(vdbe->aOp, vdbe->nOp, relocation);
+  for(SubProgram *trigger = vdbe->pProgram; trigger; trigger = trigger->pNext){
+    flotillaRelocateProgram(trigger->aOp, trigger->nOp, relocation);
+  }
+}

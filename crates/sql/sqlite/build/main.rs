@@ -1,0 +1,68 @@
+//! Compiles SQLite with our options, `patches.rs` and `extension.c` (journal/sqlite-build.md).
+//!
+//! The source is the amalgamation of `libsqlite3-sys`. That crate compiles its own copy, which the linker
+//! never loads: this library precedes it and defines the same symbols.
+
+mod patches;
+
+use std::path::PathBuf;
+use std::{env, fs};
+
+use patches::{PATCHES, Patch};
+
+const OPTIONS: &[&str] = &[
+    "SQLITE_DEFAULT_FOREIGN_KEYS",
+    "SQLITE_ENABLE_API_ARMOR",
+    "SQLITE_ENABLE_COLUMN_METADATA",
+    "SQLITE_ENABLE_DBSTAT_VTAB",
+    "SQLITE_ENABLE_FTS3",
+    "SQLITE_ENABLE_FTS3_PARENTHESIS",
+    "SQLITE_ENABLE_FTS5",
+    "SQLITE_ENABLE_MATH_FUNCTIONS",
+    "SQLITE_ENABLE_RTREE",
+    "SQLITE_ENABLE_STAT4",
+    "SQLITE_SOUNDEX",
+    "SQLITE_USE_URI",
+    "HAVE_ISNAN",
+    "HAVE_USLEEP",
+    // Each of these removes a mutex from a frequent call.
+    "HAVE_LOCALTIME_R",
+    "SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS",
+    "SQLITE_OMIT_SHARED_CACHE",
+];
+
+fn main() {
+    let get_path =
+        |name| PathBuf::from(env::var_os(name).unwrap_or_else(|| panic!("{name} is not set")));
+    let source_path = get_path("DEP_SQLITE3_INCLUDE").join("sqlite3.c");
+    let output_directory = get_path("OUT_DIR");
+    println!("cargo::rerun-if-changed=build");
+    println!("cargo::rerun-if-changed={}", source_path.display());
+
+    let mut source = fs::read_to_string(&source_path).expect("cannot read sqlite3.c");
+    PATCHES.iter().for_each(|patch| apply_patch(&mut source, patch));
+    fs::write(output_directory.join("sqlite3.c"), source).expect("cannot write sqlite3.c");
+
+    let mut build = cc::Build::new();
+    for option in OPTIONS {
+        build.define(option, "1");
+    }
+    build.file("build/extension.c").include(output_directory);
+    build.opt_level(2).debug(false).warnings(false).compile("flotilla_sqlite3");
+}
+
+/// Panics if the source differs from what `patch` expects, as it may after an upgrade of SQLite.
+fn apply_patch(source: &mut String, patch: &Patch) {
+    let Patch { anchor, target, replacement } = patch;
+    let anchors: Vec<_> = source.match_indices(anchor).map(|(offset, _)| offset).collect();
+    let [anchor_offset] = anchors[..] else {
+        panic!("anchor {anchor:?} occurs {} times in sqlite3.c, expected once", anchors.len());
+    };
+    // The definition that contains the anchor ends at the next brace in the first column.
+    let definition = source[anchor_offset..].split("\n}").next().unwrap_or_default();
+    let Some(offset) = definition.find(target) else {
+        panic!("target {target:?} does not follow anchor {anchor:?} in sqlite3.c");
+    };
+    let start = anchor_offset + offset;
+    source.replace_range(start..start + target.len(), &replacement.replace("$0", target));
+}

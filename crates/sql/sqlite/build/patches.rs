@@ -1,0 +1,181 @@
+//! Our changes to SQLite's source. `extension.c` defines the names that start with `flotilla`.
+
+/// Replaces the first `target` that follows `anchor` in the same definition.
+pub struct Patch {
+    /// Occurs once in the source.
+    pub anchor: &'static str,
+    pub target: &'static str,
+    /// `$0` stands for `target`.
+    pub replacement: &'static str,
+}
+
+const fn patch(anchor: &'static str, target: &'static str, replacement: &'static str) -> Patch {
+    Patch { anchor, target, replacement }
+}
+
+/// Replaces `target`, which occurs once in the source.
+const fn patch_unique(target: &'static str, replacement: &'static str) -> Patch {
+    patch(target, target, replacement)
+}
+
+pub const PATCHES: &[Patch] = &[
+    patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla;"),
+    // Interruption. SQLite calls the progress handler only at jumps, by the count of opcodes, and also after
+    // a commit. We call it before any opcode, by the amount of work. The first opcode after an interrupted
+    // loop fails, so nothing uses that loop's incomplete result.
+    patch("if( db->xProgress ){\n    u32 iPrior", "db->xProgress", "0"),
+    patch_unique("nVmStep++;", "$0 FLOTILLA_CHECK(FLOTILLA_OPCODE_WORK + db->flotilla.valueWork);"),
+    // The opcodes with many operands. A parameter can be each of them without occupying more memory.
+    patch_unique("applyAffinity(pIn1, aCol[i].affinity,", "FLOTILLA_CHECK_TEXT(pIn1); $0"),
+    patch_unique("applyAffinity(pIn1, zAffinity[0],", "FLOTILLA_CHECK_TEXT(pIn1); $0"),
+    patch_unique("applyAffinity(pRec, zAffinity[0],", "FLOTILLA_CHECK_TEXT(pRec); $0"),
+    patch_unique(
+        "(*pCtx->pFunc->xSFunc)(pCtx, pCtx->argc, pCtx->argv);/* IMP: R-24505-23230 */\n\n  /* If the function",
+        "if( db->flotilla.valueWork && flotillaHasOversizedArguments(pCtx) ) goto too_big; $0",
+    ),
+    // The loops whose time is more than linear in their input. LIKE and GLOB:
+    patch("struct compareInfo {", "u8 noCase;", "$0 sqlite3 *db;"),
+    patch(
+        "static int patternCompare(",
+        "while( (c = Utf8Read(zPattern))!=0 ){",
+        "$0 if( pInfo->db && FLOTILLA_CHARGE(pInfo->db, 4) ) return SQLITE_NOWILDCARDMATCH;",
+    ),
+    patch(
+        "static int patternCompare(",
+        "while( c2 && c2!=']' ){",
+        "$0 if( pInfo->db && FLOTILLA_CHARGE(pInfo->db, 4) ) return SQLITE_NOWILDCARDMATCH;",
+    ),
+    patch(
+        "static void likeFunc(",
+        "if( zA && zB ){",
+        "$0 backupInfo = *pInfo; backupInfo.db = db; pInfo = &backupInfo;",
+    ),
+    patch(
+        "static void instrFunc(",
+        "N++;",
+        "$0 if( zHaystack[0]==firstChar && FLOTILLA_CHARGE(context->pOut->db, 8 + nNeedle/8) ) break;",
+    ),
+    patch(
+        "static void replaceFunc(",
+        "for(i=j=0; i<=loopLimit; i++){",
+        "$0 if( zStr[i]==zPattern[0] && FLOTILLA_CHARGE(db, 8 + nPattern/8) ) break;",
+    ),
+    patch(
+        "static void trimFunc(",
+        "zIn += len;",
+        "$0 if( FLOTILLA_CHARGE(context->pOut->db, (8 + (i64)len/8)*i) ) break;",
+    ),
+    patch(
+        "static void trimFunc(",
+        "if( i>=nChar ) break;\n        nIn -= len;",
+        "$0 if( FLOTILLA_CHARGE(context->pOut->db, (8 + (i64)len/8)*i) ) break;",
+    ),
+    patch(
+        "static void unhexFunc(",
+        "u32 ch = Utf8Read(zHex);",
+        "$0 if( FLOTILLA_CHARGE(pCtx->pOut->db, nPass) ) goto unhex_null;",
+    ),
+    patch(
+        "static int jsonMergePatch(",
+        "iTCursor = iTStart;",
+        "if( FLOTILLA_CHARGE(pTarget->db, pTarget->nBlob) ) return JSON_MERGE_BADTARGET; $0",
+    ),
+    patch(
+        "static u32 jsonLookupStep(\n",
+        "if( zPath[0]==0 ){",
+        "if( pParse->db && FLOTILLA_CHARGE(pParse->db, pParse->nBlob/8) ) return JSON_LOOKUP_ERROR; $0",
+    ),
+    patch(
+        "static int fts3BestSnippet(",
+        "fts3SnippetDetails(",
+        "if( FLOTILLA_CHARGE(((Fts3Table*)pCsr->base.pVtab)->db, (i64)nList*nSnippet) ){
+           rc = SQLITE_INTERRUPT; break;
+         } $0",
+    ),
+    patch(
+        "static int fts3MatchinfoLcs(",
+        "while( nLive>0 ){",
+        "$0 if( FLOTILLA_CHARGE(((Fts3Table*)pCsr->base.pVtab)->db, pInfo->nPhrase) ){
+           rc = SQLITE_INTERRUPT; goto matchinfo_lcs_out;
+         }",
+    ),
+    patch_unique(
+        "int iMinPos = 0x7FFFFFFF;",
+        "$0 if( FLOTILLA_CHARGE(pTab->db, nToken) ){ rc = SQLITE_INTERRUPT; break; }",
+    ),
+    patch_unique("int fts5ExprNearIsMatch(", "$0sqlite3 *db, "),
+    patch_unique("fts5ExprNearIsMatch(pRc,", "fts5ExprNearIsMatch(pExpr->pConfig->db, pRc,"),
+    patch(
+        "int fts5ExprNearIsMatch(",
+        "do {",
+        "$0 if( FLOTILLA_CHARGE(db, 4*pNear->nPhrase) ){ rc = SQLITE_INTERRUPT; goto ismatch_out; }",
+    ),
+    patch(
+        "static int fts5CacheInstArray(Fts5Cursor *pCsr){",
+        "if( iBest<0 ) break;",
+        "$0 if( FLOTILLA_CHARGE(((Fts5Table*)pCsr->base.pVtab)->pConfig->db, nIter) ){
+           rc = SQLITE_INTERRUPT; break;
+         }",
+    ),
+    // `snippet` and `highlight` call this function in their inner loops.
+    patch(
+        "static int fts5ApiInst(",
+        "int rc = SQLITE_OK;",
+        "$0 if( FLOTILLA_CHARGE(((Fts5Table*)pCsr->base.pVtab)->pConfig->db, 4) ) return SQLITE_INTERRUPT;",
+    ),
+    // Foreign keys that are on only by default affect no schema change. Migration tools assume SQLite's
+    // default, or turn them off on another stream, and the implicit DELETE of DROP TABLE would cascade.
+    patch(
+        "void sqlite3FkDropTable(Parse *pParse, SrcList *pName, Table *pTab){",
+        "Vdbe *v = sqlite3GetVdbe(pParse);",
+        "$0 if( db->flotilla.hasDefaultForeignKeys && sqlite3FkReferences(pTab) ) return;",
+    ),
+    patch_unique(
+        "isLegacy==0 || (db->flags & SQLITE_ForeignKeys)",
+        "$0 && !db->flotilla.hasDefaultForeignKeys",
+    ),
+    patch(
+        "case PragTyp_FLAG: {",
+        "if( sqlite3GetBoolean(zRight, 0) ){",
+        "if( mask & SQLITE_ForeignKeys ) db->flotilla.hasDefaultForeignKeys = 0;
+         u64 previousFlags = db->flags; $0",
+    ),
+    // Applications repeat `PRAGMA foreign_keys = ON` on each stream, which must not discard compiled statements.
+    patch(
+        "case PragTyp_FLAG: {",
+        "sqlite3VdbeAddOp0(v, OP_Expire);",
+        "if( db->flags!=previousFlags ) $0",
+    ),
+    // Pragmas whose answer would depend on the connection's previous users. FTS5, which prepares with
+    // SQLITE_PREPARE_NO_VTAB, needs the connection's own `data_version`.
+    patch(
+        "case OP_ReadCookie: {",
+        "pOut = out2Prerelease(p, pOp);",
+        "if( iCookie==BTREE_DATA_VERSION && iDb==0 && !(p->prepFlags & SQLITE_PREPARE_NO_VTAB) ){
+           iMeta = flotillaHooks.getDataVersion(iMeta);
+         } $0",
+    ),
+    patch(
+        "case PragTyp_MODULE_LIST: {",
+        "sqlite3VdbeMultiLoad(",
+        r#"if( !sqlite3_strglob("pragma_*", pMod->zName) || !sqlite3_strglob("json*", pMod->zName) ) continue; $0"#,
+    ),
+    patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
+    // SQLite's generator is process-wide, has a mutex, and cannot be seeded by the simulator.
+    patch(
+        "void sqlite3_randomness(int N, void *pBuf){",
+        "unsigned char *zBuf = pBuf;",
+        "$0 if( N>0 && pBuf && flotillaHooks.fillRandom(pBuf, N) ) return;",
+    ),
+    // The count of rows read.
+    patch("\nnext_tail:", "pC->nullRow = 0;", "$0 FLOTILLA_COUNT_ROW(pC, 1);"),
+    patch("\nseek_not_found:", "if( res ){", "FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], !res); $0"),
+    patch("\ncase OP_NotExists:", "pC->seekResult = res;", "$0 FLOTILLA_COUNT_ROW(pC, !res);"),
+    patch("\ncase OP_Last:", "pC->nullRow = (u8)res;", "$0 FLOTILLA_COUNT_ROW(pC, !res);"),
+    patch("\ncase OP_Rewind:", "pC->nullRow = (u8)res;", "$0 FLOTILLA_COUNT_ROW(pC, !res);"),
+    patch(
+        "\ncase OP_Count:",
+        "pOut->u.i = nEntry;",
+        "$0 if( !pOp->p3 ) FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], nEntry);",
+    ),
+];

@@ -1,0 +1,81 @@
+//! The interface of `build/extension.c`, and the hooks through which SQLite calls us.
+
+use std::ffi::{c_int, c_void};
+use std::slice;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rusqlite::ffi;
+
+use crate::scope;
+
+/// Our fields of a SQLite connection.
+#[repr(C)]
+pub(crate) struct State {
+    /// The work that remains until the next call of the progress handler.
+    pub work_budget: i64,
+    /// The size of the largest value that an opcode may process. Each opcode is charged that much work.
+    pub value_work: i64,
+    pub read_row_count: i64,
+    /// Nonzero until `PRAGMA foreign_keys` is assigned.
+    pub has_default_foreign_keys: c_int,
+}
+
+#[repr(C)]
+struct Hooks {
+    fill_random: unsafe extern "C" fn(*mut c_void, c_int) -> c_int,
+    get_data_version: extern "C" fn(c_int) -> c_int,
+}
+
+unsafe extern "C" {
+    #[link_name = "flotillaHooks"]
+    static mut HOOKS: Hooks;
+
+    pub(crate) fn flotilla_get_state(handle: *mut ffi::sqlite3) -> *mut State;
+    /// Returns nonzero if the running statement must stop.
+    pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
+    pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
+    pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_has_temporary_database(handle: *mut ffi::sqlite3) -> c_int;
+}
+
+/// # Safety
+/// No other thread exists.
+pub(crate) unsafe fn install_hooks() {
+    // SAFETY: Nothing reads the variable concurrently.
+    unsafe { HOOKS = Hooks { fill_random, get_data_version } };
+}
+
+/// Returns 0 outside a `Connection`, where SQLite then uses its own generator.
+unsafe extern "C" fn fill_random(buffer: *mut c_void, size: c_int) -> c_int {
+    let is_filled = scope::with_context(|context| {
+        // SAFETY: `buffer` has `size` bytes, which are initialized before the borrow.
+        let buffer = unsafe {
+            buffer.write_bytes(0, size as usize);
+            slice::from_raw_parts_mut(buffer.cast::<u8>(), size as usize)
+        };
+        let fill_from_runtime = |bytes: &mut [u8]| {
+            for chunk in bytes.chunks_mut(size_of::<u64>()) {
+                let random_bytes = context.runtime.generate_random_u64().to_le_bytes();
+                chunk.copy_from_slice(&random_bytes[..chunk.len()]);
+            }
+        };
+        let mut seed = [0; 32];
+        if buffer.len() <= seed.len() {
+            fill_from_runtime(buffer);
+        } else {
+            fill_from_runtime(&mut seed);
+            StdRng::from_seed(seed).fill_bytes(buffer);
+        }
+    });
+    is_filled.is_some().into()
+}
+
+/// Returns the answer to `PRAGMA data_version`. Outside a `Connection` it is `connection_version`.
+extern "C" fn get_data_version(connection_version: c_int) -> c_int {
+    let version = scope::with_context(|context| {
+        let version = context.file.borrow().read_data_version();
+        version.map_err(|error| context.set_cause(error.into())).ok()
+    });
+    version.flatten().map_or(connection_version, |version| version as c_int)
+}
