@@ -27,8 +27,8 @@ pub struct NodeConfig {
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
     pub request_timeout: Duration,
-    /// The requests per second below which a node moves no shard because of its load.
-    pub min_rebalance_load: u32,
+    /// Placement counts a node's share of idle shards as this many requests per second.
+    pub base_load: u32,
     pub engine: EngineConfig,
 }
 
@@ -46,7 +46,7 @@ impl NodeConfig {
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),
-            min_rebalance_load: 3000,
+            base_load: 1000,
             engine: EngineConfig::default(),
         }
     }

@@ -47,8 +47,7 @@ impl Node {
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);
-            metrics::gauge!("flotilla_members")
-                .set(self.cluster.get_view().get_members().count() as f64);
+            self.cluster.export_gauges();
         }
     }
 }

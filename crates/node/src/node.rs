@@ -70,6 +70,7 @@ impl Node {
         let sealing_store = store.with_runtime(services.runtime);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {
+            min_shedding_load: config.base_load / 20,
             profile: MemberProfile {
                 client_url: config.client_url.clone().into(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -102,7 +103,8 @@ impl Node {
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
         runtime.spawn(Pool::Background, node.clone().balance_shards());
-        runtime.spawn(Pool::Background, node.clone().adjust_weight());
+        runtime.spawn(Pool::Background, node.clone().measure_loads());
+        runtime.spawn(Pool::Foreground, node.clone().shed_shards());
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         node
@@ -120,7 +122,8 @@ impl Node {
         self.this.upgrade().expect("a node exists only inside an Arc")
     }
 
-    /// Returns whether the node has joined, is not draining, and reaches the store and its peers.
+    /// Returns whether the node has joined, is not draining, reaches the store and its peers, and
+    /// forwards requests as fast as they do.
     pub fn is_ready(&self) -> bool {
         !self.runtime.is_cancelled()
             && self.cluster.own.is_accepting()

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_cluster::{Received, Route, encode_reply};
-use flotilla_format::{DatabaseName, Epoch, IncarnationId, ShardId};
+use flotilla_cluster::{Received, Route, ShardRequest, encode_reply};
+use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ pub(crate) enum PeerRequest {
     /// Asks the node to claim a shard whose route names no live owner. The reply is a newer route, or
     /// the error of the claim.
     FindRoute(ShardId, Route),
-    /// The reply is the ids of the shards that the node has reserved.
-    OfferShards(ShardOffer),
+    /// The reply is a `ShardLoad` for each shard that has moved to the sender.
+    RequestShards(ShardRequest),
     /// Asks the node to claim a released shard. The reply is the shard's route.
     ClaimShard(ShardId),
     /// The reply's body is a `Listing`.
@@ -30,16 +30,6 @@ pub(crate) enum PeerRequest {
     WarmCache(ShardId),
     /// The reply is `Node::is_ready`.
     CheckReadiness,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ShardOffer {
-    /// From the least to the most busy.
-    pub shards: Vec<(ShardId, Epoch)>,
-    /// The receiver may exceed its share of the shards, since the nodes below theirs may be unreachable.
-    pub is_drain: bool,
-    /// Whether any of `shards` has a database. Otherwise the moves transfer no pages.
-    pub has_databases: bool,
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -118,7 +108,9 @@ async fn dispatch_request(
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
-        PeerRequest::OfferShards(offer) => encode_reply(&node.accept_offer(&offer), Bytes::new()),
+        PeerRequest::RequestShards(request) => {
+            encode_reply(&node.give_shards(request).await, Bytes::new())
+        }
         PeerRequest::ClaimShard(shard) => {
             encode_reply(&node.claim_offered(shard).await, Bytes::new())
         }

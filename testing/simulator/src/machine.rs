@@ -71,6 +71,13 @@ impl Machine {
         Some(self.get_node()?.get_status().incarnation)
     }
 
+    /// Returns the number of shards that the node believes it owns.
+    pub fn get_shard_count(&self) -> u32 {
+        let Some(status) = self.get_node().map(|node| node.get_status()) else { return 0 };
+        let own = status.members.iter().find(|member| member.incarnation == status.incarnation);
+        own.map_or(0, |member| member.shard_count)
+    }
+
     pub fn is_ready(&self) -> bool {
         self.get_node().is_some_and(|node| node.is_ready())
     }

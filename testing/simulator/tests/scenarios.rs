@@ -124,13 +124,53 @@ fn dominant_database_causes_no_useless_moves() {
 }
 
 #[test]
-fn node_has_fewer_shards_while_it_alone_is_slow() {
-    assert_seeds_pass(Scenario::SlowLink, 2);
+fn tail_recovers_from_a_delay_to_the_store() {
+    assert_seeds_pass(Scenario::DistantNode, 1);
 }
 
 #[test]
-fn distant_node_keeps_its_shards() {
-    assert_seeds_pass(Scenario::DistantNode, 1);
+fn tail_recovers_from_a_delay_to_the_peers() {
+    assert_seeds_pass(Scenario::SlowPeerLink, 1);
+}
+
+#[test]
+fn tail_recovers_from_a_starved_processor() {
+    assert_seeds_pass(Scenario::StarvedNode, 1);
+}
+
+#[test]
+fn slow_node_gets_no_shard_until_it_is_fast() {
+    assert_seeds_pass(Scenario::SlowRestart, 2);
+}
+
+#[test]
+fn slow_store_moves_no_shard() {
+    assert_seeds_pass(Scenario::SlowStore, 1);
+}
+
+#[test]
+fn owner_without_responses_is_replaced() {
+    assert_seeds_pass(Scenario::LostResponses, 5);
+}
+
+#[test]
+fn owner_with_hanging_gets_is_replaced() {
+    assert_seeds_pass(Scenario::HangingGets, 5);
+}
+
+#[test]
+fn owner_with_a_hanging_log_is_replaced() {
+    assert_seeds_pass(Scenario::HangingLog, 5);
+}
+
+#[test]
+fn throttled_store_fences_no_node_and_fails_no_health_check() {
+    assert_seeds_pass(Scenario::ThrottledStore, 4);
+}
+
+#[test]
+fn corrupt_manifest_does_not_stop_balancing() {
+    assert_seeds_pass(Scenario::CorruptManifest, 4);
 }
 
 #[test]
@@ -146,11 +186,6 @@ fn empty_shards_move_in_one_round() {
 #[test]
 fn late_heartbeats_do_not_fence_a_node_that_commits() {
     assert_seeds_pass(Scenario::LateHeartbeats, 10);
-}
-
-#[test]
-fn concurrent_drains_keep_to_the_move_limit_of_the_receiver() {
-    assert_seeds_pass(Scenario::ConcurrentDrains, 4);
 }
 
 #[test]
@@ -174,8 +209,8 @@ fn drain_into_a_slow_receiver_ends_in_time() {
 }
 
 #[test]
-fn lost_reservations_do_not_delay_a_drain() {
-    assert_seeds_pass(Scenario::LostReservations, 4);
+fn lost_replies_do_not_delay_a_drain() {
+    assert_seeds_pass(Scenario::LostDrainReplies, 4);
 }
 
 #[test]

@@ -11,11 +11,16 @@ use futures::future::select;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
-use crate::heartbeat::StoreHealth;
-use crate::membership::{PendingAnnouncement, Phase};
+use crate::control::{CapacityController, Health};
+use crate::membership::PendingAnnouncement;
 use crate::{Member, MemberProfile, Route, View};
 
+/// A takeover loads its successors for about this long, which says nothing about their capacity.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+
 pub struct ClusterServices {
+    /// The mean requests per second of the members below which no node gives up load for being slow.
+    pub min_shedding_load: u32,
     pub profile: MemberProfile,
     pub log: Arc<Log>,
     pub transport: Arc<dyn Transport>,
@@ -32,14 +37,13 @@ pub struct Cluster {
     pub(crate) runtime: Runtime,
     pub(crate) services: ClusterServices,
     pub(crate) view: RwLock<View>,
-    pub(crate) phase: Mutex<Phase>,
-    pub(crate) health: Mutex<StoreHealth>,
-    pub(crate) last_ping_time: Mutex<Duration>,
+    pub(crate) health: Mutex<Health>,
+    pub(crate) capacity: Mutex<CapacityController>,
     /// The sealed incarnations whose objects may still be in the store.
     pub(crate) uncollected: Mutex<Vec<IncarnationId>>,
     pub(crate) pending_announcement: Mutex<PendingAnnouncement>,
     pub(crate) announcement_signal: Notify,
-    pub(crate) isolation_signal: Notify,
+    pub(crate) sample_signal: Notify,
     /// Each seal in progress holds a reference.
     pub(crate) seal_marker: Arc<()>,
     change_signal: Notify,
@@ -59,25 +63,35 @@ impl Cluster {
             runtime: runtime.clone(),
             services,
             view: RwLock::new(view),
-            phase: Mutex::new(Phase::Joining),
-            health: Mutex::new(StoreHealth::new(now)),
-            last_ping_time: Mutex::new(now),
+            health: Mutex::default(),
+            capacity: Mutex::default(),
             uncollected: Mutex::default(),
             pending_announcement: Mutex::default(),
             announcement_signal: Notify::new(),
-            isolation_signal: Notify::new(),
+            sample_signal: Notify::new(),
             seal_marker: Arc::default(),
             change_signal: Notify::new(),
         });
-        runtime.spawn(Pool::Log, cluster.clone().write_heartbeats());
-        runtime.spawn(Pool::Foreground, cluster.clone().watch_successors());
+        runtime.spawn(Pool::Log, cluster.clone().watch_own_health());
+        runtime.spawn(Pool::Log, cluster.clone().watch_successors());
+        runtime.spawn(Pool::Log, cluster.clone().adjust_capacity());
+        runtime.spawn(Pool::Foreground, cluster.clone().sample_delays());
         runtime.spawn(Pool::Foreground, cluster.clone().send_announcements());
         runtime.spawn(Pool::Foreground, cluster.clone().join());
         cluster
     }
 
+    /// Returns whether this node can do its work, and delays no request that it forwards.
+    pub fn is_healthy(&self) -> bool {
+        self.health.lock().get_impairment().is_none() && !self.own.get_capacity().is_slow_entry
+    }
+
     pub fn get_view(&self) -> RwLockReadGuard<'_, View> {
         self.view.read()
+    }
+
+    pub fn get_member(&self, incarnation: IncarnationId) -> Option<Arc<Member>> {
+        self.get_view().get_member(incarnation).cloned()
     }
 
     pub fn get_peers(&self) -> Vec<Arc<Member>> {
@@ -96,11 +110,15 @@ impl Cluster {
 
     pub fn record_seal(&self, incarnation: IncarnationId) {
         if incarnation == self.own.incarnation {
-            self.services.log.stop_as_fenced("a peer reports the seal");
-        } else if self.view.write().record_seal(incarnation, self.runtime.get_monotonic_time()) {
-            tracing::info!(%incarnation, "a member is sealed");
-            self.signal_change();
+            return self.services.log.stop_as_fenced("its seal has been reported");
         }
+        let now = self.runtime.get_monotonic_time();
+        let Some(shard_count) = self.view.write().record_seal(incarnation, now) else { return };
+        tracing::info!(%incarnation, shard_count, "a member is sealed");
+        if shard_count > 0 {
+            self.capacity.lock().ignore_delays(now + TAKEOVER_DURATION);
+        }
+        self.signal_change();
     }
 
     /// Wakes all callers of `wait_for_change`.
@@ -115,10 +133,5 @@ impl Cluster {
         async move {
             select(pin!(change), self.runtime.sleep(timeout)).await;
         }
-    }
-
-    /// Returns the time that a small store request usually stays within, times `factor`.
-    pub(crate) fn scale_store_latency(&self, factor: u32) -> Duration {
-        self.services.control_store.get_typical_latency() * factor
     }
 }

@@ -1,216 +1,241 @@
-//! Failure detection. Failed pings start a suspicion, and a heartbeat that stands still in the store
-//! confirms it. `journal/failure-detection.md` explains the timings.
+//! Pings the next members of the ring, and runs the checks that `FailureDetector` asks for.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, NodeStatus};
-use flotilla_runtime::{Pool, Runtime};
-use futures::future::{Either, join, select};
+use flotilla_format::IncarnationId;
+use flotilla_runtime::Pool;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::heartbeat::HEARTBEAT_INTERVAL;
-use crate::protocol::ControlRequest;
-use crate::{CallError, Cluster, Member};
+use crate::control::{
+    CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Resource, Symptom, Votes,
+};
+use crate::protocol::{ControlRequest, PingReply};
+use crate::view::Phase;
+use crate::{CallError, Cluster, Impairment, Member};
 
 /// Each node watches this many responsive members that follow it on the ring.
-const WATCHED_MEMBER_COUNT: usize = 3;
-/// Without a limit, every node would watch every old incarnation after a restart of the cluster.
-const MAX_WATCHED_MEMBER_COUNT: usize = 48;
-const PING_INTERVAL: Duration = Duration::from_millis(100);
-pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(300);
-/// A reply that is this late starts the observation of the heartbeat, which alone decides.
-const SUSPICION_DELAY: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// After an outage of the store, nodes recover at different times.
-const SILENCE_AFTER_OUTAGE: Duration = Duration::from_secs(3);
-/// An overloaded process can stall like a paused one, and its takeover would overload the next node.
-const SILENCE_OF_SLOW_MEMBER: Duration = Duration::from_millis(2500);
-/// How long a member counts as overloaded after it has answered a ping late.
-const LATE_REPLY_MEMORY: Duration = Duration::from_secs(5);
+pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
+/// The most members that a node watches or polls. The ring order is random, so they are a sample.
+const MAX_SAMPLE_SIZE: usize = 48;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum PingResult {
-    Healthy,
-    /// The member answers, but does not reach the store.
-    Unhealthy,
-    Unreachable,
-    Refused,
-    /// The member's process runs another incarnation.
-    Gone,
-}
+type Watches = BTreeMap<IncarnationId, Arc<Watch>>;
 
 struct Watch {
-    is_suspected: Arc<AtomicBool>,
-    runtime: Runtime,
-}
-
-impl Drop for Watch {
-    fn drop(&mut self) {
-        self.runtime.cancel();
-    }
+    member: Arc<Member>,
+    detector: Mutex<FailureDetector>,
+    is_checking: AtomicBool,
 }
 
 impl Cluster {
-    /// Keeps a watch on the next members of the ring. Each suspected one widens the set, so that
-    /// many simultaneous failures are found in a few steps.
     pub(crate) async fn watch_successors(self: Arc<Self>) {
-        let mut watches: BTreeMap<IncarnationId, Watch> = BTreeMap::new();
+        let mut watches = Watches::new();
         loop {
-            let change = self.wait_for_change(PING_INTERVAL);
-            let mut previous_watches = std::mem::take(&mut watches);
-            let mut limit = WATCHED_MEMBER_COUNT;
-            for member in self.get_view().get_successors(self.own.incarnation) {
-                let watch = previous_watches.remove(&member.incarnation);
-                let watch = watch.unwrap_or_else(|| self.start_watch(member.clone()));
-                if watch.is_suspected.load(Ordering::Relaxed) {
-                    limit = MAX_WATCHED_MEMBER_COUNT.min(limit + 2);
-                }
-                watches.insert(member.incarnation, watch);
-                if watches.len() == limit {
-                    break;
-                }
-            }
-            // A suspicion runs to its end, even if the member has dropped out of the set.
-            previous_watches.retain(|incarnation, watch| {
-                watch.is_suspected.load(Ordering::Relaxed)
-                    && !self.get_view().is_sealed(*incarnation)
-            });
-            watches.extend(previous_watches);
-            change.await;
-        }
-    }
-
-    fn start_watch(self: &Arc<Self>, member: Arc<Member>) -> Watch {
-        let watch = Watch { is_suspected: Arc::default(), runtime: self.runtime.create_child() };
-        let task = self.clone().watch_member(member, watch.is_suspected.clone());
-        watch.runtime.spawn(Pool::Foreground, task);
-        watch
-    }
-
-    async fn watch_member(self: Arc<Self>, member: Arc<Member>, is_suspected: Arc<AtomicBool>) {
-        let mut overload_end_time = Duration::ZERO;
-        loop {
-            let ping = self.runtime.run_with_timeout(SUSPICION_DELAY, self.ping(&member));
-            let first_result = ping.await.unwrap_or(PingResult::Unreachable);
-            is_suspected.store(first_result != PingResult::Healthy, Ordering::Relaxed);
-            let was_overloaded = self.runtime.get_monotonic_time() < overload_end_time;
-            if first_result != PingResult::Healthy
-                && self.confirm_failure(&member, first_result, was_overloaded).await
-            {
-                tracing::warn!(address = member.address, symptom = ?first_result, "a member has failed");
-                self.take_over(&member).await;
-            } else if first_result == PingResult::Unreachable {
-                overload_end_time = self.runtime.get_monotonic_time() + LATE_REPLY_MEMORY;
-            }
+            watches = self.select_watches(watches);
+            self.runtime.spawn(Pool::Log, self.clone().ping_watched_members(watches.clone()));
             self.runtime.sleep(PING_INTERVAL).await;
         }
     }
 
-    pub(crate) async fn ping(&self, member: &Member) -> PingResult {
+    /// Each member that is late widens the set, so that many simultaneous failures are found in a few
+    /// steps.
+    fn select_watches(&self, mut previous_watches: Watches) -> Watches {
+        let (now, view) = (self.runtime.get_monotonic_time(), self.get_view());
+        let (mut watches, mut late_count) = (Watches::new(), 0);
+        for member in view.get_successors(self.own.incarnation) {
+            let watch = previous_watches.remove(&member.incarnation).unwrap_or_else(|| {
+                let detector = FailureDetector::new(now).into();
+                Arc::new(Watch { member: member.clone(), detector, is_checking: false.into() })
+            });
+            let silent_time = watch.detector.lock().get_silent_time(now);
+            late_count += usize::from(silent_time > PING_INTERVAL * 3 / 2);
+            watches.insert(member.incarnation, watch);
+            if watches.len() == MAX_SAMPLE_SIZE.min(WATCHED_MEMBER_COUNT + 2 * late_count) {
+                break;
+            }
+        }
+        metrics::gauge!("flotilla_late_members").set(late_count as f64);
+        // A check runs to its end, even if the member has dropped out of the set.
+        watches.extend(previous_watches.into_iter().filter(|(incarnation, watch)| {
+            watch.is_checking.load(Ordering::Relaxed) && !view.is_sealed(*incarnation)
+        }));
+        if watches.values().any(|watch| view.is_voter(&watch.member)) {
+            self.health.lock().begin_operation(Impairment::Peers, now);
+        } else {
+            self.health.lock().end_operation(Impairment::Peers);
+        }
+        watches
+    }
+
+    /// Rounds overlap, so a member whose replies are late but steady is never silent.
+    async fn ping_watched_members(self: Arc<Self>, watches: Watches) {
+        let send_time = self.runtime.get_monotonic_time();
+        watches.values().for_each(|watch| self.start_due_check(watch));
+        let ping = async |watch: Arc<Watch>| (self.ping(&watch.member, MAX_TIMEOUT).await, watch);
+        let mut pings: FuturesUnordered<_> = watches.into_values().map(ping).collect();
+        let mut has_reply = false;
+        while let Some((result, watch)) = pings.next().await {
+            let now = self.runtime.get_monotonic_time();
+            watch.detector.lock().record_ping(result, send_time, now);
+            self.start_due_check(&watch);
+            if matches!(result, PingResult::Reply(_)) && !std::mem::replace(&mut has_reply, true) {
+                self.health.lock().end_operation(Impairment::Peers);
+                let round_trip = now.saturating_sub(send_time);
+                self.capacity.lock().record_delay(Resource::Network, round_trip, now);
+            }
+        }
+    }
+
+    pub(crate) async fn ping(&self, member: &Member, timeout: Duration) -> PingResult {
         let call = self.call_control(member, ControlRequest::Ping);
-        match self.runtime.run_with_timeout(PING_TIMEOUT, call).await {
-            Some(Ok(true)) => PingResult::Healthy,
-            Some(Ok(false)) => PingResult::Unhealthy,
+        match self.runtime.run_with_timeout(timeout, call).await {
+            Some(Ok(PingReply { impairment, state })) => {
+                self.record_state(member, state);
+                PingResult::Reply(impairment)
+            }
             Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
             Some(Err(CallError::Refused)) => PingResult::Refused,
             Some(Err(CallError::Unknown)) | None => PingResult::Unreachable,
         }
     }
 
-    /// Returns whether the member has failed, or else has answered a ping in good health.
-    async fn confirm_failure(
-        &self,
-        member: &Member,
-        first_result: PingResult,
-        was_overloaded: bool,
-    ) -> bool {
-        let symptom = Mutex::new(first_result);
-        let keep_pinging = async {
-            let mut result = first_result;
-            while !matches!(result, PingResult::Healthy | PingResult::Gone) {
-                let interval = self.runtime.sleep(PING_INTERVAL);
-                result = self.ping(member).await;
-                *symptom.lock() = result;
-                if !matches!(result, PingResult::Healthy | PingResult::Gone) {
-                    interval.await;
-                }
-            }
-            result == PingResult::Gone
-        };
-        let silence = self.wait_for_silence(member, &symptom, was_overloaded);
-        match select(pin!(keep_pinging), pin!(silence)).await {
-            Either::Left((has_failed, _)) => has_failed,
-            Either::Right(_) => true,
+    fn start_due_check(self: &Arc<Self>, watch: &Arc<Watch>) {
+        let symptom = watch.detector.lock().get_symptom(self.runtime.get_monotonic_time());
+        let Some(symptom) = symptom else { return };
+        if watch.is_checking.swap(true, Ordering::Relaxed) {
+            return;
         }
+        let (cluster, watch) = (self.clone(), watch.clone());
+        self.runtime.spawn(Pool::Log, async move {
+            let check = cluster.check_member(&watch, symptom);
+            match watch.member.sealed.run_until_cancelled(check).await.flatten() {
+                Some(confirmation) => {
+                    let (silent_time, timeout) = {
+                        let detector = watch.detector.lock();
+                        let now = cluster.runtime.get_monotonic_time();
+                        (detector.get_silent_time(now), detector.get_timeout())
+                    };
+                    let address = &watch.member.address;
+                    tracing::warn!(
+                        address,
+                        ?symptom,
+                        confirmation,
+                        ?silent_time,
+                        ?timeout,
+                        "a member has failed"
+                    );
+                    cluster.take_over(&watch.member).await;
+                }
+                None => cluster.runtime.sleep(PING_INTERVAL).await,
+            }
+            watch.is_checking.store(false, Ordering::Relaxed);
+        });
     }
 
-    /// Waits until the member's heartbeat has stood still for long enough, or its log is frozen.
-    ///
-    /// Only time counts in which this node's own requests are answered promptly. So an outage of the
-    /// store, or a pause of this node, fences nobody.
-    async fn wait_for_silence(
-        &self,
-        member: &Member,
-        symptom: &Mutex<PingResult>,
-        was_overloaded: bool,
-    ) {
-        // A member whose pings all time out may still be answering forwarded requests.
-        let late_reply_time = self.runtime.get_monotonic_time() + SUSPICION_DELAY;
-        let mut is_overloaded = was_overloaded;
-        let (mut last_change, mut advance_count) = (None, 0);
-        loop {
-            let send_time = self.runtime.get_monotonic_time();
-            let (heartbeat, status) =
-                join(self.read_heartbeat(member.incarnation), self.read_member(member.incarnation))
-                    .await;
-            if status.is_some_and(|status| status != NodeStatus::Live) {
-                return;
+    /// Returns what has confirmed the member's failure, if anything has.
+    async fn check_member(&self, watch: &Watch, symptom: Symptom) -> Option<String> {
+        // Nobody waits for any other member, whose next incarnation would have the same symptom.
+        let is_needed = self.get_view().is_needed(&watch.member);
+        match symptom {
+            Symptom::Gone => return Some("another incarnation answers".to_owned()),
+            Symptom::Impaired(_) if !is_needed => return None,
+            Symptom::Impaired(impairment) => return self.check_impairment(watch, impairment).await,
+            Symptom::Refused | Symptom::Unreachable => {}
+        }
+        if is_needed && self.own.get_phase() != Phase::Joining {
+            let start_time = self.runtime.get_monotonic_time();
+            let votes = self.poll_members(&watch.member, symptom == Symptom::Refused).await;
+            let now = self.runtime.get_monotonic_time();
+            if watch.detector.lock().record_votes(votes, start_time, now) {
+                return Some(format!("{votes:?}"));
             }
-            let receive_time = self.runtime.get_monotonic_time();
-            let symptom = *symptom.lock();
-            is_overloaded |= symptom == PingResult::Unreachable
-                && member.contact_times.lock().last_reply > late_reply_time;
-            let mut required_silence = match symptom {
-                PingResult::Refused => HEARTBEAT_INTERVAL * 5 / 4,
-                _ if self.has_recent_outage() => SILENCE_AFTER_OUTAGE,
-                // After its stall, such a member is unhealthy until its next heartbeat is stored.
-                _ if is_overloaded => SILENCE_OF_SLOW_MEMBER,
-                // The member has missed two heartbeats already.
-                PingResult::Unhealthy => 2 * HEARTBEAT_INTERVAL,
-                // The link is cut, so only other watchers hear whether the member's log advances. A single
-                // advance may be a stalled heartbeat of a paused member.
-                _ if advance_count > 1 => SILENCE_OF_SLOW_MEMBER,
-                _ => 3 * HEARTBEAT_INTERVAL,
-            };
-            required_silence += self.scale_store_latency(2);
-            match &last_change {
-                Some((previous, change_time))
-                    if *previous == heartbeat && self.has_recent_heartbeat() =>
-                {
-                    if send_time >= *change_time + required_silence {
-                        return;
-                    }
-                }
-                _ => {
-                    let has_advanced =
-                        last_change.is_some_and(|(previous, _)| previous != heartbeat);
-                    if has_advanced && symptom != PingResult::Unhealthy {
-                        // The member lives, so the fault is in the network, perhaps on this side.
-                        self.isolation_signal.notify_one();
-                        advance_count += 1;
-                    }
-                    last_change = Some((heartbeat, receive_time));
-                }
-            }
-            self.runtime.sleep(POLL_INTERVAL).await;
-            let max_poll_time = HEARTBEAT_INTERVAL + self.scale_store_latency(5);
-            if self.runtime.get_elapsed_time(send_time) > max_poll_time {
-                last_change = None;
+            tracing::debug!(address = watch.member.address, ?symptom, ?votes, "polled the members");
+            if votes.reachable_count > 0 {
+                return None;
             }
         }
+        let send_time = self.runtime.get_monotonic_time();
+        let read = self.read_heartbeat(watch.member.incarnation);
+        let heartbeat = self.runtime.run_with_timeout(MAX_TIMEOUT, read).await?;
+        let now = self.runtime.get_monotonic_time();
+        let stable_since = self.health.lock().get_stable_since(now);
+        let has_failed =
+            watch.detector.lock().record_heartbeat(heartbeat, send_time, stable_since, now);
+        has_failed.then(|| "its heartbeat stands still".to_owned())
+    }
+
+    /// A takeover helps only if this node can do what the member cannot.
+    async fn check_impairment(&self, watch: &Watch, impairment: Impairment) -> Option<String> {
+        let start_time = self.runtime.get_monotonic_time();
+        self.runtime.run_with_timeout(MAX_TIMEOUT, self.probe_store()).await?;
+        let probe_time = self.runtime.get_elapsed_time(start_time);
+        // The probe may have ended an outage, from which the member needs as long to recover.
+        let recovery_time = match impairment {
+            Impairment::Writes => PING_INTERVAL + 2 * probe_time,
+            _ => MAX_TIMEOUT,
+        };
+        self.runtime.sleep(recovery_time).await;
+        let send_time = self.runtime.get_monotonic_time();
+        let result = self.ping(&watch.member, MAX_TIMEOUT).await;
+        let now = self.runtime.get_monotonic_time();
+        let stable_since = self.health.lock().get_stable_since(now);
+        let mut detector = watch.detector.lock();
+        detector.record_ping(result, send_time, now);
+        (detector.confirm_impairment(send_time, stable_since))
+            .then(|| format!("this node's probe of the store took {probe_time:?}"))
+    }
+
+    /// Asks the members to ping `target`, which is a suspect or this node, until a majority agrees.
+    /// With `wins_tie`, half of the voters suffice, whatever their addresses.
+    pub(crate) async fn poll_members(&self, target: &Member, wins_tie: bool) -> Votes {
+        let is_own = target.incarnation == self.own.incarnation;
+        let witnesses: Vec<_> = {
+            let view = self.get_view();
+            let witnesses = view.get_successors(self.own.incarnation).filter(|member| {
+                member.incarnation != target.incarnation && (is_own || view.is_voter(member))
+            });
+            witnesses.take(MAX_SAMPLE_SIZE).cloned().collect()
+        };
+        let addresses = witnesses.iter().map(|witness| &witness.address);
+        let lowest_address = addresses.chain([&target.address, &self.own.address]).min();
+        let mut votes = Votes {
+            voter_count: witnesses.len() + if is_own { 1 } else { 2 },
+            reachable_count: usize::from(is_own),
+            unreachable_count: usize::from(!is_own),
+            has_tie_breaker: wins_tie || lowest_address == Some(&self.own.address),
+        };
+        let (target, address) = (target.incarnation, target.address.clone());
+        let request = ControlRequest::Vote { target, address };
+        let mut replies = FuturesUnordered::new();
+        for witness in &witnesses {
+            let call = self.call_control::<bool>(witness, request.clone());
+            replies.push(async move { (call.await, witness) });
+        }
+        let count_votes = async {
+            while !votes.is_majority(votes.reachable_count.max(votes.unreachable_count))
+                && let Some((reply, witness)) = replies.next().await
+            {
+                match reply {
+                    Ok(true) => votes.reachable_count += 1,
+                    Ok(false) => votes.unreachable_count += 1,
+                    Err(CallError::TargetIsGone) => votes.voter_count -= 1,
+                    Err(_) => {}
+                }
+                votes.has_tie_breaker |= reply.is_ok_and(|is_reachable| is_reachable == is_own)
+                    && lowest_address == Some(&witness.address);
+            }
+        };
+        self.runtime.run_with_timeout(2 * CHECK_TIME, count_votes).await;
+        votes
+    }
+
+    /// The receiving side of `poll_members`. Returns whether this node reaches the target.
+    pub(crate) async fn cast_vote(&self, target: IncarnationId, address: &str) -> bool {
+        let Some(member) = self.view.write().add_member(target, address) else { return false };
+        matches!(self.ping(&member, CHECK_TIME).await, PingResult::Reply(_))
     }
 }

@@ -1,92 +1,114 @@
-//! Shows in the store that this incarnation works. The heartbeat keys are also the member list.
+//! The store requests by which `Health` judges this node. The heartbeat keys are also the member list.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::keys::format_heartbeat_key;
-use flotilla_format::{Heartbeat, IncarnationId, StoredFormat};
+use bytes::Bytes;
+use flotilla_format::keys::{format_blob_keys, format_heartbeat_key};
+use flotilla_format::{BlobRef, Heartbeat, IncarnationId, StoredFormat};
 use flotilla_runtime::Pool;
+use futures::future::join;
 
-use crate::Cluster;
+use crate::control::{Activity, HEALTH_INTERVAL, Resource};
+use crate::{Cluster, Impairment};
 
-/// Each heartbeat is a separate request, so one that stalls doubles a gap at most.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// A log that makes no progress for this long, on a store that otherwise works, ends the heartbeats.
-const MAX_LOG_STALL: Duration = Duration::from_secs(2);
-/// How much longer a node stays healthy without a write if its last ones were queueing. A saturated link
-/// stalls like a cut one, and a takeover would saturate the next node's.
-const CONGESTION_GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// How long after a failure of its own a node suspects that the store failed for others too.
-const OUTAGE_MEMORY: Duration = Duration::from_secs(5);
-
-pub(crate) struct StoreHealth {
-    last_success_time: Duration,
-    last_recovery_time: Option<Duration>,
-    /// The log has stored a record after this time.
-    log_progress_time: Duration,
-}
-
-impl StoreHealth {
-    pub fn new(now: Duration) -> Self {
-        Self { last_success_time: now, last_recovery_time: None, log_progress_time: now }
-    }
-}
+pub(crate) const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
+/// How often the node checks that it can read, and that a long blob upload is only slow.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Cluster {
-    pub(crate) async fn write_heartbeats(self: Arc<Self>) {
-        for counter in 0.. {
-            if self.services.log.get_stalled_time() < MAX_LOG_STALL + self.scale_store_latency(8) {
+    pub(crate) async fn watch_own_health(self: Arc<Self>) {
+        let log = &self.services.log;
+        let mut next_check_time = Duration::ZERO;
+        loop {
+            let now = self.runtime.get_monotonic_time();
+            let activity = Activity {
+                durable_lsn: log.get_durable_lsn(),
+                stalled_time: log.get_stalled_time(),
+            };
+            if let Some(counter) = self.update_health(activity, now) {
                 self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));
             }
-            let start_time = self.runtime.get_monotonic_time();
-            let durable_lsn = self.services.log.get_durable_lsn();
-            self.runtime.sleep(HEARTBEAT_INTERVAL).await;
-            if self.services.log.get_durable_lsn() > durable_lsn {
-                self.health.lock().log_progress_time = start_time;
+            if now >= next_check_time {
+                next_check_time = now + CHECK_INTERVAL;
+                self.start_operation(Impairment::Reads, |cluster| async move {
+                    cluster.read_own_record().await;
+                });
             }
+            self.runtime.sleep(HEALTH_INTERVAL).await;
+        }
+    }
+
+    /// Returns the counter of a heartbeat that is due.
+    fn update_health(&self, activity: Activity, now: Duration) -> Option<u64> {
+        let mut health = self.health.lock();
+        let previous_impairment = health.get_impairment();
+        let counter = health.update(activity, now);
+        match health.get_impairment() {
+            impairment if impairment == previous_impairment => {}
+            Some(impairment) => tracing::error!(
+                requests = impairment.get_name(),
+                stalled_time = ?health.get_stalled_time(impairment, now),
+                "requests of this node make no progress; it reports that it is not ready"
+            ),
+            None => tracing::info!("the requests of this node make progress again"),
+        }
+        counter
+    }
+
+    /// Runs `operation` unless one of `kind` is in progress. It must repeat its requests by itself.
+    fn start_operation<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        kind: Impairment,
+        operation: impl FnOnce(Arc<Self>) -> F,
+    ) {
+        if self.health.lock().begin_operation(kind, self.runtime.get_monotonic_time()) {
+            let (cluster, operation) = (self.clone(), operation(self.clone()));
+            self.runtime.spawn(Pool::Log, async move {
+                operation.await;
+                cluster.health.lock().end_operation(kind);
+            });
         }
     }
 
     async fn write_heartbeat(self: Arc<Self>, counter: u64) {
-        let (store, key) =
-            (&self.services.control_store, format_heartbeat_key(self.own.incarnation));
-        if store.try_put(&key, Heartbeat(counter).encode()).await.is_ok() {
-            let (was_healthy, now) =
-                (self.has_recent_heartbeat(), self.runtime.get_monotonic_time());
-            let mut health = self.health.lock();
-            health.last_success_time = now;
-            if !was_healthy {
-                health.last_recovery_time = Some(now);
+        let (key, bytes) =
+            (format_heartbeat_key(self.own.incarnation), Heartbeat(counter).encode());
+        let send_time = self.runtime.get_monotonic_time();
+        if self.services.control_store.try_put(&key, bytes).await.is_ok() {
+            let now = self.runtime.get_monotonic_time();
+            let latency = self.health.lock().record_heartbeat(send_time, now);
+            if let Some(latency) = latency {
+                self.capacity.lock().record_delay(Resource::Store, latency, now);
             }
         }
-    }
-
-    /// Returns whether this node's writes reach the store. On a link that loses packets, two heartbeats
-    /// in a row can be late while hundreds of log uploads succeed.
-    pub fn is_healthy(&self) -> bool {
-        let is_congested = self.services.control_store.has_delayed_writes();
-        let grace_period = if is_congested { CONGESTION_GRACE_PERIOD } else { Duration::ZERO };
-        let StoreHealth { last_success_time, log_progress_time, .. } = *self.health.lock();
-        self.is_recent(last_success_time.max(log_progress_time) + grace_period)
-    }
-
-    pub(crate) fn has_recent_heartbeat(&self) -> bool {
-        self.is_recent(self.health.lock().last_success_time)
-    }
-
-    fn is_recent(&self, write_time: Duration) -> bool {
-        self.runtime.get_elapsed_time(write_time)
-            < 2 * HEARTBEAT_INTERVAL + self.scale_store_latency(5)
-    }
-
-    pub(crate) fn has_recent_outage(&self) -> bool {
-        let recovery_time = self.health.lock().last_recovery_time;
-        recovery_time.is_some_and(|time| self.runtime.get_elapsed_time(time) < OUTAGE_MEMORY)
     }
 
     /// Returns `None` if the heartbeat is missing or unreadable.
     pub(crate) async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
         let key = format_heartbeat_key(incarnation);
         Some(self.services.control_store.read_value(&key).await.ok()?.value)
+    }
+
+    /// Completes once this node has shown that it can read, and write a blob.
+    pub(crate) async fn probe_store(&self) {
+        join(self.read_own_record(), self.write_probe()).await;
+    }
+
+    /// Unlike `Log::confirm_read`, this is not satisfied by a log upload or a lease.
+    async fn read_own_record(&self) {
+        self.read_member(self.own.incarnation).await;
+    }
+
+    pub(crate) async fn write_probe(&self) {
+        let (store, key) = (&self.services.control_store, self.generate_probe_key());
+        store.put(&key, PROBE_BYTES).await;
+        store.enqueue_deletion(vec![key]);
+    }
+
+    /// Returns the key of a blob that no record refers to. The log's sweep finds any that remains.
+    pub(crate) fn generate_probe_key(&self) -> String {
+        let (incarnation, id) = (self.own.incarnation, self.runtime.generate_random_u64());
+        format_blob_keys(BlobRef { incarnation, id, part_count: 1 }).collect()
     }
 }

@@ -4,9 +4,11 @@
 //! log's seal and the manifests' compare-and-swap decide who owns what.
 
 mod cluster;
+mod comparison;
+mod control;
 mod detection;
+mod gauges;
 mod heartbeat;
-mod isolation;
 mod membership;
 mod protocol;
 mod relay;
@@ -14,5 +16,6 @@ mod takeover;
 mod view;
 
 pub use cluster::{Cluster, ClusterServices};
+pub use control::{Capacity, Impairment, Placement, ShardLoad, ShardRequest, Usage};
 pub use protocol::{CallError, Received, encode_reply};
 pub use view::{Member, MemberProfile, Route, View};

@@ -9,6 +9,7 @@ use flotilla_runtime::Pool;
 use futures::future::join_all;
 
 use crate::protocol::{Announcement, ControlRequest};
+use crate::view::{MemberState, Phase};
 use crate::{Cluster, Member, Route};
 
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -18,13 +19,6 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after an announcement, for each member that it went to. Later changes share the next one.
 const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 const MIN_RECORD_READ_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) enum Phase {
-    Joining,
-    Accepting,
-    Draining,
-}
 
 /// What the next announcement tells all members.
 #[derive(Default)]
@@ -39,19 +33,20 @@ impl Cluster {
         while self.read_heartbeat(self.own.incarnation).await.is_none() {
             self.runtime.sleep(Duration::from_millis(10)).await;
         }
+        self.probe_store().await;
         loop {
             self.list_members().await;
             let peers = self.get_peers();
             join_all(peers.iter().map(|peer| self.exchange_announcements(peer))).await;
-            if self.check_isolation().await == Some(false) {
+            let votes = self.poll_members(&self.own, false).await;
+            if votes.is_majority(votes.reachable_count) {
                 break;
             }
-            tracing::warn!("this node cannot reach most of its peers, and takes no shards");
+            tracing::warn!(?votes, "this node cannot reach most of its peers, and takes no shards");
             self.runtime.sleep_with_jitter(Duration::from_millis(250)).await;
         }
         self.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
-        self.runtime.spawn(Pool::Foreground, self.clone().watch_for_isolation());
         self.runtime.spawn(Pool::Foreground, self.clone().gossip());
         loop {
             self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
@@ -65,47 +60,21 @@ impl Cluster {
     }
 
     pub fn is_draining(&self) -> bool {
-        *self.phase.lock() == Phase::Draining
+        self.own.get_phase() == Phase::Draining
     }
 
     fn advance_phase(self: &Arc<Self>, next_phase: Phase) {
-        {
-            let mut phase = self.phase.lock();
-            if *phase >= next_phase {
-                return;
+        self.own.update_state(|state| {
+            if state.phase < next_phase {
+                state.phase = next_phase;
             }
-            *phase = next_phase;
-            let mut state = self.own.state.lock();
-            state.is_accepting = next_phase == Phase::Accepting;
-            state.counter += 1;
-        }
+        });
         self.announce_shards(Vec::new());
     }
 
-    pub fn set_load(&self, load: u32) {
-        let mut state = self.own.state.lock();
-        state.load = load;
-        state.counter += 1;
-    }
-
-    pub fn sample_log_latency(&self) {
-        let log_latency = self.services.control_store.get_typical_write_latency();
-        let mut state = self.own.state.lock();
-        state.log_latency = log_latency;
-        state.counter += 1;
-    }
-
-    /// Tells all members of a change, because they would return shards to a node with an outdated weight.
-    pub fn set_weight_reduction_count(&self, count: u8) {
-        {
-            let mut state = self.own.state.lock();
-            if std::mem::replace(&mut state.weight_reduction_count, count) == count {
-                return;
-            }
-            state.counter += 1;
-        }
-        tracing::info!(weight = self.own.get_weight(), "changed this node's share of the shards");
-        self.announce_shards(Vec::new());
+    /// Sets the requests per second of all of this node's shards, and of the busiest.
+    pub fn set_load(&self, load: u32, peak_load: u32) {
+        self.own.update_state(|state| (state.load, state.peak_load) = (load, peak_load));
     }
 
     /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
@@ -145,11 +114,17 @@ impl Cluster {
     pub async fn exchange_announcements(&self, peer: &Member) -> bool {
         let call =
             self.call_control(peer, ControlRequest::Exchange(self.create_full_announcement()));
-        let Some(Ok(announcement)) = self.runtime.run_with_timeout(EXCHANGE_TIMEOUT, call).await
+        let Some(Ok((announcement, former_capacity))) =
+            self.runtime.run_with_timeout(EXCHANGE_TIMEOUT, call).await
         else {
             return false;
         };
         self.record_announcement(peer.incarnation, announcement);
+        if let Some(capacity) = former_capacity
+            && self.own.get_phase() == Phase::Joining
+        {
+            self.update_capacity(|controller, _| controller.inherit_capacity(capacity));
+        }
         true
     }
 
@@ -169,11 +144,7 @@ impl Cluster {
         let mut is_new = false;
         if let Some(member) = view.add_member(sender, &announcement.address) {
             member.profile.get_or_init(|| announcement.profile);
-            let mut state = member.state.lock();
-            if announcement.state.counter > state.counter {
-                is_new = announcement.state.is_accepting != state.is_accepting;
-                *state = announcement.state;
-            }
+            self.record_state(&member, announcement.state);
         }
         for (shard, epoch) in announcement.shards {
             is_new |= view.record_route(shard, Route { epoch, owner: Some(sender) }, now);
@@ -181,6 +152,18 @@ impl Cluster {
         drop(view);
         if is_new {
             self.signal_change();
+        }
+    }
+
+    pub(crate) fn record_state(&self, member: &Member, new_state: MemberState) {
+        let mut state = member.state.lock();
+        if new_state.counter > state.counter {
+            let has_new_phase = std::mem::replace(&mut *state, new_state).phase != new_state.phase;
+            drop(state);
+            member.contact_times.lock().last_state = self.runtime.get_monotonic_time();
+            if has_new_phase {
+                self.signal_change();
+            }
         }
     }
 

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_format::{Epoch, IncarnationId, ShardId, decode_extensible};
 use flotilla_peer::{Lane, Message, TransportError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::view::MemberState;
-use crate::{Cluster, Member, MemberProfile};
+use crate::view::Phase;
+use crate::{Cluster, Impairment, Member, MemberProfile};
 
 #[derive(Serialize, Deserialize)]
 struct RequestHeader<T> {
@@ -31,17 +32,29 @@ enum AnyRequest<T> {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ControlRequest {
-    /// The reply is whether the member is healthy.
+    /// The reply is a `PingReply`.
     Ping,
-    /// Asks the member to ping the sender, at this address, before it replies.
-    PingBack(String),
-    /// The reply is the member's own full announcement.
+    /// The reply is whether the member reaches `target`.
+    Vote {
+        target: IncarnationId,
+        address: String,
+    },
+    /// The reply is a `PeerReport`.
+    Report,
+    /// The reply is the member's own full announcement, and for a sender that is joining the limited
+    /// capacity of its previous incarnation.
     Exchange(Announcement),
     Announce {
         announcement: Announcement,
         seals: Vec<IncarnationId>,
     },
     Sealed(IncarnationId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PingReply {
+    pub impairment: Option<Impairment>,
+    pub state: MemberState,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -145,7 +158,7 @@ impl Cluster {
             Some(Err(TransportError::Refused)) => return Err(CallError::Refused),
             _ => return Err(CallError::Unknown),
         };
-        match postcard::from_bytes_exact(&reply.header) {
+        match decode_extensible(&reply.header) {
             Ok(ReplyHeader::Accepted(header)) => {
                 next_hop.contact_times.lock().last_reply = self.runtime.get_monotonic_time();
                 Ok((header, reply.body))
@@ -163,22 +176,16 @@ impl Cluster {
     }
 
     pub async fn receive<T: DeserializeOwned>(self: &Arc<Self>, message: &Message) -> Received<T> {
-        let Ok(RequestHeader { sender, target, request }) =
-            postcard::from_bytes_exact(&message.header)
+        let Ok(RequestHeader { sender, target, request }) = decode_extensible(&message.header)
         else {
             return Received::Reply(encode_refusal(ReplyHeader::Malformed));
         };
         if target != self.own.incarnation || self.runtime.is_cancelled() {
             return Received::Reply(encode_refusal(ReplyHeader::TargetIsGone));
         }
-        {
-            let view = self.get_view();
-            if let Some(member) = view.get_member(sender) {
-                member.contact_times.lock().last_request = self.runtime.get_monotonic_time();
-            } else if view.is_sealed(sender) {
-                // Otherwise a request that slept in a paused node could run after later ones.
-                return Received::Reply(encode_refusal(ReplyHeader::SenderIsSealed));
-            }
+        // Otherwise a request that slept in a paused node could run after later ones.
+        if self.get_view().is_sealed(sender) {
+            return Received::Reply(encode_refusal(ReplyHeader::SenderIsSealed));
         }
         match request {
             AnyRequest::Node(request) => Received::Request(request, sender),
@@ -199,18 +206,26 @@ impl Cluster {
     ) -> Message {
         match request {
             ControlRequest::Ping => {
-                *self.last_ping_time.lock() = self.runtime.get_monotonic_time();
-                return encode_reply(&self.is_healthy(), Bytes::new());
+                let (impairment, state) =
+                    (self.health.lock().get_impairment(), *self.own.state.lock());
+                return encode_reply(&PingReply { impairment, state }, Bytes::new());
             }
-            ControlRequest::PingBack(address) => {
-                let member = self.view.write().add_member(sender, &address);
-                if let Some(member) = member {
-                    self.ping(&member).await;
-                }
+            ControlRequest::Vote { target, address } => {
+                return encode_reply(&self.cast_vote(target, &address).await, Bytes::new());
+            }
+            ControlRequest::Report => {
+                let report = self.create_peer_report().await;
+                return report
+                    .map(|report| encode_reply(&report, Bytes::new()))
+                    .unwrap_or_default();
             }
             ControlRequest::Exchange(announcement) => {
+                let former_capacity = (announcement.state.phase == Phase::Joining)
+                    .then(|| self.get_view().find_former_capacity(&announcement.address))
+                    .flatten();
                 self.record_announcement(sender, announcement);
-                return encode_reply(&self.create_full_announcement(), Bytes::new());
+                let reply = (self.create_full_announcement(), former_capacity);
+                return encode_reply(&reply, Bytes::new());
             }
             ControlRequest::Announce { announcement, seals } => {
                 seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));

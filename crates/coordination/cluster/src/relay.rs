@@ -11,8 +11,8 @@ use flotilla_peer::{Lane, Message};
 use flotilla_runtime::Pool;
 use tokio_util::sync::CancellationToken;
 
-use crate::detection::{PING_TIMEOUT, PingResult};
-use crate::protocol::ControlRequest;
+use crate::control::{CHECK_TIME, PingResult};
+use crate::protocol::{ControlRequest, PingReply};
 use crate::{Cluster, Member};
 
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
@@ -59,7 +59,10 @@ impl Cluster {
                 link.path.relay
             };
             let has_reply = || target.contact_times.lock().last_reply >= start_time;
-            if has_reply() || self.ping(&target).await == PingResult::Gone || has_reply() {
+            if has_reply()
+                || self.ping(&target, CHECK_TIME).await == PingResult::Gone
+                || has_reply()
+            {
                 if relay.is_some() {
                     target.link.lock().path = Arc::default();
                 }
@@ -83,9 +86,9 @@ impl Cluster {
     }
 
     async fn check_relay(&self, target: &Member, relay: Option<IncarnationId>) -> bool {
-        let ping = self.call_control_through::<bool>(target, relay, ControlRequest::Ping);
+        let ping = self.call_control_through::<PingReply>(target, relay, ControlRequest::Ping);
         relay.is_some()
-            && matches!(self.runtime.run_with_timeout(PING_TIMEOUT, ping).await, Some(Ok(_)))
+            && matches!(self.runtime.run_with_timeout(CHECK_TIME, ping).await, Some(Ok(_)))
     }
 
     /// The relay's side. An empty reply tells the sender that the outcome is unknown.

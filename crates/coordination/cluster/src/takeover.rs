@@ -11,7 +11,7 @@ use flotilla_store::{ObjectError, Versioned};
 use futures::future::{Either, select};
 use tokio_util::sync::CancellationToken;
 
-use crate::detection::PingResult;
+use crate::control::{CHECK_TIME, PingResult};
 use crate::protocol::ControlRequest;
 use crate::{Cluster, Member};
 
@@ -21,7 +21,8 @@ const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
 /// further sealers would only delay it.
 const RESPONSIVE_SEALER_TIMEOUT: Duration = Duration::from_secs(3);
 const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// For each seal that it has in progress, up to the limit, a node lets other watchers go first.
+/// For each seal that it has in progress, up to the limit, a node lets other watchers go first. So
+/// does a slow node.
 const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
 const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -57,7 +58,7 @@ impl Cluster {
     async fn wait_until_unresponsive(&self, incarnation: IncarnationId) {
         let member = self.get_view().get_member(incarnation).cloned();
         let Some(peer) = member.filter(|_| incarnation != self.own.incarnation) else { return };
-        while self.ping(&peer).await == PingResult::Healthy {
+        while self.ping(&peer, CHECK_TIME).await == PingResult::Reply(None) {
             self.runtime.sleep(SEALER_POLL_INTERVAL).await;
         }
     }
@@ -88,7 +89,8 @@ impl Cluster {
         target: IncarnationId,
     ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
         let (store, own) = (&self.services.sealing_store, self.own.incarnation);
-        let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
+        let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1
+            + u32::from(self.own.get_capacity().is_limited());
         if seal_count > 0 {
             self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
         }
@@ -99,7 +101,7 @@ impl Cluster {
             FreezeOutcome::AlreadyFrozen(record) => {
                 drop(seal_marker);
                 let lease = Duration::from_millis(record.value.read_lease_ms);
-                let timeout = SEALER_TIMEOUT + lease + self.scale_store_latency(10);
+                let timeout = SEALER_TIMEOUT + lease;
                 let wait_for_sealer = async {
                     while self.read_member(target).await != Some(NodeStatus::Sealed) {
                         self.runtime.sleep(SEALER_POLL_INTERVAL).await;

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::control::PeerReport;
 use crate::relay::Link;
-
-const WEIGHT_REDUCTION_FACTOR: f64 = 0.75;
+use crate::{Capacity, Placement, Usage};
 
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,16 +30,25 @@ impl Route {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    Joining,
+    Accepting,
+    Draining,
+}
+
 /// What a member says of itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct MemberState {
     /// Orders the states of one member, which may arrive in any order.
     pub counter: u64,
-    pub is_accepting: bool,
-    /// Requests executed per second.
+    pub phase: Phase,
+    /// Requests executed per second, in all shards and in the busiest.
     pub load: u32,
-    pub log_latency: Duration,
-    pub weight_reduction_count: u8,
+    pub peak_load: u32,
+    pub capacity: Capacity,
+    pub report: PeerReport,
 }
 
 /// What a member says of itself, and never changes.
@@ -52,7 +61,7 @@ pub struct MemberProfile {
 
 #[derive(Default)]
 pub(crate) struct ContactTimes {
-    pub last_request: Duration,
+    pub last_state: Duration,
     pub last_reply: Duration,
     pub last_record_read: Option<Duration>,
 }
@@ -76,21 +85,31 @@ impl Member {
 
     /// Returns whether the member takes shards: it has joined, and is not draining.
     pub fn is_accepting(&self) -> bool {
-        self.state.lock().is_accepting
+        self.get_phase() == Phase::Accepting
+    }
+
+    pub(crate) fn get_phase(&self) -> Phase {
+        self.state.lock().phase
     }
 
     pub fn get_load(&self) -> u32 {
         self.state.lock().load
     }
 
-    /// Returns the time that 90% of the member's recent log uploads stayed within.
-    pub fn get_log_latency(&self) -> Duration {
-        self.state.lock().log_latency
+    pub fn get_capacity(&self) -> Capacity {
+        self.state.lock().capacity
     }
 
-    /// Returns a number of at most 1. Members share shards and load in proportion to their weights.
-    pub fn get_weight(&self) -> f64 {
-        WEIGHT_REDUCTION_FACTOR.powi(self.state.lock().weight_reduction_count.into())
+    /// Returns when this node last received the member's state.
+    pub fn get_state_time(&self) -> Duration {
+        self.contact_times.lock().last_state
+    }
+
+    /// Only the member itself calls this.
+    pub(crate) fn update_state(&self, update: impl FnOnce(&mut MemberState)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        state.counter += 1;
     }
 }
 
@@ -103,6 +122,8 @@ pub struct View {
     orphans: BTreeMap<ShardId, Duration>,
     /// Who should claim the orphans of sealed members.
     assignments: BTreeMap<ShardId, IncarnationId>,
+    /// By address, the capacities of the members that were limited when they were sealed.
+    former_capacities: BTreeMap<String, Capacity>,
 }
 
 impl View {
@@ -114,6 +135,7 @@ impl View {
             owned_shards: BTreeMap::new(),
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
             assignments: BTreeMap::new(),
+            former_capacities: BTreeMap::new(),
         }
     }
 
@@ -139,6 +161,39 @@ impl View {
         self.sealed.contains(&incarnation)
     }
 
+    /// Returns whether `member` counts toward a majority. One that has never joined does not.
+    pub(crate) fn is_voter(&self, member: &Member) -> bool {
+        member.get_phase() != Phase::Joining || self.get_shard_count(member.incarnation) > 0
+    }
+
+    /// Returns whether `member` has shards, or may be given some.
+    pub(crate) fn is_needed(&self, member: &Member) -> bool {
+        self.get_shard_count(member.incarnation) > 0
+            || member.is_accepting() && member.get_capacity().get_weight() > 0.0
+    }
+
+    /// Returns the capacity of the previous incarnation at `address`, if it was limited.
+    pub(crate) fn find_former_capacity(&self, address: &str) -> Option<Capacity> {
+        let members = self.get_members().filter(|member| member.address == address);
+        let capacity = members.map(|member| member.get_capacity()).find(Capacity::is_limited);
+        capacity.or_else(|| self.former_capacities.get(address).copied())
+    }
+
+    /// Returns those of the accepting members.
+    pub fn list_usages(&self) -> Vec<Usage> {
+        let get_usage = |member: &Arc<Member>| {
+            let state = member.state.lock();
+            (state.phase == Phase::Accepting).then(|| Usage {
+                member: member.incarnation,
+                weight: state.capacity.get_weight(),
+                shard_count: self.get_shard_count(member.incarnation),
+                load: state.load.into(),
+                peak_load: state.peak_load.into(),
+            })
+        };
+        self.get_members().filter_map(get_usage).collect()
+    }
+
     pub fn get_route(&self, shard: ShardId) -> Route {
         self.routes[shard.0 as usize]
     }
@@ -156,7 +211,7 @@ impl View {
     pub fn find_preferred_member(&self, shard: ShardId) -> Option<&Arc<Member>> {
         self.find_assigned_member(shard).or_else(|| {
             let members = self.get_members().filter(|member| member.is_accepting());
-            members.max_by_key(|member| compute_score(member.incarnation, shard.0.into()))
+            members.max_by_key(|member| compute_rank(member, shard.0.into()))
         })
     }
 
@@ -173,27 +228,21 @@ impl View {
         self.get_member(*self.assignments.get(&shard)?).filter(|member| member.is_accepting())
     }
 
-    /// Rendezvous hashing in rounds, in each of which a member gets one shard. Without the rounds, one
-    /// member gets several times its share of a few dozen shards, and the takeover waits for it.
+    /// All nodes must agree without a message. So the only inputs are the weights, which are broadcast,
+    /// and not counts and loads, of which their views differ.
     fn assign_orphans(&mut self, shards: BTreeSet<ShardId>) {
-        let mut candidates = Vec::new();
-        for shard in shards {
-            if candidates.is_empty() {
-                let members = self.get_members().filter(|member| member.is_accepting());
-                candidates.extend(members.map(|member| member.incarnation));
-            }
-            let get_score = |&index: &usize| compute_score(candidates[index], shard.0.into());
-            let Some(index) = (0..candidates.len()).max_by_key(get_score) else { return };
-            self.assignments.insert(shard, candidates.swap_remove(index));
-        }
+        let remove_shards = |usage| Usage { shard_count: 0, load: 0.0, peak_load: 0.0, ..usage };
+        let usages = self.list_usages().into_iter().map(remove_shards).collect();
+        let placement = Placement::new(usages, self.routes.len() as u32, 1);
+        let shards = shards.into_iter().map(|shard| (shard, 0.0)).collect();
+        self.assignments.extend(placement.assign_shards(shards));
     }
 
     /// Returns whether at most `rank` accepting members rank before `incarnation` for `key`.
     pub fn is_within_rank(&self, incarnation: IncarnationId, key: u64, rank: usize) -> bool {
-        let score = compute_score(incarnation, key);
-        let mut preceding = self.get_members().filter(|member| {
-            compute_score(member.incarnation, key) > score && member.is_accepting()
-        });
+        let own_rank = self.get_member(incarnation).map(|member| compute_rank(member, key));
+        let mut preceding = (self.get_members())
+            .filter(|member| Some(compute_rank(member, key)) > own_rank && member.is_accepting());
         preceding.nth(rank).is_none()
     }
 
@@ -217,20 +266,28 @@ impl View {
         })
     }
 
-    /// Returns whether this is new.
-    pub(crate) fn record_seal(&mut self, incarnation: IncarnationId, now: Duration) -> bool {
-        if !self.sealed.insert(incarnation) {
-            return false;
-        }
+    /// Returns how many shards the incarnation had, or `None` if its seal was known.
+    pub(crate) fn record_seal(
+        &mut self,
+        incarnation: IncarnationId,
+        now: Duration,
+    ) -> Option<usize> {
+        self.sealed.insert(incarnation).then_some(())?;
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
+            if member.get_capacity().is_limited() {
+                self.former_capacities.insert(member.address.clone(), member.get_capacity());
+            } else if member.get_phase() != Phase::Joining {
+                self.former_capacities.remove(&member.address);
+            }
         }
         let mut shards = self.owned_shards.remove(&incarnation).unwrap_or_default();
+        let shard_count = shards.len();
         self.orphans.extend(shards.iter().map(|&shard| (shard, now)));
         let unclaimed = self.assignments.extract_if(.., |_, member| *member == incarnation);
         shards.extend(unclaimed.map(|(shard, _)| shard));
         self.assign_orphans(shards);
-        true
+        Some(shard_count)
     }
 
     /// Returns whether `route` is new.
@@ -260,7 +317,12 @@ impl View {
     }
 }
 
-fn compute_score(incarnation: IncarnationId, key: u64) -> u64 {
+/// A member with a higher rank comes first.
+fn compute_rank(member: &Member, key: u64) -> (bool, u64) {
+    (!member.get_capacity().is_limited(), compute_score(member.incarnation, key))
+}
+
+pub(crate) fn compute_score(incarnation: IncarnationId, key: u64) -> u64 {
     xxh3_64_with_seed(&key.to_le_bytes(), incarnation.0)
 }
 
@@ -275,7 +337,7 @@ mod tests {
         let mut view = View::new(member_count * SHARDS_PER_MEMBER, Duration::ZERO);
         for shard in 0..member_count * SHARDS_PER_MEMBER {
             let owner = IncarnationId((shard % member_count).into());
-            view.add_member(owner, "").unwrap().state.lock().is_accepting = true;
+            view.add_member(owner, "").unwrap().state.lock().phase = Phase::Accepting;
             view.record_route(
                 ShardId(shard),
                 Route { epoch: 1, owner: Some(owner) },

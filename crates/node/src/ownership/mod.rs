@@ -2,10 +2,9 @@
 
 mod balancing;
 mod claims;
-mod drain;
+mod evacuation;
+mod loads;
 mod moves;
-mod reservations;
-mod weight;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +15,7 @@ use flotilla_format::ShardId;
 use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
-use self::reservations::Reservation;
+use self::balancing::Balancer;
 use crate::{Node, NodeError};
 
 #[derive(Default)]
@@ -25,12 +24,10 @@ pub(crate) struct Ownership {
     transitions: Mutex<BTreeSet<ShardId>>,
     /// The shards whose last claim failed, when, and why.
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
-    /// The shards that this node has agreed to take.
-    reservations: Mutex<BTreeMap<ShardId, Reservation>>,
+    balancer: Balancer,
     prefetch_lock: tokio::sync::Mutex<()>,
     /// Before this time, the node claims only the shards that a request needs.
     first_sweep_time: OnceLock<Duration>,
-    drain_start_time: OnceLock<Duration>,
     has_known_all_owners: AtomicBool,
 }
 

@@ -15,52 +15,36 @@ use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
 
-const MIN_CONCURRENT_MOVES: usize = 4;
-const MAX_CONCURRENT_MOVES: usize = 16;
+const MAX_CONCURRENT_MOVES: usize = 32;
 /// How long a move waits for a moment without open transactions, which it would abort.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const WARMING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A drain that has lasted this long warms only briefly, so that it ends within its default timeout.
-const SLOW_DRAIN_TIME: Duration = Duration::from_secs(20);
-const SLOW_DRAIN_WARMING_TIMEOUT: Duration = Duration::from_millis(500);
 /// A shard with over 16 MiB of cached blocks is warmed twice, since it changes much during the first time.
 const MIN_EARLY_WARMING_BLOCK_COUNT: usize = 65;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) enum MoveTarget {
-    Member(Arc<Member>),
-    /// The shard is released as an orphan, which any member may claim.
-    Unassigned,
-    /// The shard does not move.
-    CurrentOwner,
+#[derive(Clone, Copy, Debug)]
+pub(super) enum MoveReason {
+    Balance,
+    Shed,
+    Drain,
 }
 
 impl Node {
-    /// Returns each with its number of shards.
-    pub(super) fn list_accepting_peers(&self) -> Vec<(Arc<Member>, u32)> {
-        let view = self.cluster.get_view();
-        let peers =
-            view.get_members().filter(|m| m.incarnation != self.incarnation && m.is_accepting());
-        peers.map(|peer| (peer.clone(), view.get_shard_count(peer.incarnation))).collect()
-    }
-
-    /// Calls `choose_target` for each of `shards` when its move can start.
-    pub(super) async fn move_shards<F: Future<Output = MoveTarget>>(
+    /// Moves each shard to its member, or releases it as an orphan. Returns the shards that have left.
+    pub(super) async fn move_shards(
         self: &Arc<Self>,
-        shards: Vec<Arc<Shard>>,
-        choose_target: impl Fn(Arc<Shard>) -> F,
-    ) {
-        let start_move = async |shard: Arc<Shard>| {
-            let target = match choose_target(shard.clone()).await {
-                MoveTarget::Member(member) => Some(member),
-                MoveTarget::Unassigned => None,
-                MoveTarget::CurrentOwner => return,
-            };
-            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target)).await;
+        moves: Vec<(Arc<Shard>, Option<Arc<Member>>)>,
+        _reason: MoveReason,
+    ) -> Vec<ShardId> {
+        let mut ids: Vec<_> = moves.iter().map(|(shard, _)| shard.id).collect();
+        let start_move = |(shard, target)| {
+            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
         };
-        let limit = compute_move_limit(self.shards.get_count()).min(MAX_CONCURRENT_MOVES);
-        stream::iter(shards).for_each_concurrent(limit, start_move).await;
+        stream::iter(moves).for_each_concurrent(MAX_CONCURRENT_MOVES, start_move).await;
+        ids.retain(|id| self.shards.get(*id).is_none());
+        ids
     }
 
     async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
@@ -107,10 +91,7 @@ impl Node {
         let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
         let request = PeerRequest::WarmCache(shard.id);
         let call = self.cluster.call::<()>(target, &request, body);
-        let is_slow_drain = (self.ownership.drain_start_time.get())
-            .is_some_and(|time| self.runtime.get_elapsed_time(*time) > SLOW_DRAIN_TIME);
-        let timeout = if is_slow_drain { SLOW_DRAIN_WARMING_TIMEOUT } else { WARMING_TIMEOUT };
-        self.runtime.run_with_timeout(timeout, call).await;
+        self.runtime.run_with_timeout(WARMING_TIMEOUT, call).await;
     }
 
     /// The receiving side of `warm_target`.
@@ -156,15 +137,8 @@ impl Node {
         }
         let stale_route = self.cluster.get_view().get_route(shard);
         let route = self.find_newer_route(shard, stale_route).await;
-        self.ownership.reservations.lock().remove(&shard);
         route.unwrap_or(stale_route)
     }
-}
-
-/// Returns how many of a node's `shard_count` shards may move at once. The snapshots and cache contents
-/// of more would saturate its link, and delay its commits.
-pub(super) fn compute_move_limit(shard_count: usize) -> usize {
-    (shard_count / 8).max(MIN_CONCURRENT_MOVES)
 }
 
 fn list_volumes(shard: &Shard) -> Vec<VolumeId> {

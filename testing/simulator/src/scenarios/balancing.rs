@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::OperationKind::{self, Read, Write};
+use flotilla_checker::OperationKind::{self, Read};
 use futures::future::join_all;
 
 use super::script::{
@@ -11,19 +11,17 @@ use super::script::{
 };
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{Effect, Phase};
 use crate::executor::sleep;
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
 
 const MACHINE_COUNT: usize = 4;
 const JOINING_NODE: usize = 0;
-const SLOW_NODE: usize = 1;
 
 /// One busy database for each node starts on one node. They must spread, and then stay.
 pub async fn run_busy_databases() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(MACHINE_COUNT, 64, 48);
-    config.node.min_rebalance_load = 10;
+    config.node.base_load = 10;
     run_script(config, async |cluster| {
         let mut databases = cluster.list_one_database_per_shard();
         let counts = cluster.count_by_owner(&databases)?;
@@ -41,59 +39,24 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
     .await
 }
 
-/// One database is too busy to move, and all other shards are alike. No exchange of them helps.
+/// One database is too busy to move, and all other shards are alike. Once they have left its node,
+/// no move helps.
 pub async fn run_dominant_database() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(MACHINE_COUNT, 16, 128);
-    config.node.min_rebalance_load = 10;
+    config.node.base_load = 10;
     run_script(config, async |cluster| {
         let mut databases = cluster.list_one_database_per_shard();
         databases.extend([databases[0]; 8]);
-        cluster.require_stable_placement(Read, &databases, Duration::from_millis(200)).await
+        let initial_count = get_move_count();
+        let interval = Duration::from_millis(200);
+        cluster.run_periodically(Read, &databases, interval, Duration::from_secs(20)).await?;
+        require(get_move_count() - initial_count <= 4, || "over 4 shards have moved".to_owned())?;
+        cluster.require_stable_placement(Read, &databases, interval).await
     })
     .await
 }
 
-/// A slow store moves no shard. A node that alone is slow gives shards away, and later gets them back.
-pub async fn run_slow_link() -> Result<(), Failure> {
-    run_script(ClusterConfig::new(MACHINE_COUNT, 32, 256), async |cluster| {
-        let databases = cluster.list_one_database_per_shard();
-        let interval = Duration::from_millis(40);
-        let delay = Effect::Delay(Duration::from_millis(30));
-        let slow_store = cluster.intercept_store(Phase::Request, delay, |_| true);
-        cluster.require_stable_placement(Write, &databases, interval).await?;
-        drop(slow_store);
-
-        let slow_link =
-            cluster.intercept_store(Phase::Request, delay, |request| request.machine == SLOW_NODE);
-        cluster.run_periodically(Write, &databases, interval, Duration::from_secs(25)).await?;
-        let counts = cluster.count_by_owner(&databases)?;
-        require(counts[SLOW_NODE] <= 5, || format!("shards with a slow link: {counts:?}"))?;
-        drop(slow_link);
-
-        sleep(Duration::from_secs(240)).await;
-        let counts = cluster.count_by_owner(&databases)?;
-        require(counts[SLOW_NODE] >= 7, || format!("shards after the recovery: {counts:?}"))
-    })
-    .await
-}
-
-/// A node that has always been slower than its peers has no queue, and must keep its shards.
-pub async fn run_distant_node() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(MACHINE_COUNT, 32, 256);
-    config.workload = config.workload.with_single_request_operations();
-    let cluster = Cluster::new(config);
-    let delay = Effect::Delay(Duration::from_millis(20));
-    let _distance =
-        cluster.intercept_store(Phase::Request, delay, |request| request.machine == SLOW_NODE);
-    cluster.start_machines(MACHINE_COUNT).await?;
-    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
-    sleep(Duration::from_secs(10)).await;
-    let databases = cluster.list_one_database_per_shard();
-    cluster.require_stable_placement(Write, &databases, Duration::from_millis(40)).await?;
-    cluster.verify().await
-}
-
-/// The load is too low for load moves, so the moves that even out shard counts must spread it.
+/// The load is low, so shard counts decide. The node must still get its share of the active shards.
 pub async fn run_joining_node() -> Result<(), Failure> {
     run_script(ClusterConfig::new(MACHINE_COUNT, 256, 96), async |cluster| {
         let databases = cluster.list_one_database_per_shard();
@@ -109,7 +72,7 @@ pub async fn run_joining_node() -> Result<(), Failure> {
     .await
 }
 
-/// The receiver's limit of 4 moves must not apply to empty shards, so all 32 move in one round.
+/// The limit on the load that a node takes in one round must not apply to idle shards.
 pub async fn run_empty_shards() -> Result<(), Failure> {
     let cluster = Cluster::new(ClusterConfig::new(2, 64, 4));
     cluster.store.profile.lock().stall_probability = 0.0;

@@ -1,16 +1,13 @@
 //! Nodes that are overloaded, or whose link to the store is.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_checker::OperationKind;
 use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_peer::Lane;
-use futures::future::{join, join_all};
-use parking_lot::Mutex;
+use futures::future::join;
 
 use super::script::{
     Owner, measure_duration, require_duration, require_success, run_script, wait_for_condition,
@@ -101,35 +98,6 @@ pub async fn run_saturated_link() -> Result<(), Failure> {
     .await
 }
 
-/// Three nodes drain into the fourth, whose fetches do not complete for a while. Together they must
-/// keep to its limit on concurrent moves.
-pub async fn run_concurrent_drains() -> Result<(), Failure> {
-    const MOVE_LIMIT: usize = 4;
-    run_script(ClusterConfig::new(4, 24, 96), async |cluster| {
-        cluster.write_all_databases(Target::Any).await?;
-        let shard_prefixes = Arc::new(Mutex::new(BTreeSet::new()));
-        let prefixes = shard_prefixes.clone();
-        let held_fetches = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
-            let is_fetch = request.machine == 0 && request.is_request_for(Method::Get, "layers/");
-            let parts = request.key.rsplit_once('/').filter(|_| is_fetch);
-            prefixes.lock().extend(parts.map(|(prefix, _)| prefix.to_owned()));
-            is_fetch
-        });
-        let drains = join_all(cluster.machines[1..].iter().map(|machine| machine.shut_down()));
-        let count_moves = async {
-            sleep(Duration::from_secs(1)).await;
-            drop(held_fetches);
-            shard_prefixes.lock().len()
-        };
-        let (_, move_count) = join(drains, count_moves).await;
-        require((1..=MOVE_LIMIT).contains(&move_count), || {
-            format!("{move_count} shards moved at once, expected 1 to {MOVE_LIMIT}")
-        })?;
-        cluster.write_all_databases(Target::Any).await
-    })
-    .await
-}
-
 /// A node drains into one whose fetches do not complete. It must finish well within the drain timeout.
 pub async fn run_slow_receiver() -> Result<(), Failure> {
     run_script(ClusterConfig::new(2, 128, 256), async |cluster| {
@@ -141,8 +109,8 @@ pub async fn run_slow_receiver() -> Result<(), Failure> {
     .await
 }
 
-/// The replies to a drain's first offers are lost. Their reservations must not block the next offers.
-pub async fn run_lost_reservations() -> Result<(), Failure> {
+/// The replies to a drain's first requests are lost. It must repeat them without a long delay.
+pub async fn run_lost_drain_replies() -> Result<(), Failure> {
     run_script(ClusterConfig::new(2, 16, 96), async |cluster| {
         let held_replies =
             cluster.network.interceptor.add_rule(Phase::Response, Effect::Hold, |call| {
@@ -152,7 +120,7 @@ pub async fn run_lost_reservations() -> Result<(), Failure> {
             sleep(Duration::from_millis(500)).await;
             let reply_count = held_replies.get_match_count();
             held_replies.discard_messages();
-            require(reply_count > 0, || "the drain sent no offer".to_owned())
+            require(reply_count > 0, || "the drain sent no request".to_owned())
         };
         let drain = measure_duration(cluster.machines[1].shut_down());
         let (((), drain_time), discard_result) = join(drain, discard_replies).await;

@@ -2,15 +2,20 @@
 
 mod balancing;
 mod congestion;
+mod degradation;
 mod fencing;
 mod forwarding;
 mod hazards;
 mod idempotency;
+mod impairments;
 mod random_faults;
 mod script;
 
 pub(crate) use script::require_success;
 
+use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
+use self::degradation::run_degraded_nodes;
+use self::impairments::{Hang, run_impaired_owner};
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -51,10 +56,36 @@ pub enum Scenario {
     BusyDatabases,
     /// One database is too busy to move.
     DominantDatabase,
-    /// The store is slow for all nodes, and then for one.
-    SlowLink,
-    /// One node is farther from the store than the others.
+    /// One link to the store has a quarter of its node's demand.
+    QuarterLink,
+    /// One link to the store has three quarters of its node's demand.
+    ThreeQuarterLink,
+    /// One node's store requests take 35 ms longer.
     DistantNode,
+    /// One node's calls to and from its peers take 35 ms longer.
+    SlowPeerLink,
+    /// One node runs for 10 ms in every 50 ms.
+    StarvedNode,
+    /// One link to the store is slow for 10 s in every 20 s.
+    FlappingLink,
+    /// Three nodes of seven become slow at once.
+    ThreeSlowNodes,
+    /// A slow node restarts, and later becomes fast.
+    SlowRestart,
+    /// The store is slow for all nodes.
+    SlowStore,
+    /// An owner gets no response from the store or its peers.
+    LostResponses,
+    /// An owner's GETs hang.
+    HangingGets,
+    /// An owner's blob uploads hang.
+    HangingBlobs,
+    /// An owner's log uploads hang.
+    HangingLog,
+    /// The store refuses most writes, or limits those of each key.
+    ThrottledStore,
+    /// A node joins while one manifest is unreadable.
+    CorruptManifest,
     /// A node joins while most shards are idle.
     JoiningNode,
     /// A node joins a cluster that has no databases.
@@ -67,12 +98,10 @@ pub enum Scenario {
     OverloadedNode,
     /// A node's store requests queue, and then stall.
     SaturatedLink,
-    /// Three nodes drain into one at once.
-    ConcurrentDrains,
     /// A node drains into one that cannot fetch pages.
     SlowReceiver,
-    /// The replies to a drain's first offers are lost.
-    LostReservations,
+    /// The replies to a drain's first requests are lost.
+    LostDrainReplies,
     /// A node fails while one of its watchers seals another log.
     BusySealer,
 }
@@ -98,17 +127,29 @@ impl Scenario {
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,
-            Self::SlowLink => balancing::run_slow_link().await,
-            Self::DistantNode => balancing::run_distant_node().await,
+            Self::QuarterLink => run_degraded_nodes(&[Link(25)]).await,
+            Self::ThreeQuarterLink => run_degraded_nodes(&[Link(75)]).await,
+            Self::DistantNode => run_degraded_nodes(&[StoreDelay]).await,
+            Self::SlowPeerLink => run_degraded_nodes(&[PeerDelay]).await,
+            Self::StarvedNode => run_degraded_nodes(&[Starvation]).await,
+            Self::FlappingLink => run_degraded_nodes(&[Flapping]).await,
+            Self::ThreeSlowNodes => run_degraded_nodes(&[Link(25), Link(75), StoreDelay]).await,
+            Self::SlowRestart => degradation::run_slow_restart().await,
+            Self::SlowStore => degradation::run_slow_store().await,
+            Self::LostResponses => run_impaired_owner(Hang::Responses).await,
+            Self::HangingGets => run_impaired_owner(Hang::Gets).await,
+            Self::HangingBlobs => run_impaired_owner(Hang::BlobPuts).await,
+            Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
+            Self::ThrottledStore => impairments::run_throttled_store().await,
+            Self::CorruptManifest => impairments::run_corrupt_manifest().await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::EmptyShards => balancing::run_empty_shards().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,
             Self::IsolatedWatcher => congestion::run_isolated_watcher().await,
             Self::OverloadedNode => congestion::run_overloaded_node().await,
             Self::SaturatedLink => congestion::run_saturated_link().await,
-            Self::ConcurrentDrains => congestion::run_concurrent_drains().await,
             Self::SlowReceiver => congestion::run_slow_receiver().await,
-            Self::LostReservations => congestion::run_lost_reservations().await,
+            Self::LostDrainReplies => congestion::run_lost_drain_replies().await,
             Self::BusySealer => congestion::run_busy_sealer().await,
         }
     }

@@ -83,7 +83,7 @@ fn draw_cluster_config() -> ClusterConfig {
         memory_cache_bytes,
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
         request_timeout: choose_item(&[short_timeout, Duration::from_secs(60)]),
-        min_rebalance_load: choose_item(&[1, 3000]),
+        base_load: choose_item(&[1, 1000]),
         ..config.node
     };
     for (_, weight) in &mut config.workload.mix {

@@ -1,0 +1,201 @@
+//! Measures this node's delays, compares them with its peers', and applies what `CapacityController`
+//! decides.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, future};
+
+use crate::control::{CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource};
+use crate::detection::WATCHED_MEMBER_COUNT;
+use crate::heartbeat::PROBE_BYTES;
+use crate::protocol::ControlRequest;
+use crate::{Capacity, Cluster, Impairment};
+
+const COMPARED_PEER_COUNT: usize = 8;
+/// The pause after a comparison that has changed nothing.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+const LINK_PROBE_DURATION: Duration = Duration::from_millis(400);
+
+impl Cluster {
+    /// Call it on `Pool::Foreground`, whose delay it measures.
+    pub(crate) async fn sample_delays(self: Arc<Self>) {
+        let (log, interval) = (&self.services.log, Resource::Processor.get_sample_interval());
+        let (mut wake_time, mut durable_lsn) = (self.runtime.get_monotonic_time(), 0);
+        loop {
+            // A fixed interval could stay in phase with the period of a CPU quota.
+            let thousandths = 500 + (self.runtime.generate_random_u64() % 1000) as u32;
+            let now = self.runtime.get_monotonic_time();
+            wake_time = now.max(wake_time + interval * thousandths / 1000);
+            self.runtime.sleep(wake_time - now).await;
+            let now = self.runtime.get_monotonic_time();
+            let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
+            let log_latency = (log.get_last_lsn() > previous_lsn).then(|| log.get_latency());
+            let delays = {
+                let mut controller = self.capacity.lock();
+                controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
+                if let Some(latency) = log_latency {
+                    controller.record_delay(Resource::Store, latency, now);
+                }
+                controller.get_delays()
+            };
+            let upload_rate = self.services.control_store.get_link_status().upload_rate;
+            self.own.update_state(|state| state.report = PeerReport { delays, upload_rate });
+            self.sample_signal.notify_one();
+        }
+    }
+
+    /// Call it on `Pool::Log`.
+    pub(crate) async fn adjust_capacity(self: Arc<Self>) {
+        loop {
+            self.sample_signal.notified().await;
+            if !self.own.is_accepting() {
+                continue;
+            }
+            if self.own.get_capacity().is_limited() {
+                let peers = self.list_peer_capacities();
+                self.update_capacity(|controller, now| controller.update(&peers, now));
+            }
+            if self.suspects_slowness() {
+                if self.limit_capacity().await.is_none() {
+                    self.runtime.sleep(COMPARISON_INTERVAL).await;
+                }
+            } else if self.capacity.lock().is_probe_due(self.runtime.get_monotonic_time()) {
+                let has_passed = self.probe_capacity().await == Some(true);
+                self.update_capacity(|controller, now| controller.record_probe(has_passed, now));
+            }
+        }
+    }
+
+    /// Tells all members of a change, because takeovers and drains must avoid a slow node at once.
+    pub(crate) fn update_capacity<T>(
+        &self,
+        update: impl FnOnce(&mut CapacityController, Duration) -> T,
+    ) -> T {
+        let mut controller = self.capacity.lock();
+        let output = update(&mut controller, self.runtime.get_monotonic_time());
+        let capacity = controller.get_capacity();
+        drop(controller);
+        if capacity != self.own.get_capacity() {
+            self.own.update_state(|state| state.capacity = capacity);
+            let weight = capacity.get_weight();
+            tracing::info!(weight, ?capacity, "changed this node's share of the load");
+            self.announce_shards(Vec::new());
+        }
+        output
+    }
+
+    fn list_peer_capacities(&self) -> Vec<Capacity> {
+        let peers = self.get_peers();
+        peers.iter().filter(|peer| peer.is_accepting()).map(|peer| peer.get_capacity()).collect()
+    }
+
+    /// Returns the lowest delays of the watched members, whose reports come with each ping.
+    pub(crate) fn get_watched_delays(&self) -> Option<Delays> {
+        let view = self.get_view();
+        let watched = view.get_successors(self.own.incarnation).take(WATCHED_MEMBER_COUNT);
+        let delays = watched.map(|member| member.state.lock().report.delays);
+        delays.reduce(|left, right| {
+            Delays::from_fn(|resource| left.get_delay(resource).min(right.get_delay(resource)))
+        })
+    }
+
+    fn suspects_slowness(&self) -> bool {
+        let now = self.runtime.get_monotonic_time();
+        let Some(reference) = self.get_watched_delays() else { return false };
+        if self.capacity.lock().find_slowness(&reference, now).is_none() {
+            return false;
+        }
+        // A node whose writes have stopped cannot release a shard, and is replaced instead.
+        if self.health.lock().get_stalled_time(Impairment::Writes, now) >= CHECK_TIME {
+            return false;
+        }
+        let view = self.get_view();
+        let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
+        total_load >= u64::from(self.services.min_shedding_load) * view.get_members().count() as u64
+    }
+
+    /// Returns `None` if the capacity is unchanged.
+    async fn limit_capacity(&self) -> Option<()> {
+        let reference = self.fetch_peer_report().await?.delays;
+        let peers = self.list_peer_capacities();
+        self.update_capacity(|controller, now| {
+            let slowness = controller.find_slowness(&reference, now)?;
+            let is_limited = controller.record_slowness(slowness, &peers, now);
+            tracing::warn!(
+                ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0, is_limited,
+                "this node is slower than its peers in store, processor or network delay"
+            );
+            metrics::counter!("flotilla_capacity_reductions_total").increment(is_limited.into());
+            is_limited.then_some(())
+        })
+    }
+
+    /// Returns the median report of a sample of the healthy members, if most of them answer.
+    async fn fetch_peer_report(&self) -> Option<PeerReport> {
+        let mut peers = self.get_peers();
+        peers.retain(|peer| peer.is_accepting() && !peer.get_capacity().is_limited());
+        peers.sort_by_cached_key(|_| self.runtime.generate_random_u64());
+        peers.truncate(COMPARED_PEER_COUNT);
+        let calls =
+            peers.iter().map(|peer| self.call_control::<PeerReport>(peer, ControlRequest::Report));
+        let mut replies =
+            calls.collect::<FuturesUnordered<_>>().filter_map(|reply| future::ready(reply.ok()));
+        let (start_time, min_count) = (self.runtime.get_monotonic_time(), peers.len().div_ceil(2));
+        let first_replies = replies.by_ref().take(min_count).collect();
+        let mut reports: Vec<_> = self.runtime.run_with_timeout(MAX_TIMEOUT, first_replies).await?;
+        let deadline = self.runtime.sleep(self.runtime.get_elapsed_time(start_time));
+        reports.extend(replies.take_until(deadline).collect::<Vec<_>>().await);
+        PeerReport::compute_median(&reports).filter(|_| reports.len() >= min_count)
+    }
+
+    /// The receiving side of `fetch_peer_report`. An idle node may not have noticed a slow store yet.
+    pub(crate) async fn create_peer_report(&self) -> Option<PeerReport> {
+        let start_time = self.runtime.get_monotonic_time();
+        self.runtime.run_with_timeout(MAX_TIMEOUT, self.write_probe()).await?;
+        let mut report = self.own.state.lock().report;
+        let store_delay = &mut report.delays.0[Resource::Store as usize];
+        *store_delay = self.runtime.get_elapsed_time(start_time).max(*store_delay);
+        Some(report)
+    }
+
+    /// Returns whether this node has its peers' delays, and its link carries their upload rate.
+    async fn probe_capacity(&self) -> Option<bool> {
+        let report = self.fetch_peer_report().await?;
+        let (is_fast, delays) = {
+            let controller = self.capacity.lock();
+            let now = self.runtime.get_monotonic_time();
+            (controller.is_fast(&report.delays, now), controller.get_delays())
+        };
+        let (rate, latency) = report.compute_probe_target();
+        let has_passed = is_fast && self.probe_link(rate, latency).await;
+        tracing::info!(
+            has_passed, is_fast, delays = ?delays.0, peer_delays = ?report.delays.0, rate,
+            "probed this node's delays and its link"
+        );
+        Some(has_passed)
+    }
+
+    /// Returns whether the link carries `rate` bytes a second with the requests in flight that this
+    /// takes at `latency`.
+    async fn probe_link(&self, rate: f64, latency: Duration) -> bool {
+        let store = &self.services.control_store;
+        let count_requests =
+            |time: Duration| (rate * time.as_secs_f64()) as usize / PROBE_BYTES.len() + 1;
+        let (request_count, concurrency) =
+            (count_requests(LINK_PROBE_DURATION), count_requests(latency));
+        let mut keys = Vec::new();
+        // The additional requests make up for those that stall.
+        let uploads = stream::iter(0..request_count + concurrency).map(|_| {
+            let key = self.generate_probe_key();
+            keys.push(key.clone());
+            async move { store.try_put(&key, PROBE_BYTES).await.is_ok() }
+        });
+        let successes = uploads.buffer_unordered(concurrency).filter(|is_ok| future::ready(*is_ok));
+        let counting = successes.take(request_count).count();
+        let count = self.runtime.run_with_timeout(LINK_PROBE_DURATION + latency, counting).await;
+        store.enqueue_deletion(keys);
+        count == Some(request_count)
+    }
+}

@@ -1,0 +1,334 @@
+//! Decides how much load this node takes. See `journal/placement.md`.
+//!
+//! A node that is slow compared with its peers takes none. It returns after a series of probes that
+//! use no client traffic, and then with a share that grows in steps.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::delays::{DelayWindow, Delays, Resource, WINDOW_DURATION};
+
+/// A resource is slow if the samples above the limit stand for this much of `WINDOW_DURATION`. That is
+/// twice the share above a peer's reported delay, so the reports rise first if the store slows down.
+const SLOW_DURATION: Duration = Duration::from_millis(800);
+/// A delay may exceed the peers' by half the sum of their delays, plus this.
+const MIN_MARGIN: Duration = Duration::from_millis(2);
+/// The weights by level.
+const WEIGHTS: [f64; 4] = [0.0, 1.0 / 32.0, 1.0 / 4.0, 1.0];
+const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
+/// The time between two probes, and at each level.
+const STEP_INTERVAL: Duration = Duration::from_secs(5);
+const FAILED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+/// The consecutive probes that a node must pass. Each relapse doubles it.
+const PROBE_COUNT: u32 = 5;
+const MAX_RELAPSE_COUNT: u8 = 3;
+/// A node that is slow again within this time of its return has a relapse.
+const RELAPSE_TIME: Duration = Duration::from_secs(600);
+/// A link is probed at this multiple of the peers' upload rate.
+const PROBE_RATE_FACTOR: f64 = 1.25;
+
+/// What a member tells the others, who also keep it for the next incarnation at its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    level: u8,
+    /// The node also delays the requests that it only forwards.
+    pub is_slow_entry: bool,
+    relapse_count: u8,
+    /// By how much the node was slower than its peers. The slowest nodes are limited first.
+    excess_delay: Duration,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        let excess_delay = Duration::ZERO;
+        Self { level: FULL_LEVEL, is_slow_entry: false, relapse_count: 0, excess_delay }
+    }
+}
+
+impl Capacity {
+    /// Returns the node's share of the load, relative to that of a healthy node.
+    pub fn get_weight(&self) -> f64 {
+        WEIGHTS[usize::from(self.level.min(FULL_LEVEL))]
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.level < FULL_LEVEL
+    }
+}
+
+/// The figures of a member that others compare themselves with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PeerReport {
+    pub delays: Delays,
+    pub upload_rate: u64,
+}
+
+impl PeerReport {
+    /// Returns the median of each figure, or `None` without a report.
+    pub fn compute_median(reports: &[Self]) -> Option<Self> {
+        fn find_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+            let mut values: Vec<_> = values.collect();
+            let index = (values.len() - 1) / 2;
+            *values.select_nth_unstable(index).1
+        }
+        (!reports.is_empty()).then(|| Self {
+            delays: Delays::from_fn(|resource| {
+                find_median(reports.iter().map(|report| report.delays.get_delay(resource)))
+            }),
+            upload_rate: find_median(reports.iter().map(|report| report.upload_rate)),
+        })
+    }
+
+    /// Returns the bytes per second that a probe must reach, and the latency that it may cause.
+    pub fn compute_probe_target(&self) -> (f64, Duration) {
+        let rate = self.upload_rate as f64 * PROBE_RATE_FACTOR;
+        (rate, 2 * compute_limit(&self.delays, Resource::Store))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Slowness {
+    pub resource: Resource,
+    pub excess_delay: Duration,
+}
+
+/// Returns the delay of `resource` above which a sample is slow.
+pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
+    reference.get_delay(resource) + reference.0.iter().sum::<Duration>() / 2 + MIN_MARGIN
+}
+
+/// Returns whether a node with `excess_delay` may be limited beside `peers`, the capacities of all other
+/// accepting members. The rest of the cluster must be able to carry the load.
+fn is_limit_allowed(excess_delay: Duration, peers: &[Capacity]) -> bool {
+    let member_count = peers.len() + 1;
+    let is_slower = |peer: &&Capacity| peer.is_limited() && peer.excess_delay >= excess_delay;
+    peers.iter().filter(is_slower).count() < (member_count / 2).min(3 + member_count / 5)
+}
+
+#[derive(Default)]
+pub(crate) struct CapacityController {
+    windows: [DelayWindow; 3],
+    capacity: Capacity,
+    /// Earlier samples say nothing about this node.
+    first_sample_time: Duration,
+    next_step_time: Duration,
+    passed_probe_count: u32,
+    return_time: Option<Duration>,
+}
+
+impl CapacityController {
+    pub fn get_capacity(&self) -> Capacity {
+        self.capacity
+    }
+
+    /// Returns how many more probes the node must pass before it takes load.
+    pub fn get_remaining_probe_count(&self) -> u32 {
+        let probe_count = PROBE_COUNT << self.capacity.relapse_count.min(MAX_RELAPSE_COUNT);
+        if self.capacity.level == 0 {
+            probe_count.saturating_sub(self.passed_probe_count)
+        } else {
+            0
+        }
+    }
+
+    /// Continues with the capacity of the previous incarnation, whose probes start again.
+    pub fn inherit_capacity(&mut self, capacity: Capacity) {
+        self.capacity = Capacity { level: 0, ..capacity };
+    }
+
+    pub fn record_delay(&mut self, resource: Resource, delay: Duration, now: Duration) {
+        self.windows[resource as usize].record_delay(delay, now);
+    }
+
+    /// Excludes the samples up to `end_time` from this node's comparisons with its peers.
+    pub fn ignore_delays(&mut self, end_time: Duration) {
+        self.first_sample_time = self.first_sample_time.max(end_time);
+    }
+
+    /// Returns what peers compare their delays with.
+    pub fn get_delays(&self) -> Delays {
+        Delays::from_fn(|resource| self.windows[resource as usize].get_high_delay(Duration::MAX))
+    }
+
+    fn list_delays(&self, resource: Resource, now: Duration) -> impl Iterator<Item = Duration> {
+        let start_time = self.first_sample_time.max(now.saturating_sub(WINDOW_DURATION));
+        self.windows[resource as usize].list_delays(start_time)
+    }
+
+    /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
+    pub fn find_slowness(&self, reference: &Delays, now: Duration) -> Option<Slowness> {
+        let is_relevant = |resource: &Resource| {
+            self.capacity.level > 0 || *resource != Resource::Store && !self.capacity.is_slow_entry
+        };
+        // The entry's resources come first, since they delay the log too.
+        Resource::ALL.into_iter().rev().filter(is_relevant).find_map(|resource| {
+            let limit = compute_limit(reference, resource);
+            self.list_delays(resource, now).next().filter(|delay| *delay > limit)?;
+            let slow_delays = self.list_delays(resource, now).filter(|delay| *delay > limit);
+            let (count, sum) =
+                slow_delays.fold((0, Duration::ZERO), |(n, sum), d| (n + 1, sum + d));
+            let excess_delay = sum / count - reference.get_delay(resource);
+            (resource.get_sample_interval() * count >= SLOW_DURATION)
+                .then_some(Slowness { resource, excess_delay })
+        })
+    }
+
+    /// Returns `false`, and changes nothing, if too many slower `peers` are limited.
+    pub fn record_slowness(
+        &mut self,
+        slowness: Slowness,
+        peers: &[Capacity],
+        now: Duration,
+    ) -> bool {
+        let capacity = &mut self.capacity;
+        let excess_delay = slowness.excess_delay.max(capacity.excess_delay);
+        if !is_limit_allowed(excess_delay, peers) {
+            return false;
+        }
+        if capacity.level > 0 {
+            let is_relapse = self.return_time.is_some_and(|time| now < time + RELAPSE_TIME);
+            capacity.relapse_count =
+                if is_relapse { MAX_RELAPSE_COUNT.min(capacity.relapse_count + 1) } else { 0 };
+        }
+        capacity.is_slow_entry |= slowness.resource != Resource::Store;
+        (capacity.level, capacity.excess_delay) = (0, excess_delay);
+        (self.passed_probe_count, self.next_step_time) = (0, now + WINDOW_DURATION);
+        true
+    }
+
+    /// Takes the next step of a trial, and ends a limit that `peers` no longer allow.
+    pub fn update(&mut self, peers: &[Capacity], now: Duration) {
+        let Capacity { level, excess_delay, .. } = self.capacity;
+        if level < FULL_LEVEL && !is_limit_allowed(excess_delay, peers) {
+            self.raise_level(FULL_LEVEL, now);
+        } else if (1..FULL_LEVEL).contains(&level) && now >= self.next_step_time {
+            self.raise_level(level + 1, now);
+        }
+    }
+
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        self.capacity.level == 0 && now >= self.next_step_time
+    }
+
+    /// Returns whether three quarters of the recent samples of each resource are within their limit.
+    pub fn is_fast(&self, reference: &Delays, now: Duration) -> bool {
+        Resource::ALL.into_iter().all(|resource| {
+            let limit = compute_limit(reference, resource);
+            let slow_count = self.list_delays(resource, now).filter(|delay| *delay > limit).count();
+            4 * slow_count <= self.list_delays(resource, now).count()
+        })
+    }
+
+    pub fn record_probe(&mut self, has_passed: bool, now: Duration) {
+        self.passed_probe_count = if has_passed { self.passed_probe_count + 1 } else { 0 };
+        self.next_step_time = now + if has_passed { STEP_INTERVAL } else { FAILED_PROBE_INTERVAL };
+        if self.get_remaining_probe_count() == 0 {
+            self.raise_level(1, now);
+        }
+    }
+
+    fn raise_level(&mut self, level: u8, now: Duration) {
+        self.capacity.level = level;
+        // A load balancer sends a node its whole share or nothing, so the entry returns last.
+        if level == FULL_LEVEL {
+            self.capacity =
+                Capacity { relapse_count: self.capacity.relapse_count, ..Capacity::default() };
+        }
+        (self.return_time, self.next_step_time) = (Some(now), now + STEP_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FAST: Duration = Duration::from_millis(10);
+    const SLOW: Duration = Duration::from_millis(45);
+    const REFERENCE: Delays = Delays([FAST, Duration::from_millis(1), Duration::from_millis(1)]);
+
+    /// Returns the time in ms and the capacity after each change within `seconds`. `is_slow` and
+    /// `passes_probe` get the time in ms, and `is_slow` also the weight.
+    fn list_changes(
+        resource: Resource,
+        seconds: u64,
+        is_slow: impl Fn(u64, f64) -> bool,
+        passes_probe: impl Fn(u64) -> bool,
+    ) -> Vec<(u64, f64, bool)> {
+        let (mut controller, peers) = (CapacityController::default(), [Capacity::default(); 4]);
+        let run_step = |time_ms| {
+            let (now, previous) = (Duration::from_millis(time_ms), controller.get_capacity());
+            let is_slow = is_slow(time_ms, previous.get_weight());
+            let delay = if is_slow { SLOW } else { REFERENCE.get_delay(resource) };
+            controller.record_delay(resource, delay, now);
+            controller.update(&peers, now);
+            if let Some(slowness) = controller.find_slowness(&REFERENCE, now) {
+                controller.record_slowness(slowness, &peers, now);
+            } else if controller.is_probe_due(now) {
+                let has_passed = controller.is_fast(&REFERENCE, now) && passes_probe(time_ms);
+                controller.record_probe(has_passed, now);
+            }
+            let capacity = controller.get_capacity();
+            (capacity != previous).then(|| (time_ms, capacity.get_weight(), capacity.is_slow_entry))
+        };
+        let step_ms = resource.get_sample_interval().as_millis() as usize;
+        (0..seconds * 1000).step_by(step_ms).filter_map(run_step).collect()
+    }
+
+    #[test]
+    fn short_delays_change_nothing() {
+        assert_eq!(list_changes(Resource::Store, 600, |time, _| time % 10_000 < 700, |_| true), []);
+    }
+
+    #[test]
+    fn lasting_delay_removes_all_load_within_a_second_and_for_good() {
+        let changes =
+            Resource::ALL.map(|resource| list_changes(resource, 600, |_, _| true, |_| true));
+        assert_eq!(changes, [[(750, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]);
+    }
+
+    #[test]
+    fn load_returns_in_steps_and_the_entry_last() {
+        let changes = list_changes(Resource::Processor, 600, |time, _| time < 2000, |_| true);
+        let expected =
+            [(750, 0.0, true), (28_750, 0.03125, true), (33_750, 0.25, true), (38_750, 1.0, false)];
+        assert_eq!(changes, expected);
+    }
+
+    #[test]
+    fn flapping_link_gets_no_client_traffic_again() {
+        let is_limited = |time| time % 20_000 < 10_000;
+        let is_slow = |time, weight| is_limited(time) && weight > 0.0;
+        let changes = list_changes(Resource::Store, 3600, is_slow, |time| !is_limited(time));
+        assert_eq!(changes, [(750, 0.0, false)]);
+    }
+
+    #[test]
+    fn trials_that_fail_become_rare() {
+        let changes = list_changes(Resource::Store, 800, |_, weight| weight == 1.0, |_| true);
+        let returns = changes.iter().filter(|change| change.1 == 1.0).map(|change| change.0 / 1000);
+        assert_eq!(returns.collect::<Vec<_>>(), [38, 102, 216, 430, 643]);
+    }
+
+    #[test]
+    fn only_the_slowest_members_are_limited() {
+        let count_limited = |member_count: usize| {
+            let create_capacity = |index: usize| Capacity {
+                level: 0,
+                excess_delay: Duration::from_millis(index as u64),
+                ..Capacity::default()
+            };
+            let remains_limited = |&index: &usize| {
+                let mut peers: Vec<_> = (0..member_count).map(create_capacity).collect();
+                let mut controller = CapacityController::default();
+                controller.inherit_capacity(peers.remove(index));
+                controller.update(&peers, Duration::ZERO);
+                controller.get_capacity().is_limited()
+            };
+            let limited: Vec<_> = (0..member_count).filter(remains_limited).collect();
+            assert!(limited.iter().copied().eq(member_count - limited.len()..member_count));
+            limited.len()
+        };
+        assert_eq!([1, 2, 3, 5, 7, 40].map(count_limited), [0, 1, 1, 2, 3, 11]);
+    }
+}

@@ -1,0 +1,91 @@
+//! Recent samples of the delays that a node adds to a commit, whatever the tenant.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) const WINDOW_DURATION: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    /// The latency of the log, or of heartbeats on a node without commits.
+    Store,
+    /// The time for which a task of `Pool::Foreground` waits to run.
+    Processor,
+    /// The round trip to the first watched peer that answers a round of pings.
+    Network,
+}
+
+impl Resource {
+    pub const ALL: [Self; 3] = [Self::Store, Self::Processor, Self::Network];
+
+    pub fn get_name(self) -> &'static str {
+        ["store", "processor", "network"][self as usize]
+    }
+
+    /// Returns the mean time between two samples on a busy node.
+    pub const fn get_sample_interval(self) -> Duration {
+        Duration::from_millis(if matches!(self, Self::Network) { 100 } else { 50 })
+    }
+}
+
+/// One value for each `Resource`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Delays(pub [Duration; 3]);
+
+impl Delays {
+    pub fn from_fn(get_delay: impl FnMut(Resource) -> Duration) -> Self {
+        Self(Resource::ALL.map(get_delay))
+    }
+
+    pub fn get_delay(&self, resource: Resource) -> Duration {
+        self.0[resource as usize]
+    }
+}
+
+/// The samples of the last `WINDOW_DURATION`, each with its time.
+#[derive(Default)]
+pub(crate) struct DelayWindow(VecDeque<(Duration, Duration)>);
+
+impl DelayWindow {
+    pub fn record_delay(&mut self, delay: Duration, now: Duration) {
+        while self.0.front().is_some_and(|(time, _)| *time + WINDOW_DURATION < now) {
+            self.0.pop_front();
+        }
+        self.0.push_back((now, delay));
+    }
+
+    /// Returns the delays that were recorded from `start_time` on, the newest first.
+    pub fn list_delays(&self, start_time: Duration) -> impl Iterator<Item = Duration> {
+        self.0.iter().rev().take_while(move |(time, _)| *time >= start_time).map(|sample| sample.1)
+    }
+
+    /// Returns the 95th percentile of the delays that were recorded up to `end_time`.
+    pub fn get_high_delay(&self, end_time: Duration) -> Duration {
+        let samples = self.0.iter().take_while(|(time, _)| *time <= end_time);
+        let mut delays: Vec<_> = samples.map(|(_, delay)| *delay).collect();
+        let Some(last_index) = delays.len().checked_sub(1) else { return Duration::ZERO };
+        *delays.select_nth_unstable(last_index - last_index / 20).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn high_delay_ignores_rare_late_and_expired_samples() {
+        let mut window = DelayWindow::default();
+        assert_eq!(window.get_high_delay(Duration::MAX), Duration::ZERO);
+        window.record_delay(Duration::from_secs(9), Duration::ZERO);
+        for index in 1..=100 {
+            let time = WINDOW_DURATION + Duration::from_millis(index);
+            window.record_delay(Duration::from_millis(index), time);
+        }
+        assert_eq!(window.get_high_delay(Duration::MAX), Duration::from_millis(96));
+        let end_time = WINDOW_DURATION + Duration::from_millis(10);
+        assert_eq!(window.get_high_delay(end_time), Duration::from_millis(10));
+        assert_eq!(window.list_delays(end_time).count(), 91);
+    }
+}

@@ -1,0 +1,247 @@
+//! Decides whether this node can do its work, and when it sends a heartbeat.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::delays::DelayWindow;
+use super::detector::{CHECK_TIME, MAX_TIMEOUT, compute_suspicion_delay};
+
+/// How often the caller calls `Health::update`.
+pub(crate) const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
+/// From one heartbeat's response to the next request. Some stores allow a key one write a second.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What has made no progress for longer than its timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Impairment {
+    /// Neither heartbeats nor log uploads succeed.
+    Writes,
+    Log,
+    Reads,
+    Blobs,
+    /// No watched peer answers.
+    Peers,
+}
+
+impl Impairment {
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Writes, Self::Log, Self::Reads, Self::Blobs, Self::Peers];
+
+    pub(crate) fn get_name(self) -> &'static str {
+        ["writes", "log", "reads", "blobs", "peers"][self as usize]
+    }
+}
+
+/// The state of the log at one time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Activity {
+    pub durable_lsn: u64,
+    pub stalled_time: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    /// By `Impairment`, since when an operation has been waiting. That of `Writes` is the heartbeat.
+    start_times: [Option<Duration>; 5],
+    impairment: Option<Impairment>,
+    /// The latencies of heartbeats, repetitions included.
+    heartbeat_delays: DelayWindow,
+    heartbeat_counter: u64,
+    last_heartbeat_time: Option<Duration>,
+    last_attempt_time: Duration,
+    /// When a heartbeat or a log upload last succeeded.
+    last_write_time: Duration,
+    durable_lsn: u64,
+    update_time: Option<Duration>,
+    /// When this node's store requests were last impaired, or its process was paused.
+    stable_since: Duration,
+}
+
+impl Health {
+    pub fn get_impairment(&self) -> Option<Impairment> {
+        self.impairment
+    }
+
+    fn is_store_impaired(&self) -> bool {
+        self.impairment.is_some_and(|impairment| impairment != Impairment::Peers)
+    }
+
+    pub fn get_stable_since(&self, now: Duration) -> Duration {
+        let is_paused = self.update_time.is_some_and(|time| now > time + CHECK_TIME);
+        if is_paused { now } else { self.stable_since }
+    }
+
+    /// Returns `false` if the operation is in progress already.
+    pub fn begin_operation(&mut self, kind: Impairment, now: Duration) -> bool {
+        let start_time = &mut self.start_times[kind as usize];
+        let is_new = start_time.is_none();
+        start_time.get_or_insert(now);
+        is_new
+    }
+
+    pub fn end_operation(&mut self, kind: Impairment) {
+        self.start_times[kind as usize] = None;
+    }
+
+    pub fn get_stalled_time(&self, kind: Impairment, now: Duration) -> Duration {
+        let get_start_time = |kind| self.start_times[kind as usize].unwrap_or(now);
+        now.saturating_sub(match kind {
+            Impairment::Writes => {
+                get_start_time(kind).min(get_start_time(Impairment::Log)).max(self.last_write_time)
+            }
+            _ => get_start_time(kind),
+        })
+    }
+
+    /// Returns how long all writes may stall. A cut must be found quickly, whereas the other
+    /// impairments are rare, and are judged by fewer requests.
+    pub fn get_write_timeout(&self) -> Duration {
+        compute_suspicion_delay(self.heartbeat_delays.get_high_delay(Duration::MAX))
+    }
+
+    /// Returns the counter of a heartbeat to send, if one is due.
+    pub fn update(&mut self, log: Activity, now: Duration) -> Option<u64> {
+        if std::mem::replace(&mut self.durable_lsn, log.durable_lsn) < log.durable_lsn {
+            self.last_write_time = now.saturating_sub(log.stalled_time);
+        }
+        self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
+        self.impairment = Impairment::ALL.into_iter().find(|&kind| {
+            let timeout =
+                if kind == Impairment::Writes { self.get_write_timeout() } else { MAX_TIMEOUT };
+            self.get_stalled_time(kind, now) >= timeout
+        });
+        self.stable_since = if self.is_store_impaired() { now } else { self.get_stable_since(now) };
+        self.update_time = Some(now);
+        self.is_heartbeat_due(now).then(|| {
+            self.begin_operation(Impairment::Writes, now);
+            self.last_attempt_time = now;
+            self.heartbeat_counter
+        })
+    }
+
+    /// A heartbeat is sent early while the log stalls, which tells a cut from a failure of the log
+    /// alone. It is repeated until one attempt succeeds, at an interval that grows during an outage.
+    fn is_heartbeat_due(&self, now: Duration) -> bool {
+        match self.start_times[Impairment::Writes as usize] {
+            Some(start_time) => {
+                let interval = (now.saturating_sub(start_time) / 16).min(HEARTBEAT_INTERVAL / 2);
+                now >= self.last_attempt_time + interval
+            }
+            None => {
+                self.last_heartbeat_time.is_none_or(|time| now >= time + HEARTBEAT_INTERVAL)
+                    || self.get_stalled_time(Impairment::Writes, now) >= 2 * HEALTH_INTERVAL
+            }
+        }
+    }
+
+    /// Records the success of an attempt that was sent at `send_time`. Returns the heartbeat's latency,
+    /// unless an earlier response has completed it.
+    pub fn record_heartbeat(&mut self, send_time: Duration, now: Duration) -> Option<Duration> {
+        self.last_write_time = now;
+        let start_time =
+            self.start_times[Impairment::Writes as usize].take_if(|time| *time <= send_time)?;
+        self.last_heartbeat_time = Some(now);
+        // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
+        if !self.is_store_impaired() {
+            self.heartbeat_counter += 1;
+        }
+        let latency = now.saturating_sub(start_time);
+        self.heartbeat_delays.record_delay(latency, now);
+        Some(latency)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATENCY: Duration = Duration::from_millis(10);
+
+    #[derive(Default)]
+    struct Node {
+        health: Health,
+        now: Duration,
+        attempt_count: usize,
+        counter: u64,
+        log_stall_time: Option<Duration>,
+    }
+
+    impl Node {
+        /// Returns the first impairment within `seconds`, and the time until then.
+        fn run(
+            &mut self,
+            seconds: u64,
+            mut is_stored: impl FnMut(Duration) -> bool,
+        ) -> Option<(Impairment, u128)> {
+            let (start_time, mut first_impairment) = (self.now, None);
+            while self.now < start_time + Duration::from_secs(seconds) {
+                self.now += HEALTH_INTERVAL;
+                let stalled_time = self.now - self.log_stall_time.unwrap_or(self.now);
+                let log = Activity { durable_lsn: 0, stalled_time };
+                if let Some(counter) = self.health.update(log, self.now) {
+                    self.attempt_count += 1;
+                    if is_stored(self.now) {
+                        self.counter = counter;
+                        self.health.record_heartbeat(self.now, self.now + LATENCY);
+                    }
+                }
+                let elapsed_ms = (self.now - start_time).as_millis();
+                let impairment = self.health.get_impairment().map(|kind| (kind, elapsed_ms));
+                first_impairment = first_impairment.or(impairment);
+            }
+            first_impairment
+        }
+    }
+
+    #[test]
+    fn idle_node_writes_at_most_once_a_second() {
+        let mut node = Node::default();
+        assert_eq!(node.run(105, |_| true), None);
+        assert_eq!(node.attempt_count, 100);
+    }
+
+    #[test]
+    fn cut_impairs_a_node_with_commits_within_600_ms_until_it_ends() {
+        let mut node = Node::default();
+        node.run(10, |_| true);
+        node.log_stall_time = Some(node.now);
+        assert_eq!(node.run(60, |_| false), Some((Impairment::Writes, 550)));
+        assert!(node.attempt_count < 200, "{} attempts", node.attempt_count);
+        node.log_stall_time = None;
+        node.run(1, |_| true);
+        assert_eq!(node.health.get_impairment(), None);
+        assert!(node.health.get_stable_since(node.now) >= Duration::from_secs(70));
+    }
+
+    #[test]
+    fn refusal_of_most_writes_is_no_impairment() {
+        let mut node = Node::default();
+        let is_stored =
+            |now: Duration| xxhash_rust::xxh3::xxh3_64(&now.as_millis().to_le_bytes()) % 100 >= 60;
+        assert_eq!(node.run(3600, is_stored), None);
+    }
+
+    #[test]
+    fn one_hanging_kind_of_request_impairs_the_node_and_stops_its_heartbeat() {
+        for kind in [Impairment::Log, Impairment::Reads, Impairment::Blobs] {
+            let mut node = Node::default();
+            node.run(10, |_| true);
+            node.log_stall_time = (kind == Impairment::Log).then_some(node.now);
+            node.health.begin_operation(kind, node.now);
+            assert_eq!(node.run(5, |_| true), Some((kind, 3000)));
+            let counter = node.counter;
+            node.run(5, |_| true);
+            assert_eq!(node.counter, counter);
+        }
+    }
+
+    #[test]
+    fn pause_ends_the_stable_time() {
+        let mut node = Node::default();
+        node.run(10, |_| true);
+        assert_eq!(node.health.get_stable_since(node.now), Duration::ZERO);
+        let resume_time = node.now + Duration::from_secs(1);
+        assert_eq!(node.health.get_stable_since(resume_time), resume_time);
+    }
+}

@@ -1,0 +1,17 @@
+//! The cluster's decisions, as types without I/O. The caller passes the time and the observations.
+
+mod capacity;
+mod delays;
+mod detector;
+mod health;
+mod placement;
+
+pub use capacity::Capacity;
+pub(crate) use capacity::{CapacityController, PeerReport, compute_limit};
+pub(crate) use delays::{Delays, Resource};
+pub(crate) use detector::{
+    CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Symptom, Votes,
+};
+pub use health::Impairment;
+pub(crate) use health::{Activity, HEALTH_INTERVAL, Health};
+pub use placement::{Placement, ShardLoad, ShardRequest, Usage};

@@ -1,0 +1,225 @@
+//! Decides which member gets which shard, for takeover, drain, shedding, joining and balancing.
+//!
+//! A shard costs its load plus a constant, and members share the cost in proportion to their weights.
+//! So an idle cluster has even shard counts, and a busy one even load. See `journal/placement.md`.
+
+use std::cmp::Reverse;
+
+use flotilla_format::{IncarnationId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::view::compute_score;
+
+/// A member's cost may differ from its share by these fractions of the constant part and of the load.
+const COUNT_TOLERANCE: f64 = 0.06;
+const LOAD_TOLERANCE: f64 = 0.15;
+/// One round brings a member about this fraction of its share as load, since new shards are not cached.
+const MAX_LOAD_PER_ROUND: f64 = 1.0 / 6.0;
+const MAX_REQUESTS_PER_ROUND: usize = 16;
+
+/// A shard and its requests per second.
+pub type ShardLoad = (ShardId, f64);
+
+/// What a member has, and how much it takes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub member: IncarnationId,
+    pub weight: f64,
+    pub shard_count: u32,
+    /// Requests per second.
+    pub load: f64,
+    /// That of the busiest shard, which cannot be divided.
+    pub peak_load: f64,
+}
+
+impl Usage {
+    fn add_shard(&mut self, load: f64) {
+        self.shard_count += 1;
+        self.load += load;
+    }
+}
+
+/// A member's request for shards of another. The receiver's own figures are exact, and it has one round
+/// of requests at a time, so that several donors do not fill the same gap.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardRequest {
+    pub receiver: Usage,
+    max_cost: f64,
+    /// The donor adds no shard once it has selected this much load.
+    max_load: f64,
+}
+
+/// The members that take shards, as one node sees them.
+pub struct Placement {
+    members: Vec<Usage>,
+    /// The cost of an idle shard, in requests per second.
+    shard_cost: f64,
+    /// The shares of a member of weight 1.
+    fair_cost: f64,
+    fair_shard_count: f64,
+}
+
+impl Placement {
+    /// A member's share of `shard_count` idle shards costs as much as `base_load` requests per second.
+    /// Members of weight 0 count only if there are no others.
+    pub fn new(mut members: Vec<Usage>, shard_count: u32, base_load: u32) -> Self {
+        if members.iter().all(|usage| usage.weight == 0.0) {
+            members.iter_mut().for_each(|usage| usage.weight = 1.0);
+        }
+        members.retain(|usage| usage.weight > 0.0);
+        let mut weight: f64 = members.iter().map(|usage| usage.weight).sum();
+        let fair_shard_count = f64::from(shard_count) / weight;
+        let shard_cost = f64::from(base_load.max(1)) / fair_shard_count;
+        let mut placement = Self { members, shard_cost, fair_cost: 0.0, fair_shard_count };
+        let mut cost: f64 = placement.members.iter().map(|usage| placement.get_cost(usage)).sum();
+        // A member with a shard above its share cannot get down to that share, which lowers the others'.
+        placement.members.sort_by(|left, right| right.peak_load.total_cmp(&left.peak_load));
+        for usage in &placement.members[..placement.members.len().saturating_sub(1)] {
+            if usage.peak_load > usage.weight * cost / weight {
+                (cost, weight) = (cost - placement.get_cost(usage), weight - usage.weight);
+            }
+        }
+        Self { fair_cost: cost / weight, ..placement }
+    }
+
+    fn get_cost(&self, usage: &Usage) -> f64 {
+        f64::from(usage.shard_count) * self.shard_cost + usage.load
+    }
+
+    /// Returns the cost per weight that the member would have with `added_cost`.
+    fn get_utilization(&self, usage: &Usage, added_cost: f64) -> f64 {
+        (self.get_cost(usage) + added_cost) / usage.weight
+    }
+
+    /// Returns the cost above the member's share, which is negative if it is below.
+    pub fn get_excess_cost(&self, usage: &Usage) -> f64 {
+        self.get_cost(usage) - (self.fair_cost * usage.weight).max(usage.peak_load)
+    }
+
+    fn get_fair_load(&self) -> f64 {
+        (self.fair_cost - self.fair_shard_count * self.shard_cost).max(0.0)
+    }
+
+    fn get_tolerance(&self, usage: &Usage) -> f64 {
+        let count_tolerance = COUNT_TOLERANCE * self.fair_shard_count * self.shard_cost;
+        let tolerance = usage.weight * (count_tolerance + LOAD_TOLERANCE * self.get_fair_load());
+        tolerance.max(0.75 * self.shard_cost)
+    }
+
+    /// Returns whether moving `cost` narrows the gap between two members enough that no move undoes it.
+    fn is_improvement(&self, donor: &Usage, receiver: &Usage, cost: f64) -> bool {
+        self.get_utilization(receiver, cost) <= self.get_utilization(donor, -cost * 2.0 / 3.0)
+    }
+
+    /// Gives each of `shards`, the busiest first, to the member that is then the least utilized.
+    /// Rendezvous hashing breaks ties, so nodes with the same inputs get the same result.
+    pub fn assign_shards(mut self, mut shards: Vec<ShardLoad>) -> Vec<(ShardId, IncarnationId)> {
+        shards.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let assign_shard = |(shard, load): ShardLoad| {
+            let index = (0..self.members.len()).min_by_key(|&index| {
+                let usage = &self.members[index];
+                // Positive numbers have the order of their bits.
+                let utilization = self.get_utilization(usage, self.shard_cost + load).to_bits();
+                (utilization, Reverse(compute_score(usage.member, shard.0.into())))
+            })?;
+            self.members[index].add_shard(load);
+            Some((shard, self.members[index].member))
+        };
+        shards.into_iter().filter_map(assign_shard).collect()
+    }
+
+    /// Returns a member that should ask `donor` for shards, if `donor` has too much. `seed` spreads the
+    /// donors over the receivers.
+    pub fn find_receiver(&self, donor: &Usage, seed: u64) -> Option<IncarnationId> {
+        if self.get_excess_cost(donor) < self.get_tolerance(donor) {
+            return None;
+        }
+        let receivers = self.members.iter().filter(|receiver| {
+            self.get_excess_cost(receiver) < 0.0
+                && self.is_improvement(donor, receiver, self.shard_cost)
+        });
+        let receiver = receivers.max_by_key(|receiver| self.draw_priority(receiver, seed))?;
+        Some(receiver.member)
+    }
+
+    /// Members that are farther from their share tend to come first.
+    fn draw_priority(&self, usage: &Usage, seed: u64) -> u64 {
+        (self.get_excess_cost(usage).abs() * compute_score(usage.member, seed) as f64).to_bits()
+    }
+
+    /// Returns the requests of `receiver` for one round, each with its donor. A receiver within its
+    /// tolerance asks only donors that exceed theirs, and whose figures satisfy `is_fresh`.
+    pub fn plan_requests(
+        &self,
+        receiver: &Usage,
+        is_fresh: impl Fn(IncarnationId) -> bool,
+        seed: u64,
+    ) -> Vec<(IncarnationId, ShardRequest)> {
+        let mut missing_cost = -self.get_excess_cost(receiver);
+        let has_deficit = missing_cost >= self.get_tolerance(receiver);
+        let is_donor = |donor: &&Usage| {
+            let excess_cost = self.get_excess_cost(donor);
+            excess_cost > 0.0
+                && self.is_improvement(donor, receiver, self.shard_cost)
+                && (has_deficit
+                    || excess_cost >= self.get_tolerance(donor) && is_fresh(donor.member))
+        };
+        let mut donors: Vec<_> = self.members.iter().filter(is_donor).collect();
+        donors.sort_by_cached_key(|donor| Reverse(self.draw_priority(donor, seed)));
+        let mut remaining_load = self.fair_cost * MAX_LOAD_PER_ROUND;
+        let mut expected_usage = *receiver;
+        let create_request = |donor: &Usage| {
+            (missing_cost > 0.0 && remaining_load > 0.0).then_some(())?;
+            let mean_cost = self.get_cost(donor) / f64::from(donor.shard_count.max(1));
+            let max_cost = self.get_excess_cost(donor).min(missing_cost).max(mean_cost);
+            let request =
+                ShardRequest { receiver: expected_usage, max_cost, max_load: remaining_load };
+            let shard_count = (max_cost / mean_cost).round();
+            expected_usage.shard_count += shard_count as u32;
+            expected_usage.load += shard_count * (mean_cost - self.shard_cost);
+            remaining_load -= shard_count * (mean_cost - self.shard_cost);
+            missing_cost -= shard_count * mean_cost;
+            Some((donor.member, request))
+        };
+        donors.into_iter().take(MAX_REQUESTS_PER_ROUND).map_while(create_request).collect()
+    }
+
+    /// Returns those of `shards` that `donor` gives in answer to `request`.
+    pub fn select_shards(
+        &self,
+        mut donor: Usage,
+        mut shards: Vec<ShardLoad>,
+        request: &ShardRequest,
+    ) -> Vec<ShardLoad> {
+        let ShardRequest { mut receiver, mut max_cost, mut max_load } = *request;
+        let get_count =
+            |usage: &Usage, change| (f64::from(usage.shard_count) + change) / usage.weight;
+        // A receiver that lacks shards gets an even sample. Any other gets its load in the fewest moves.
+        if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
+            shards.sort_by_key(|(shard, _)| compute_score(receiver.member, shard.0.into()));
+        } else {
+            shards.sort_by(|left, right| right.1.total_cmp(&left.1));
+        }
+        shards.retain(|&(_, load)| {
+            let cost = self.shard_cost + load;
+            // Idle shards are no relief for a member that has too much load.
+            let is_useful =
+                load >= self.shard_cost || get_count(&receiver, 1.0) < get_count(&donor, 0.0);
+            let is_selected = is_useful
+                && max_load > 0.0
+                && cost * 0.75 <= max_cost
+                && self.get_excess_cost(&donor) > 0.0
+                && self.is_improvement(&donor, &receiver, cost);
+            if is_selected {
+                receiver.add_shard(load);
+                (donor.shard_count, donor.load) = (donor.shard_count - 1, donor.load - load);
+                (max_cost, max_load) = (max_cost - cost, max_load - load);
+            }
+            is_selected
+        });
+        shards
+    }
+}
+
+#[cfg(test)]
+mod tests;

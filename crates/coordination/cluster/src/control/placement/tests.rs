@@ -1,0 +1,132 @@
+use super::*;
+
+const BASE_LOAD: u32 = 1000;
+
+/// The weight and the shards of each member, whose index is its incarnation.
+struct Model(Vec<(f64, Vec<ShardLoad>)>);
+
+impl Model {
+    /// Deals the shards to the first `owner_count` members.
+    fn new(weights: &[f64], owner_count: usize, loads: impl IntoIterator<Item = f64>) -> Self {
+        let mut members: Vec<_> = weights.iter().map(|weight| (*weight, Vec::new())).collect();
+        for (index, load) in loads.into_iter().enumerate() {
+            members[index % owner_count].1.push((ShardId(index as u32), load));
+        }
+        Self(members)
+    }
+
+    fn get_usage(&self, index: usize) -> Usage {
+        let (weight, shards) = &self.0[index];
+        let loads = shards.iter().map(|(_, load)| *load);
+        Usage {
+            member: IncarnationId(index as u64),
+            weight: *weight,
+            shard_count: shards.len() as u32,
+            load: loads.clone().sum(),
+            peak_load: loads.fold(0.0, f64::max),
+        }
+    }
+
+    fn list_usages(&self) -> Vec<Usage> {
+        (0..self.0.len()).map(|index| self.get_usage(index)).collect()
+    }
+
+    fn create_placement(&self) -> Placement {
+        let shard_count = self.0.iter().map(|(_, shards)| shards.len() as u32).sum();
+        Placement::new(self.list_usages(), shard_count, BASE_LOAD)
+    }
+
+    /// All members plan from the same figures. Returns the number of moves.
+    fn run_round(&mut self, seed: u64) -> usize {
+        let (placement, usages, mut move_count) = (self.create_placement(), self.list_usages(), 0);
+        for (index, receiver) in usages.iter().enumerate() {
+            for (donor, request) in placement.plan_requests(receiver, |_| true, seed + index as u64)
+            {
+                let donor = donor.0 as usize;
+                let shards = self.0[donor].1.clone();
+                let selected = placement.select_shards(self.get_usage(donor), shards, &request);
+                self.0[donor].1.retain(|shard| !selected.contains(shard));
+                move_count += selected.len();
+                self.0[index].1.extend(selected);
+            }
+        }
+        move_count
+    }
+
+    /// Returns the number of moves, which must end within 20 rounds.
+    fn balance_shards(&mut self) -> usize {
+        let move_count = (0..20).map(|round| self.run_round(round << 32)).sum();
+        assert_eq!((20..30).map(|round| self.run_round(round << 32)).sum::<usize>(), 0);
+        move_count
+    }
+
+    fn list_shard_counts(&self) -> Vec<usize> {
+        self.0.iter().map(|(_, shards)| shards.len()).collect()
+    }
+}
+
+/// Returns the loads of 1,024 shards, to which each member's 2,000 Zipf-skewed databases are hashed.
+fn generate_skewed_loads(member_count: u64, seed: u64) -> Vec<f64> {
+    let mut loads = vec![0.0; 1024];
+    for database in 0..member_count * 2000 {
+        let shard = compute_score(IncarnationId(seed), database) % 1024;
+        loads[shard as usize] += 200.0 / (database % 2000 + 1) as f64;
+    }
+    loads
+}
+
+#[test]
+fn idle_shards_follow_the_weights_with_no_extra_move() {
+    let mut model = Model::new(&[1.0, 1.0, 1.0, 0.25, 0.0], 1, [0.0; 130]);
+    assert_eq!(model.balance_shards(), 90);
+    assert_eq!(model.list_shard_counts(), [40, 40, 40, 10, 0]);
+}
+
+#[test]
+fn joining_member_gets_its_share_of_skewed_load_and_of_the_shards() {
+    for (member_count, seed) in [3, 5, 10, 40].into_iter().flat_map(|n| (0..5).map(move |s| (n, s)))
+    {
+        let loads = generate_skewed_loads(member_count as u64, seed);
+        let mean_load = loads.iter().sum::<f64>() / member_count as f64;
+        let mut model = Model::new(&vec![1.0; member_count], member_count - 1, loads);
+        let move_count = model.balance_shards();
+        assert!(move_count < 1024 / member_count + 80, "{move_count} moves");
+        for usage in model.list_usages() {
+            let count_share = f64::from(usage.shard_count) * member_count as f64 / 1024.0;
+            assert!((0.65..1.35).contains(&(usage.load / mean_load)), "{usage:?}");
+            assert!((0.6..1.4).contains(&count_share), "{usage:?}");
+        }
+    }
+}
+
+#[test]
+fn busy_shards_of_one_member_spread_in_the_fewest_moves() {
+    let loads = (0..64).map(|index| if index % 16 == 0 { 2000.0 } else { 0.0 });
+    let mut model = Model::new(&[1.0; 4], 4, loads);
+    assert_eq!(model.balance_shards(), 3);
+    assert!(model.list_usages().iter().all(|usage| usage.load == 2000.0));
+}
+
+#[test]
+fn dominant_shard_stays_and_the_others_share_the_rest() {
+    let loads = (0..60).map(|index| if index == 0 { 50_000.0 } else { 100.0 });
+    let mut model = Model::new(&[1.0; 4], 3, loads);
+    model.balance_shards();
+    assert_eq!(model.0[0].1, [(ShardId(0), 50_000.0)]);
+    assert!(model.list_shard_counts()[1..].iter().all(|count| (17..=22).contains(count)));
+}
+
+#[test]
+fn assignment_fills_the_least_utilized_members_and_skips_those_without_weight() {
+    let model = Model::new(&[1.0, 1.0, 1.0 / 32.0, 0.0], 2, [3000.0, 0.0]);
+    let shards = vec![(ShardId(2), 10.0), (ShardId(3), 4000.0)];
+    let assignment = model.create_placement().assign_shards(shards);
+    assert_eq!(assignment, [(ShardId(3), IncarnationId(1)), (ShardId(2), IncarnationId(0))]);
+}
+
+#[test]
+fn members_without_weight_take_shards_if_no_other_does() {
+    let placement = Model::new(&[0.0], 1, [0.0]).create_placement();
+    assert_eq!(placement.assign_shards(vec![(ShardId(1), 0.0)]), [(ShardId(1), IncarnationId(0))]);
+    assert_eq!(Placement::new(Vec::new(), 1, BASE_LOAD).assign_shards(vec![(ShardId(0), 0.0)]), []);
+}

@@ -1,0 +1,199 @@
+//! Nodes that become slow without failing. The cluster's tail latency must recover, and stay low.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use flotilla_checker::OperationKind;
+use futures::future::{join_all, pending, select};
+
+use super::script::{measure_duration, require_success, run_script, wait_for_condition};
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
+use crate::environment::{Effect, Phase};
+use crate::executor::{self, random, sleep};
+use crate::failure::{Failure, require};
+use crate::statistics::get_statistics;
+
+const COMMITS_PER_SECOND_AND_NODE: u32 = 80;
+/// About three times the payload.
+const DEMAND_BYTES_PER_SECOND: u64 = COMMITS_PER_SECOND_AND_NODE as u64 * 13_500;
+const DATABASE_COUNT: usize = 200;
+const ADDED_DELAY: Duration = Duration::from_millis(35);
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
+/// Each period after the recovery must meet `MAX_P99`. Together they include a node's first probes.
+const PERIOD: Duration = Duration::from_secs(10);
+const PERIOD_COUNT: usize = 5;
+const MAX_P99: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Degradation {
+    /// The link to the store has this percentage of the node's demand.
+    Link(u64),
+    StoreDelay,
+    PeerDelay,
+    /// The process runs for 10 ms in every 50 ms.
+    Starvation,
+    /// `Link(25)` for 10 s in every 20 s.
+    Flapping,
+}
+
+impl Degradation {
+    /// Lasts until the future is dropped.
+    async fn apply(self, cluster: &Cluster, index: usize) {
+        let link = cluster.store.get_link(index);
+        let set_link = |percentage: Option<u64>| {
+            link.profile.lock().bytes_per_second =
+                percentage.map(|percentage| DEMAND_BYTES_PER_SECOND * percentage / 100);
+        };
+        let mut _interception = None;
+        match self {
+            Self::Link(percentage) => set_link(Some(percentage)),
+            Self::StoreDelay => link.profile.lock().added_delay = ADDED_DELAY,
+            Self::PeerDelay => {
+                let (interceptor, delay) =
+                    (&cluster.network.interceptor, Effect::Delay(ADDED_DELAY));
+                _interception = Some(interceptor.add_rule(Phase::Request, delay, move |call| {
+                    call.source == index || call.target == index
+                }));
+            }
+            Self::Starvation => loop {
+                let process = cluster.machines[index].get_process().expect("the node runs").id;
+                process.pause_after(0);
+                sleep(Duration::from_millis(40)).await;
+                process.resume();
+                sleep(Duration::from_millis(10)).await;
+            },
+            Self::Flapping => loop {
+                for percentage in [Some(25), None] {
+                    set_link(percentage);
+                    sleep(Duration::from_secs(10)).await;
+                }
+            },
+        }
+        pending().await
+    }
+}
+
+/// Node `i` gets `degradations[i]`.
+pub async fn run_degraded_nodes(degradations: &[Degradation]) -> Result<(), Failure> {
+    run_script(configure_cluster(4 + degradations.len()), async |cluster| {
+        cluster.measure_p99(PERIOD).await?;
+        let faults =
+            degradations.iter().enumerate().map(|(index, fault)| fault.apply(cluster, index));
+        let measurement = async {
+            let mut periods = vec![cluster.start_load(RECOVERY_TIME).await];
+            for _ in 0..PERIOD_COUNT {
+                periods.push(cluster.start_load(PERIOD).await);
+            }
+            let p99s = join_all(periods).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            tracing::info!(?p99s, "measured the recovery and each period after it");
+            require(p99s[1..].iter().all(|p99| *p99 < MAX_P99), || {
+                format!("p99 by period: {p99s:?}")
+            })
+        };
+        let result = match select(pin!(measurement), pin!(join_all(faults))).await {
+            futures::future::Either::Left((result, _)) => result,
+            futures::future::Either::Right(_) => unreachable!("a degradation has no end"),
+        };
+        for (index, degradation) in degradations.iter().enumerate() {
+            let machine = &cluster.machines[index];
+            machine.get_process().inspect(|process| process.id.resume());
+            *cluster.store.get_link(index).profile.lock() = Default::default();
+            let is_slow_entry =
+                matches!(degradation, Degradation::PeerDelay | Degradation::Starvation);
+            require(machine.is_ready() != is_slow_entry, || {
+                format!("node {index} with {degradation:?} has is_ready = {is_slow_entry}")
+            })?;
+        }
+        result.and(cluster.require_no_fencing())
+    })
+    .await
+}
+
+/// A node that has shed its shards must get none after a restart, and its share once it is fast.
+pub async fn run_slow_restart() -> Result<(), Failure> {
+    run_script(configure_cluster(4), async |cluster| {
+        let (machine, link) = (&cluster.machines[0], cluster.store.get_link(0));
+        link.profile.lock().added_delay = ADDED_DELAY;
+        cluster.measure_p99(PERIOD).await?;
+        machine.kill();
+        sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(6))).await;
+        let claims = cluster.observe_store(|request| {
+            request.machine == 0
+                && request.is_request_for(crate::environment::Method::Put, "shards/")
+        });
+        machine.start();
+        cluster.measure_p99(PERIOD).await?;
+        cluster.machines[1].kill();
+        cluster.measure_p99(PERIOD).await?;
+        require(claims.get_match_count() == 0, || "the slow node has claimed a shard".to_owned())?;
+        link.profile.lock().added_delay = Duration::ZERO;
+        sleep(Duration::from_secs(60)).await;
+        let min_count = cluster.config.shard_count / 3 - 1;
+        wait_for_condition("the return of the shards", || machine.get_shard_count() >= min_count)
+            .await
+    })
+    .await
+}
+
+/// The store slows down for all nodes, whose load is uneven, and then recovers. No shard may be shed.
+pub async fn run_slow_store() -> Result<(), Failure> {
+    run_script(configure_cluster(5), async |cluster| {
+        let delay = Effect::Delay(ADDED_DELAY);
+        cluster.measure_p99(PERIOD).await?;
+        let initial_count = get_statistics().get_count("flotilla_shard_moves_total");
+        for duration in [Duration::from_millis(900), 2 * PERIOD] {
+            let slow_store = cluster.intercept_store(Phase::Request, delay, |_| true);
+            cluster.measure_p99(duration).await?;
+            drop(slow_store);
+            cluster.measure_p99(PERIOD).await?;
+        }
+        let move_count = get_statistics().get_count("flotilla_shard_moves_total") - initial_count;
+        require(move_count == 0, || format!("{move_count} shards have moved"))?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
+fn configure_cluster(machine_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig::new(machine_count, 12 * machine_count as u32, DATABASE_COUNT);
+    config.workload.payload_bytes = 1000..8000;
+    config
+}
+
+impl Cluster {
+    async fn measure_p99(self: &Rc<Self>, duration: Duration) -> Result<Duration, Failure> {
+        self.start_load(duration).await.await
+    }
+
+    /// Starts writes for `duration`, open loop and through the nodes that are ready. The result is their
+    /// 99th percentile.
+    async fn start_load(
+        self: &Rc<Self>,
+        duration: Duration,
+    ) -> impl Future<Output = Result<Duration, Failure>> + use<> {
+        let interval =
+            Duration::from_secs(1) / COMMITS_PER_SECOND_AND_NODE / self.machines.len() as u32;
+        let mut writes = Vec::new();
+        for _ in 0..duration.div_duration_f64(interval) as usize {
+            let database = random::generate_u64() as usize % DATABASE_COUNT;
+            let target = Target::Ready { except: TOOL_MACHINE };
+            let write = self.run_operation(target, OperationKind::Write, database);
+            writes.push(executor::start_task(measure_duration(write)));
+            sleep(interval).await;
+        }
+        async move {
+            let (outcomes, mut latencies): (Vec<_>, Vec<_>) =
+                join_all(writes).await.into_iter().unzip();
+            latencies.sort();
+            require_success("a write", outcomes).map(|()| latencies[latencies.len() * 99 / 100])
+        }
+    }
+
+    pub(super) fn require_no_fencing(&self) -> Result<(), Failure> {
+        let incarnation_count = get_statistics().get_count("node.incarnation") as usize;
+        let fenced_count = incarnation_count - self.machines.len();
+        require(fenced_count == 0, || format!("{fenced_count} nodes were fenced"))
+    }
+}

@@ -1,0 +1,128 @@
+//! Store faults that must cost one node its shards, and others that must cost no node anything.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_checker::OperationKind;
+use flotilla_format::ShardId;
+use flotilla_format::keys::format_manifest_key;
+use futures::future::join;
+
+use super::script::{require_success, run_script, wait_for_condition};
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase};
+use crate::executor::{get_time, random, sleep, wait_until};
+use crate::failure::{Failure, require};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Hang {
+    /// All store requests take effect without a response, and the node is cut from its peers.
+    Responses,
+    Gets,
+    BlobPuts,
+    LogPuts,
+}
+
+/// The owner must fail its health check and lose its shards, and must not rejoin while the fault lasts.
+pub async fn run_impaired_owner(hang: Hang) -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let (index, others) = (owner.index, Target::AnyExcept(owner.index));
+        let (_faults, kind) =
+            match hang {
+                Hang::Responses => {
+                    let mut faults = cluster.cut_from_peers(index);
+                    faults.push(cluster.intercept_store(Phase::Response, Effect::Hold, move |r| {
+                        r.machine == index
+                    }));
+                    (faults, OperationKind::Read)
+                }
+                Hang::Gets => {
+                    (vec![cluster.hold_requests(index, Method::Get, "")], OperationKind::Read)
+                }
+                Hang::BlobPuts => (
+                    vec![cluster.hold_requests(index, Method::Put, "blobs/")],
+                    OperationKind::LargeWrite,
+                ),
+                Hang::LogPuts => {
+                    (vec![cluster.hold_requests(index, Method::Put, "log/")], OperationKind::Write)
+                }
+            };
+        let operation = cluster.run_operation(others, kind, 0);
+        let is_unready = wait_until(Duration::from_secs(6), || !owner.machine.is_ready()).await;
+        require(is_unready, || format!("the owner is ready after 6 s of {hang:?}"))?;
+        let has_no_shard = || {
+            let mut manifests = (0..6).filter_map(|shard| cluster.read_manifest(ShardId(shard)));
+            manifests.all(|manifest| manifest.owner != Some(owner.incarnation))
+        };
+        let is_replaced = wait_until(Duration::from_secs(5), has_no_shard).await;
+        require(is_replaced, || format!("the owner keeps its shards despite {hang:?}"))?;
+        require_success("the waiting operation", [operation.await])?;
+        sleep(Duration::from_secs(10)).await;
+        // A node that joins probes the store, but not its log.
+        require(!owner.machine.is_ready() || matches!(hang, Hang::LogPuts), || {
+            format!("the node has rejoined despite {hang:?}")
+        })?;
+        cluster.write_all_databases(others).await
+    })
+    .await
+}
+
+/// The store refuses 60% of all PUTs, and then allows each key one write a second.
+pub async fn run_throttled_store() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(5, 10, 6), async |cluster| {
+        let refusals = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+            request.method == Method::Put && random::generate_bool(0.6)
+        });
+        require_steady_health(cluster).await?;
+        drop(refusals);
+        let mut write_times = BTreeMap::new();
+        let _key_limit = cluster.intercept_store(Phase::Request, Effect::Fail, move |request| {
+            let is_recent = |time: &Duration| get_time() < *time + Duration::from_secs(1);
+            let is_put = request.method == Method::Put;
+            let is_refused = is_put && write_times.get(&request.key).is_some_and(is_recent);
+            if is_put && !is_refused {
+                write_times.insert(request.key.clone(), get_time());
+            }
+            is_refused
+        });
+        require_steady_health(cluster).await?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
+/// The cluster is idle for 30 s, and then has a few commits for 30 s.
+async fn require_steady_health(cluster: &std::rc::Rc<Cluster>) -> Result<(), Failure> {
+    let load = async {
+        for round in 0..120 {
+            sleep(Duration::from_millis(500)).await;
+            if round >= 60 {
+                cluster.add_pending_operations(
+                    cluster.run_on_all_databases(Target::Any, OperationKind::Write),
+                );
+            }
+        }
+    };
+    let is_any_unready = || cluster.machines.iter().any(|machine| !machine.is_ready());
+    let (was_unready, ()) = join(wait_until(Duration::from_secs(60), is_any_unready), load).await;
+    require(!was_unready, || "a node has failed its health check".to_owned())
+}
+
+/// One manifest is unreadable. A new node must still get its share of the other shards.
+pub async fn run_corrupt_manifest() -> Result<(), Failure> {
+    let cluster = Cluster::new(ClusterConfig::new(2, 64, 4));
+    cluster.start_machines(1).await?;
+    cluster.machines[0].shut_down().await;
+    let key = format_manifest_key(ShardId(0));
+    let corrupt_manifest = async move |store: flotilla_store::Store| {
+        store.put(&key, Bytes::from_static(b"not a manifest")).await;
+    };
+    cluster.run_store_tool(corrupt_manifest).await;
+    cluster.start_machines(1).await?;
+    cluster.start_machines(2).await?;
+    let has_share = || cluster.machines[1].get_shard_count() >= 30;
+    wait_for_condition("the move of 30 shards to the new node", has_share).await
+}
