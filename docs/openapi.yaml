@@ -220,6 +220,10 @@ paths:
       responses:
         "200":
           description: Hrana's PipelineRespBody, which also reports the errors of statements
+          headers: &owner_header
+            Flotilla-Owner:
+              description: The URL of the node that serves the database, where known
+              schema: { type: string, examples: ["http://10.0.0.1:8080"] }
           content: { application/json: { schema: { type: object } } }
         default: *error
   /v3/pipeline: *pipeline_path
@@ -241,9 +245,30 @@ paths:
       responses:
         "200":
           description: Hrana's CursorRespBody, then one CursorEntry per line
+          headers: *owner_header
           content: { application/x-ndjson: { schema: { type: string } } }
         default: *error
   /db/{name}/v3/cursor: { parameters: *name, post: *cursor }
+  /v1/execute: &stateless_path
+    post: &stateless
+      tags: [Hrana]
+      summary: Execute a statement or a batch on a stream that is then closed
+      security: [{ adminToken: [] }, { databaseToken: [] }]
+      parameters: *hrana_headers
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, description: "The field stmt or batch, by the path" }
+      responses:
+        "200":
+          description: The field result. A failed statement of /v1/execute has status 400
+          headers: *owner_header
+          content: { application/json: { schema: { type: object } } }
+        default: *error
+  /v1/batch: *stateless_path
+  /db/{name}/v1/execute: { parameters: *name, post: *stateless }
+  /db/{name}/v1/batch: { parameters: *name, post: *stateless }
   /v2: &probe_path
     get: &probe
       tags: [Hrana]
@@ -251,7 +276,9 @@ paths:
       security: []
       responses:
         "200": { description: The version is supported }
+  /v1: *probe_path
   /v3: *probe_path
+  /db/{name}/v1: { parameters: *name, get: *probe }
   /db/{name}/v2: { parameters: *name, get: *probe }
   /db/{name}/v3: { parameters: *name, get: *probe }
   /:

@@ -144,14 +144,21 @@ impl SqlBody {
     }
 
     /// Returns the body, which counts against the database's budget until it and `self` are dropped.
+    /// Fails if `refusal` completes first.
     pub async fn read_all(
         &mut self,
         budget: &Arc<MemoryBudget>,
         database: &DatabaseName,
+        refusal: impl Future<Output = ApiError>,
     ) -> Result<Bytes, ApiError> {
         if let Some(reader) = &mut self.reader {
             let mut buffer = RequestBuffer::new(budget, database);
-            if let Err(error) = fill_buffer(&mut buffer, reader).await {
+            let result = tokio::select! {
+                biased;
+                result = fill_buffer(&mut buffer, reader) => result,
+                error = refusal => Err(error),
+            };
+            if let Err(error) = result {
                 self.bytes = buffer.bytes.iter().take(CHUNK_BYTES).copied().collect();
                 return Err(error);
             }
@@ -191,6 +198,7 @@ pub async fn read_json_body<T: DeserializeOwned>(body: Body) -> Result<T, ApiErr
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
+    use std::future::pending;
 
     use futures::{StreamExt, stream};
     use proptest::prelude::*;
@@ -200,7 +208,7 @@ mod tests {
     async fn read_chunks(chunks: Vec<Bytes>, has_end: bool) -> Result<Bytes, ApiError> {
         let tail = stream::pending().take(usize::from(!has_end));
         let body = Body::from_stream(stream::iter(chunks).chain(tail).map(Ok::<_, Infallible>));
-        SqlBody::new(body).read_all(&Arc::default(), &"app".parse().unwrap()).await
+        SqlBody::new(body).read_all(&Arc::default(), &"app".parse().unwrap(), pending()).await
     }
 
     proptest! {
@@ -234,7 +242,7 @@ mod tests {
         {
             let chunks = stream::iter(chunks).chain(stream::pending());
             let mut body = SqlBody::new(Body::from_stream(chunks.map(Ok::<Bytes, Infallible>)));
-            body.read_all(&Arc::default(), &"app".parse().unwrap()).await.unwrap_err();
+            body.read_all(&Arc::default(), &"app".parse().unwrap(), pending()).await.unwrap_err();
             assert!(body.recover_bytes().await == expected);
         }
     }

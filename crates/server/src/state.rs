@@ -82,8 +82,11 @@ impl ServerState {
     /// Executes a `Pipeline` or `Cursor` request. The returned body counts against the database's
     /// memory budget until it is dropped.
     pub async fn execute_sql(&self, request: Request) -> Result<Bytes, ApiError> {
-        let database = request.database.clone();
-        let Reply::Body(body) = self.node.execute(request).await? else {
+        let (database, credential) = (request.database.clone(), request.credential.clone());
+        let reply = self.node.execute(request).await.inspect_err(|error| {
+            self.config.authenticator.revocations.record_error(&database, &credential, error);
+        });
+        let Reply::Body(body) = reply? else {
             return Err(ApiError::from_unexpected_reply());
         };
         self.budget.hold_response(&database, body)

@@ -12,11 +12,13 @@ use crate::{check_error, configure_cluster, count_items, create_token, start_clu
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
 
-/// The body is a write, both as a pipeline and as a cursor request.
+/// The body is a write, on each SQL route. An export takes no fields.
 async fn send_write(client: &Client, token: Option<&str>, method: &str, path: &str) -> Response {
     let mut body = build_pipeline(&[INSERT]);
     body["batch"] = json!({"steps": [{"stmt": {"sql": INSERT}}]});
+    body["stmt"] = json!({"sql": INSERT});
     let (client, headers) = (client.with_token(token), [("x-namespace", "app")]);
+    let body = if path.ends_with("/export") { json!({}) } else { body };
     client.send_request(method, path, &headers, body.to_string()).await.unwrap()
 }
 

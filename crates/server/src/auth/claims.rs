@@ -143,14 +143,19 @@ impl VerifiedClaims {
 
 impl Grant {
     pub fn get_credential(&self, unix_time: Duration) -> Result<Credential, ApiError> {
-        if unix_time.as_secs_f64() >= self.expiry_time {
-            let message = format!("the token expired at Unix time {}", self.expiry_time);
-            return Err(ApiError::new(401, "AUTH_EXPIRED", message));
-        }
+        check_expiry(self.expiry_time, unix_time)?;
         Ok(Credential::Token {
             is_read_only: self.access == Access::ReadOnly,
             scope: self.scope,
             expiry_time_ms: (self.expiry_time * 1000.0).ceil() as u64,
         })
     }
+}
+
+pub fn check_expiry(expiry_time: f64, unix_time: Duration) -> Result<(), ApiError> {
+    if unix_time.as_secs_f64() >= expiry_time {
+        let message = format!("the token expired at Unix time {expiry_time}");
+        return Err(ApiError::new(401, "AUTH_EXPIRED", message));
+    }
+    Ok(())
 }

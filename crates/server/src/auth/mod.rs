@@ -2,6 +2,8 @@
 
 pub(crate) mod claims;
 mod keys;
+mod revocations;
+mod supervision;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +20,7 @@ pub use claims::Access;
 use claims::{Claims, Grant};
 pub use keys::ExternalKey;
 use keys::TokenKeys;
+use revocations::Revocations;
 
 use crate::error::{ApiError, SetupError};
 
@@ -46,6 +49,7 @@ pub struct Authenticator {
     keys: TokenKeys,
     /// The grants of verified tokens, by a digest of the database name and the token.
     grants: Cache<[u8; 16], Grant>,
+    pub(crate) revocations: Revocations,
 }
 
 impl Authenticator {
@@ -55,10 +59,15 @@ impl Authenticator {
         external_keys: Vec<ExternalKey>,
     ) -> Self {
         let keys = TokenKeys::derive(&cluster.secret, external_keys);
-        Self { admin_token, keys, grants: Cache::new(CACHED_TOKEN_COUNT) }
+        Self {
+            admin_token,
+            keys,
+            grants: Cache::new(CACHED_TOKEN_COUNT),
+            revocations: Revocations::default(),
+        }
     }
 
-    /// Checks all but revocation, which only the database's owner knows.
+    /// Checks all but a revocation that the database's owner has not yet reported to this node.
     pub(crate) fn authenticate(
         &self,
         token: &str,
@@ -69,12 +78,17 @@ impl Authenticator {
             return Ok(Credential::Admin);
         }
         let cache_key = compute_cache_key(database, token);
-        if let Some(grant) = self.grants.get(&cache_key) {
-            return grant.get_credential(unix_time);
-        }
-        let grant = self.verify_token(token)?.find_grant(database, unix_time)?;
-        self.grants.insert(cache_key, grant);
-        grant.get_credential(unix_time)
+        let grant = match self.grants.get(&cache_key) {
+            Some(grant) => grant,
+            None => {
+                let grant = self.verify_token(token)?.find_grant(database, unix_time)?;
+                self.grants.insert(cache_key, grant);
+                grant
+            }
+        };
+        let credential = grant.get_credential(unix_time)?;
+        self.revocations.check_credential(database, &credential)?;
+        Ok(credential)
     }
 
     pub(crate) fn authenticate_admin(&self, token: &str) -> Result<(), ApiError> {

@@ -6,15 +6,20 @@ use std::time::Instant;
 use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{Endpoint, build_aborting_response, is_stream_close};
+use flotilla_format::DatabaseName;
 use flotilla_node::{NodeError, Operation, Request};
 
+use super::cors;
+use super::stateless::StatelessEndpoint::{self, Batch, Execute};
+use super::stateless::decode_response;
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
+use crate::budget::attach_reservation;
 use crate::error::ApiError;
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
@@ -23,71 +28,127 @@ use crate::state::ServerState;
 use crate::websocket::upgrade_connection;
 
 const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+const OWNER_HEADER: HeaderName = HeaderName::from_static("flotilla-owner");
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
     let router = Router::new().route("/db/{name}", get(upgrade_connection));
     ["", "/db/{name}"].into_iter().fold(router, |router, prefix| {
         router
             .route(&format!("{prefix}/"), get(upgrade_connection))
-            .route(&format!("{prefix}/v2"), get(confirm_version))
-            .route(&format!("{prefix}/v3"), get(confirm_version))
-            .route(&format!("{prefix}/v2/pipeline"), post(handle_pipeline))
-            .route(&format!("{prefix}/v3/pipeline"), post(handle_pipeline))
-            .route(&format!("{prefix}/v3/cursor"), post(handle_cursor))
+            .route(&format!("{prefix}/v1"), route_probe())
+            .route(&format!("{prefix}/v2"), route_probe())
+            .route(&format!("{prefix}/v3"), route_probe())
+            .route(&format!("{prefix}/v1/execute"), route_sql(SqlRoute::Stateless(Execute)))
+            .route(&format!("{prefix}/v1/batch"), route_sql(SqlRoute::Stateless(Batch)))
+            .route(
+                &format!("{prefix}/v2/pipeline"),
+                route_sql(SqlRoute::Stream(Endpoint::Pipeline)),
+            )
+            .route(
+                &format!("{prefix}/v3/pipeline"),
+                route_sql(SqlRoute::Stream(Endpoint::Pipeline)),
+            )
+            .route(&format!("{prefix}/v3/cursor"), route_sql(SqlRoute::Stream(Endpoint::Cursor)))
     })
 }
 
-async fn confirm_version() {}
-
-async fn handle_pipeline(State(state): State<Arc<ServerState>>, request: HttpRequest) -> Response {
-    handle_request(&state, Endpoint::Pipeline, request).await
+#[derive(Clone, Copy)]
+enum SqlRoute {
+    Stream(Endpoint),
+    Stateless(StatelessEndpoint),
 }
 
-async fn handle_cursor(State(state): State<Arc<ServerState>>, request: HttpRequest) -> Response {
-    handle_request(&state, Endpoint::Cursor, request).await
+fn route_probe() -> MethodRouter<Arc<ServerState>> {
+    get(async || cors::RESPONSE_HEADERS).options(cors::answer_preflight)
 }
 
-async fn handle_request(state: &ServerState, endpoint: Endpoint, request: HttpRequest) -> Response {
-    let (interface, operation, content_type) = match endpoint {
-        Endpoint::Pipeline => (Interface::Pipeline, Operation::Pipeline, "application/json"),
-        Endpoint::Cursor => (Interface::Cursor, Operation::Cursor, "application/x-ndjson"),
+fn route_sql(route: SqlRoute) -> MethodRouter<Arc<ServerState>> {
+    let handler = move |State(state): State<Arc<ServerState>>, request: HttpRequest| async move {
+        let has_origin = request.headers().contains_key(header::ORIGIN);
+        let response = handle_request(&state, route, request).await;
+        if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
+    };
+    post(handler).options(cors::answer_preflight)
+}
+
+async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpRequest) -> Response {
+    let (interface, operation, content_type) = match route {
+        SqlRoute::Stream(Endpoint::Cursor) => {
+            (Interface::Cursor, Operation::Cursor, "application/x-ndjson")
+        }
+        _ => (Interface::Pipeline, Operation::Pipeline, "application/json"),
     };
     let start_time = Instant::now();
     let (parts, body) = request.into_parts();
     let has_key = parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
     let mut body = SqlBody::new(body);
-    let result = execute_request(state, operation, parts, &mut body).await;
+    let result = execute_request(state, route, operation, parts, &mut body).await;
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
     let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
-    let error = match result {
-        Ok(response) => return (headers, response).into_response(),
-        Err(error) => error,
-    };
-    // Boxed, so that the error path does not enlarge the future of every request.
-    match Box::pin(abort_transaction(state, endpoint, body, has_key, &error)).await {
-        Some(response) => (headers, response).into_response(),
-        None => error.into_response(),
+    match (result, route) {
+        (Ok((database, response)), SqlRoute::Stream(_)) => {
+            (headers, get_owner_header(state, &database), response).into_response()
+        }
+        (Ok((database, response)), SqlRoute::Stateless(_)) => {
+            let result = state.process_bytes(response.len(), move || decode_response(&response));
+            (headers, get_owner_header(state, &database), result.await).into_response()
+        }
+        // Boxed, so that the error path does not enlarge the future of every request.
+        (Err(error), SqlRoute::Stream(endpoint)) => {
+            match Box::pin(abort_transaction(state, endpoint, body, has_key, &error)).await {
+                Some(response) => (headers, response).into_response(),
+                None => error.into_response(),
+            }
+        }
+        (Err(error), SqlRoute::Stateless(_)) => error.into_response(),
     }
+}
+
+/// Only callers that the owner has accepted learn its address.
+fn get_owner_header(
+    state: &ServerState,
+    database: &DatabaseName,
+) -> Option<[(HeaderName, HeaderValue); 1]> {
+    let url = HeaderValue::from_maybe_shared(state.node.find_owner_url(database)?).ok()?;
+    Some([(OWNER_HEADER, url)])
 }
 
 async fn execute_request(
     state: &ServerState,
+    route: SqlRoute,
     operation: Operation,
     parts: Parts,
     body: &mut SqlBody,
-) -> Result<Bytes, ApiError> {
+) -> Result<(DatabaseName, Bytes), ApiError> {
     let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
     let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
     let idempotency_key = get_idempotency_key(&parts.headers)?;
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
-    let body = match body.read_all(&state.budget, &database).await {
-        Err(error) if error.0.status == 429 && matches!(operation, Operation::Pipeline) => {
+    let refusal = state.wait_until_refused(&database, &credential);
+    let body = match (body.read_all(&state.budget, &database, refusal).await, route) {
+        (Err(error), SqlRoute::Stream(Endpoint::Pipeline)) if error.0.status == 429 => {
             Box::pin(read_stream_close(body)).await.ok_or(error)?
         }
-        result => result?,
+        (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
+            Box::pin(translate_request(state, &database, endpoint, bytes)).await?
+        }
+        (result, _) => result?,
     };
-    state.execute_sql(Request { database, credential, idempotency_key, operation, body }).await
+    let request =
+        Request { database: database.clone(), credential, idempotency_key, operation, body };
+    Ok((database, state.execute_sql(request).await?))
+}
+
+async fn translate_request(
+    state: &ServerState,
+    database: &DatabaseName,
+    endpoint: StatelessEndpoint,
+    body: Bytes,
+) -> Result<Bytes, ApiError> {
+    let reservation = state.budget.reserve_request(database, body.len()).await?;
+    let pipeline = state.process_bytes(body.len(), move || endpoint.encode_pipeline(&body));
+    Ok(attach_reservation(pipeline.await?, reservation))
 }
 
 /// Returns a body for which no buffer is free, if it only closes a stream. The requests that hold the

@@ -1,15 +1,18 @@
 //! The routes of the client port, which `docs/openapi.yaml` describes.
 
 mod admin;
+mod cors;
 pub mod extract;
 mod hrana;
 mod monitoring;
+mod stateless;
 mod transfer;
 
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, Uri};
+use axum::response::{IntoResponse, Response};
 
 use crate::error::ApiError;
 use crate::state::ServerState;
@@ -36,16 +39,42 @@ pub fn normalize_path(uri: &mut Uri) {
     }
 }
 
-async fn refuse_path(uri: Uri) -> ApiError {
-    let path = uri.path();
-    // A client that resolves `v2/pipeline` against `/db/NAME` replaces the name.
-    if matches!(path, "/db/v2/pipeline" | "/db/v3/pipeline" | "/db/v3/cursor") {
-        let message = format!(
-            "the path {path} has no database name: the client's URL must end in a slash, as in \
-             /db/NAME/"
-        );
-        return ApiError::new(400, "DATABASE_NOT_SELECTED", message);
+/// Scripts of other origins may read the error, which can be about the URL of a SQL route.
+async fn refuse_path(method: Method, uri: Uri) -> Response {
+    const UNSUPPORTED: &str = "Flotilla does not support embedded replicas or sync: connect to the \
+                               database's URL directly, without a sync URL";
+    if method == Method::OPTIONS {
+        return cors::answer_preflight().await.into_response();
     }
+    let path = uri.path();
+    let segments: Vec<&str> = path.split('/').skip(1).take(4).collect();
+    let error = match segments[..] {
+        // A client that resolves `v2/pipeline` against `/db/NAME` replaces the name.
+        ["db", "v1", "execute" | "batch"] | ["db", "v2" | "v3", "pipeline" | "cursor"] => {
+            let message = format!(
+                "the path {path} has no database name: the client's URL must end in a slash, as in \
+                 /db/NAME/"
+            );
+            ApiError::new(400, "DATABASE_NOT_SELECTED", message)
+        }
+        ["db", _, route, ..] | [route, ..] => match route {
+            // gRPC has its error in headers, and code 12 is UNIMPLEMENTED.
+            "wal_log.ReplicationLog" | "proxy.Proxy" => {
+                let content_type = ("content-type", "application/grpc-web+proto");
+                return [content_type, ("grpc-status", "12"), ("grpc-message", UNSUPPORTED)]
+                    .into_response();
+            }
+            "info" | "export" | "sync" | "pull-updates" => {
+                ApiError::new(400, "UNSUPPORTED", UNSUPPORTED)
+            }
+            _ => report_missing_route(path),
+        },
+        [] => report_missing_route(path),
+    };
+    (cors::RESPONSE_HEADERS, error).into_response()
+}
+
+fn report_missing_route(path: &str) -> ApiError {
     ApiError::new(404, "ROUTE_NOT_FOUND", format!("no route has the path {path:.200}"))
 }
 

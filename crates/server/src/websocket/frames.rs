@@ -69,6 +69,14 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
         Self { input, message_start_time: None }
     }
 
+    pub fn is_in_message(&self) -> bool {
+        self.message_start_time.is_some()
+    }
+
+    pub async fn wait_for_input(&mut self) -> io::Result<()> {
+        run_before(Instant::now() + IDLE_TIMEOUT, self.input.fill_buf()).await.map(drop)
+    }
+
     /// Appends to `buffer` until the message ends or a ping interrupts it. Not cancellation-safe.
     pub async fn receive_message(
         &mut self,

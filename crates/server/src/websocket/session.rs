@@ -2,10 +2,12 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use flotilla_node::Credential;
 use tokio::io::AsyncBufRead;
 use tokio::sync::mpsc;
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -54,6 +56,8 @@ pub struct Session {
     new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
     /// `None` until the first `hello`.
     token: Option<Arc<str>>,
+    /// What `token` granted at `hello`.
+    credential: Option<Credential>,
     streams: HashMap<i32, StreamHandle>,
     stored_sql: HashMap<i32, Bytes>,
 }
@@ -65,7 +69,7 @@ impl Session {
         new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
     ) -> Self {
         let (streams, stored_sql) = Default::default();
-        Self { context, outbox, new_streams, token: None, streams, stored_sql }
+        Self { context, outbox, new_streams, token: None, credential: None, streams, stored_sql }
     }
 
     pub async fn read_messages(
@@ -88,10 +92,27 @@ impl Session {
             Some(_) => RequestBuffer::new(&state.budget, database),
             None => RequestBuffer::new_control(),
         };
-        while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
-            self.outbox.reserve_slot().await.send_pong(payload);
-        }
-        let slot = self.outbox.reserve_slot().await;
+        let slot = loop {
+            reader.wait_for_input().await?;
+            let reception = async {
+                while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
+                    self.outbox.reserve_slot().await.send_pong(payload);
+                    if !reader.is_in_message() {
+                        return Ok(None);
+                    }
+                }
+                Ok::<_, CloseReason>(Some(self.outbox.reserve_slot().await))
+            };
+            let refusal = async {
+                let Some(credential) = &self.credential else { return pending().await };
+                state.wait_until_refused(database, credential).await
+            };
+            tokio::select! {
+                biased;
+                slot = reception => if let Some(slot) = slot? { break slot },
+                error = refusal => return Err(CloseReason::new(CloseCode::Policy, error.0.message)),
+            }
+        };
         let (bytes, reservation) = buffer.into_parts();
         let (byte_count, has_stored_sql) = (bytes.len(), !self.stored_sql.is_empty());
         let parse = move || (parse_message(&bytes, has_stored_sql), bytes);
@@ -101,9 +122,13 @@ impl Session {
         })?;
         match content {
             ClientMessage::Hello { token } => {
-                let result = state.authenticate(&token, database).map(drop);
-                slot.send_message(encode_hello_response(result.clone().map_err(Into::into)));
-                result.map_err(|error| CloseReason::new(CloseCode::Policy, error.0.message))?;
+                let result = state.authenticate(&token, database);
+                slot.send_message(encode_hello_response(
+                    result.clone().map(drop).map_err(Into::into),
+                ));
+                let close_socket =
+                    |error: ApiError| CloseReason::new(CloseCode::Policy, error.0.message);
+                self.credential = Some(result.map_err(close_socket)?);
                 self.token = Some(token.into());
             }
             ClientMessage::Request { request_id, request } => {

@@ -1,0 +1,53 @@
+//! Version 1 of Hrana over HTTP, in which a request is a pipeline of one request on its own stream.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::error::ApiError;
+use crate::websocket::pipeline::decode_pipeline;
+
+#[derive(Clone, Copy)]
+pub enum StatelessEndpoint {
+    Execute,
+    Batch,
+}
+
+impl StatelessEndpoint {
+    pub fn encode_pipeline(self, body: &[u8]) -> Result<Vec<u8>, ApiError> {
+        #[derive(Deserialize)]
+        struct RequestFields<'a> {
+            #[serde(borrow)]
+            stmt: Option<&'a RawValue>,
+            #[serde(borrow)]
+            batch: Option<&'a RawValue>,
+        }
+
+        let report_error =
+            |cause| ApiError::from_invalid_request(format!("the request body is invalid: {cause}"));
+        let fields: RequestFields =
+            serde_json::from_slice(body).map_err(|error| report_error(error.to_string()))?;
+        let (request_type, name, value) = match self {
+            Self::Execute => ("execute", "stmt", fields.stmt),
+            Self::Batch => ("batch", "batch", fields.batch),
+        };
+        let value = value.ok_or_else(|| report_error(format!("missing field `{name}`")))?;
+        let start = format!(r#"{{"requests":[{{"type":"{request_type}","{name}":"#);
+        Ok([&start, value.get(), r#"},{"type":"close"}]}"#].concat().into_bytes())
+    }
+}
+
+/// Returns the response to the pipeline's first request, whose field `result` is what version 1 defines.
+pub fn decode_response(body: &Bytes) -> Result<Bytes, ApiError> {
+    #[derive(Deserialize)]
+    struct ErrorFields {
+        code: String,
+        message: String,
+    }
+
+    let outcome = decode_pipeline(body, 0).ok_or_else(ApiError::from_unexpected_reply)?;
+    outcome.result.map_err(|error| match serde_json::from_slice(&error.0) {
+        Ok(ErrorFields { code, message }) => ApiError::new(400, &code, message),
+        Err(_) => ApiError::from_unexpected_reply(),
+    })
+}
