@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
 use flotilla_runtime::Runtime;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
@@ -35,6 +36,11 @@ impl Credential {
                 unix_time_ms >= database.settings.tokens_valid_from_ms
             }
         }
+    }
+
+    /// Repeats the check of `is_valid_for` after a wait.
+    pub(crate) fn is_still_valid_for(&self, database: &DatabaseMetadata) -> bool {
+        self.is_valid_for(database) || is_mutated(Mutation::CheckTokenOnce)
     }
 
     pub(crate) fn is_expired(&self, runtime: &Runtime) -> bool {

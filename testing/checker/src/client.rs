@@ -9,7 +9,7 @@ pub(crate) const OUTCOME_UNKNOWN_CODE: &str = "OUTCOME_UNKNOWN";
 /// The workload's access to a cluster and to time.
 #[async_trait]
 pub trait Client: Send + Sync {
-    /// Sends `request` once, with the admin token. Must return eventually.
+    /// Sends `request` once. Must return eventually.
     async fn send_request(&self, request: Request) -> Response;
 
     async fn sleep(&self, duration: Duration);
@@ -23,6 +23,8 @@ pub struct Request {
     /// A random number with which the client picks a node.
     pub node_selector: usize,
     pub database: String,
+    /// `None` for the admin token.
+    pub token: Option<String>,
     pub action: Action,
 }
 
@@ -30,12 +32,18 @@ pub struct Request {
 pub enum Action {
     Create,
     Delete,
-    Pipeline { body: Bytes, idempotency_key: Option<String> },
+    /// The response is `{"token": TOKEN}`, with the right to write.
+    IssueToken,
+    RevokeTokens,
+    Pipeline {
+        body: Bytes,
+        idempotency_key: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub enum Response {
-    /// Status 200. The body matters only for a pipeline.
+    /// Status 200. The body matters only for a pipeline and a token.
     Success(Bytes),
     /// The request has had no effect. `status` is 0 if it was never sent.
     Refused { status: u16, code: String, message: String },

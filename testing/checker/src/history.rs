@@ -70,6 +70,12 @@ pub enum OperationKind {
     MultiCommit,
     /// A write with an `Idempotency-Key`, sent several times.
     IdempotentWrite,
+    /// The same, but it fails a constraint unless another write comes first.
+    ConditionalWrite,
+    /// A write and the `COMMIT` of an open transaction, with an `Idempotency-Key`.
+    IdempotentCommit,
+    /// The revocation of a token that is in use.
+    Revocation,
     /// A transaction over several requests.
     Interactive,
     InteractiveRollback,

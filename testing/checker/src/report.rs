@@ -23,6 +23,8 @@ pub enum Rule {
     ExactlyOnce,
     /// A request that failed with a known outcome has no effect.
     DefiniteFailure,
+    /// After its revocation is acknowledged, a token commits nothing and gets no answer to a new read.
+    Revocation,
     /// Responses are well formed and report no damage, payloads are intact, and `PRAGMA integrity_check`
     /// passes.
     Integrity,

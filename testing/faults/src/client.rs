@@ -73,7 +73,16 @@ async fn send_over_http(client: &Client, request: &Request) -> anyhow::Result<Ht
             client.post_json(&format!("{admin_path}/create"), &serde_json::json!({})).await
         }
         Action::Delete => client.send_request("DELETE", &admin_path, &[], "").await,
+        Action::IssueToken => {
+            let settings = serde_json::json!({"access": "rw"});
+            client.post_json(&format!("{admin_path}/tokens"), &settings).await
+        }
+        Action::RevokeTokens => {
+            client.post_json(&format!("{admin_path}/tokens/revoke"), &serde_json::json!({})).await
+        }
         Action::Pipeline { body, idempotency_key } => {
+            let token_client = request.token.as_deref().map(|token| client.with_token(Some(token)));
+            let client = token_client.as_ref().unwrap_or(client);
             let path = format!("/db/{}/v3/pipeline", request.database);
             let header = idempotency_key.as_deref().map(|key| ("idempotency-key", key));
             client.send_request("POST", &path, header.as_slice(), body.clone()).await

@@ -6,7 +6,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_checker::{Action, Client, OperationKind, Outcome, Request, Response};
-use flotilla_node::{Credential, NodeError, Operation, Reply};
+use flotilla_engine::{Endpoint, build_aborting_response};
+use flotilla_format::DatabaseId;
+use flotilla_node::{Credential, DatabaseInfo, NodeError, Operation, Reply, TokenScope};
+use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster::Cluster;
@@ -53,20 +56,59 @@ impl Client for ChannelClient {
 
 impl Cluster {
     pub fn create_client(self: &Rc<Self>, target: Target) -> impl Client + use<> {
+        self.create_custom_client(async move |cluster, request| {
+            cluster.send_checked_request(target, request).await
+        })
+    }
+
+    /// Returns a client that passes each request to `send_request`, which can inject faults around it.
+    pub fn create_custom_client<F>(self: &Rc<Self>, send_request: F) -> impl Client + use<F>
+    where
+        F: AsyncFn(&Rc<Self>, Request) -> Response + 'static,
+    {
         let (sender, mut receiver) = mpsc::unbounded_channel::<(Request, oneshot::Sender<_>)>();
-        let cluster = self.clone();
+        let (cluster, send_request) = (self.clone(), Rc::new(send_request));
         executor::spawn(async move {
             while let Some((request, response_sender)) = receiver.recv().await {
-                let cluster = cluster.clone();
+                let (cluster, send_request) = (cluster.clone(), send_request.clone());
                 executor::spawn(async move {
-                    let selector = request.node_selector;
-                    let result =
-                        cluster.send_request(target, selector, convert_request(request)).await;
-                    drop(response_sender.send(convert_result(result)));
+                    drop(response_sender.send(send_request(&cluster, request).await));
                 });
             }
         });
         ChannelClient(sender)
+    }
+
+    /// Does the work of the client port: it decodes the token, and aborts a refused transaction.
+    pub async fn send_checked_request(&self, target: Target, request: Request) -> Response {
+        let (action, selector) = (request.action.clone(), request.node_selector);
+        let result = match convert_request(request) {
+            Ok(request) => self.send_request(target, selector, request).await,
+            Err(error) => Err(error),
+        };
+        let error = match result {
+            Ok(Reply::Body(body)) => return Response::Success(body),
+            Ok(Reply::Info(DatabaseInfo { id, token_generation, .. })) => {
+                let token = format!("{}.{token_generation}", id.0);
+                return Response::Success(json!({"token": token}).to_string().into());
+            }
+            Ok(_) => return Response::Success(Bytes::new()),
+            Err(error) => error,
+        };
+        let NodeError { status, code, message } = error;
+        if let Action::Pipeline { body, idempotency_key } = action
+            && status != 0
+            && let Some(body) = build_aborting_response(
+                Endpoint::Pipeline,
+                &body,
+                idempotency_key.is_some(),
+                &code,
+                &message,
+            )
+        {
+            return Response::Success(body.into());
+        }
+        Response::from_error(status, &code, &message)
     }
 
     /// Starts an operation of `kind` at once, and returns its outcome.
@@ -148,19 +190,28 @@ pub fn create_request(database: &str, operation: Operation, body: Bytes) -> flot
     flotilla_node::Request { database, credential, idempotency_key: None, operation, body }
 }
 
-fn convert_result(result: Result<Reply, NodeError>) -> Response {
-    match result {
-        Ok(Reply::Body(body)) => Response::Success(body),
-        Ok(_) => Response::Success(Bytes::new()),
-        Err(error) => Response::from_error(error.status, &error.code, &error.message),
-    }
-}
-
-fn convert_request(request: Request) -> flotilla_node::Request {
+fn convert_request(request: Request) -> Result<flotilla_node::Request, NodeError> {
     let (operation, body, idempotency_key) = match request.action {
         Action::Create => (Operation::Create { max_size_bytes: None }, Bytes::new(), None),
         Action::Delete => (Operation::Delete, Bytes::new(), None),
+        Action::IssueToken => (Operation::Describe, Bytes::new(), None),
+        Action::RevokeTokens => (
+            Operation::Configure { max_size_bytes: None, revokes_tokens: true },
+            Bytes::new(),
+            None,
+        ),
         Action::Pipeline { body, idempotency_key } => (Operation::Pipeline, body, idempotency_key),
     };
-    flotilla_node::Request { idempotency_key, ..create_request(&request.database, operation, body) }
+    let credential = request.token.as_deref().map_or(Some(Credential::Admin), decode_token);
+    let credential =
+        credential.ok_or_else(|| NodeError::new(401, "AUTH_INVALID", "the token is invalid"))?;
+    let request = create_request(&request.database, operation, body);
+    Ok(flotilla_node::Request { credential, idempotency_key, ..request })
+}
+
+fn decode_token(token: &str) -> Option<Credential> {
+    let (id, generation) = token.split_once('.')?;
+    let (database_id, token_generation) = (DatabaseId(id.parse().ok()?), generation.parse().ok()?);
+    let scope = TokenScope::Exact { database_id, token_generation };
+    Some(Credential::Token { is_read_only: false, scope, expiry_time_ms: u64::MAX })
 }

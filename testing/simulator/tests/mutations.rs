@@ -62,6 +62,16 @@ define_mutation_tests! {
         ServeDuringRelease in RollingRestart violates P1Durability,
     ignoring_receipts_is_caught:
         IgnoreReceipts in LostReply violates ExactlyOnce,
+    aging_receipts_in_an_outage_is_caught:
+        AgeReceiptsInOutage in LongOutage violates ExactlyOnce,
+    aborting_a_commit_with_a_key_is_caught:
+        AbortKeyedCommit in RefusedRepetition violates DefiniteFailure,
+    skipping_the_receipt_of_a_failure_is_caught:
+        SkipFailureReceipt in DelayedAttempt violates DefiniteFailure,
+    checking_a_token_once_is_caught:
+        CheckTokenOnce in Revocation violates Revocation,
+    trusting_a_pinned_snapshot_is_caught:
+        TrustPinnedSnapshot in RevocationAfterTakeover violates Revocation,
 }
 
 #[test]

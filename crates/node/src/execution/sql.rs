@@ -5,6 +5,7 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
 };
 use flotilla_format::{DatabaseId, Receipt};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_shard::{Commit, CommitTicket, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
@@ -96,7 +97,9 @@ impl Execution {
         let needs_confirmation = outcome.needs_confirmation || client_receipt.is_some();
         let durability = self.wait_until_state_is_durable(id, outcome.transaction_id);
         match (client_receipt, &outcome.response) {
-            (Some(receipt), Ok(body)) if outcome.may_write => {
+            (Some(receipt), Ok(body))
+                if outcome.may_write && !is_mutated(Mutation::SkipFailureReceipt) =>
+            {
                 durability.await?;
                 self.log_response(id, receipt, body).await?;
             }
@@ -125,7 +128,7 @@ impl Execution {
                 .map(|receipt| Receipt { response: Bytes::copy_from_slice(response), ..receipt });
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
             let result =
-                shard.commit(&name, id, commit, |database| credential.is_valid_for(database));
+                shard.commit(&name, id, commit, |database| credential.is_still_valid_for(database));
             drop(sender.send(result.map_err(convert_commit_error)?));
             Ok(base_transaction_id + 1)
         };

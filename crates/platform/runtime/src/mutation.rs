@@ -38,6 +38,16 @@ pub enum Mutation {
     ServeDuringRelease,
     /// A repeated request runs again.
     IgnoreReceipts,
+    /// Receipts age while the store is unreachable.
+    AgeReceiptsInOutage,
+    /// A refused repetition of a `COMMIT` with a key gets status 200.
+    AbortKeyedCommit,
+    /// A write with a key that commits nothing leaves no receipt.
+    SkipFailureReceipt,
+    /// A token is checked only before its request waits.
+    CheckTokenOnce,
+    /// A statement on a snapshot that an earlier request pinned is not confirmed.
+    TrustPinnedSnapshot,
 }
 
 #[cfg(feature = "mutations")]

@@ -7,6 +7,7 @@
 use std::fmt;
 
 use flotilla_hrana::{SqlSource, StreamRequest};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
@@ -41,7 +42,9 @@ pub fn build_aborting_response(
     let baton = mark_transaction_as_aborted(&summary.baton?)?;
     // Status 200 is final for a request with a key, and another attempt at it may have committed.
     if starts_with_transaction_end(endpoint, body)
-        || has_idempotency_key && may_commit(endpoint, body)
+        || has_idempotency_key
+            && may_commit(endpoint, body)
+            && !is_mutated(Mutation::AbortKeyedCommit)
     {
         return None;
     }

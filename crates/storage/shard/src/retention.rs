@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_log::Log;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_runtime::{Pool, Runtime};
 
 const TICK: Duration = Duration::from_secs(5);
@@ -41,8 +42,10 @@ impl RetentionClock {
             let start_time = runtime.get_unix_time();
             runtime.sleep(TICK).await;
             let elapsed_time = TICK.min(runtime.get_unix_time().saturating_sub(start_time));
-            log.wait_until_durable(log.get_last_lsn()).await;
-            log.confirm_read(log.begin_read()).await;
+            if !is_mutated(Mutation::AgeReceiptsInOutage) {
+                log.wait_until_durable(log.get_last_lsn()).await;
+                log.confirm_read(log.begin_read()).await;
+            }
             self.time_ms.fetch_add(elapsed_time.as_millis() as u64, Relaxed);
         }
     }

@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use crate::OperationKind;
 
@@ -15,6 +16,9 @@ pub struct WorkloadConfig {
     pub large_payload_bytes: Range<usize>,
     /// How often setup and read-back try each database, at intervals of 250 ms.
     pub max_attempt_count: u32,
+    /// How often, and at which interval, a write with a key is sent until it gets status 200.
+    pub max_keyed_round_count: u32,
+    pub keyed_retry_interval: Duration,
 }
 
 impl WorkloadConfig {
@@ -34,6 +38,9 @@ impl WorkloadConfig {
                 (OperationKind::FailingBatch, 20),
                 (OperationKind::MultiCommit, 80),
                 (OperationKind::IdempotentWrite, 100),
+                (OperationKind::ConditionalWrite, 20),
+                (OperationKind::IdempotentCommit, 20),
+                (OperationKind::Revocation, 10),
                 (OperationKind::Interactive, 60),
                 (OperationKind::InteractiveRollback, 20),
                 (OperationKind::InteractiveRead, 30),
@@ -43,14 +50,17 @@ impl WorkloadConfig {
             payload_bytes: 16..6000,
             large_payload_bytes: 400_000..700_000,
             max_attempt_count: 240,
+            max_keyed_round_count: 4,
+            keyed_retry_interval: Duration::from_millis(100),
         }
     }
 
     /// Keeps only the operations that a takeover must not fail.
     pub fn with_single_request_operations(mut self) -> Self {
-        use OperationKind::{Delete, Interactive, InteractiveRead, InteractiveRollback};
+        use OperationKind::*;
         self.mix.retain(|(kind, _)| {
             !matches!(kind, Interactive | InteractiveRollback | InteractiveRead | Delete)
+                && !matches!(kind, ConditionalWrite | IdempotentCommit | Revocation)
         });
         self.deletable_database_count = 0;
         self

@@ -14,30 +14,35 @@ const MAX_DELAY_BETWEEN_REQUESTS_MS: u64 = 20;
 impl Session<'_> {
     pub async fn run_interactive(&mut self, kind: OperationKind) -> Outcome {
         let mut baton = None;
-        let outcome = match self.begin_transaction(kind, &mut baton).await {
+        let is_deferred = kind == OperationKind::InteractiveRead || self.random.random_ratio(1, 3);
+        let begin = if is_deferred { "BEGIN" } else { "BEGIN IMMEDIATE" };
+        let outcome = match self.begin_transaction(begin, &mut baton).await {
             Ok(snapshot) if kind == OperationKind::InteractiveRead => {
                 self.repeat_read(snapshot, &mut baton).await
             }
             Ok(snapshot) => self.write_in_transaction(kind, snapshot, &mut baton).await,
             Err(outcome) => outcome,
         };
+        self.close_stream(baton).await;
+        outcome
+    }
+
+    pub async fn close_stream(&mut self, baton: Option<String>) {
         if baton.is_some() {
             let mut close = Pipeline::from_statements(Vec::new());
             close.baton = baton;
             self.send_pipeline(&close).await;
         }
-        outcome
     }
 
     /// Begins a transaction and returns the last entry of its snapshot. This is an operation of its
     /// own, because the snapshot must be current whether or not the transaction commits.
-    async fn begin_transaction(
+    pub async fn begin_transaction(
         &mut self,
-        kind: OperationKind,
+        begin_sql: &str,
         baton: &mut Option<String>,
     ) -> Result<Entry, Outcome> {
-        let is_deferred = kind == OperationKind::InteractiveRead || self.random.random_ratio(1, 3);
-        let begin = build_statement(if is_deferred { "BEGIN" } else { "BEGIN IMMEDIATE" }, &[]);
+        let begin = build_statement(begin_sql, &[]);
         let mut pipeline = Pipeline::from_dependent_statements(vec![begin, self.build_read()]);
         pipeline.closes_stream = false;
         let mut recorder = self.begin_operation(OperationKind::Read, Vec::new());

@@ -2,8 +2,10 @@
 
 mod config;
 mod interactive;
+mod keyed;
 mod lifecycle;
 mod pipeline;
+mod revocation;
 mod schema;
 mod session;
 mod single_request;
@@ -83,8 +85,11 @@ impl Workload {
                 OperationKind::Delete => {
                     (kind, random.random_range(permanent_count..database_count))
                 }
-                // A deletion also deletes the idempotency keys of the database.
-                OperationKind::IdempotentWrite => (kind, pick_skewed(permanent_count)),
+                // A deletion also deletes the idempotency keys and the tokens of the database.
+                OperationKind::IdempotentWrite
+                | OperationKind::ConditionalWrite
+                | OperationKind::IdempotentCommit
+                | OperationKind::Revocation => (kind, pick_skewed(permanent_count)),
                 _ => (kind, pick_skewed(database_count)),
             }
         };
@@ -107,6 +112,9 @@ impl Workload {
             }
             Kind::Batch | Kind::FailingBatch => session.run_batch(kind).await,
             Kind::IdempotentWrite => session.run_idempotent_write().await,
+            Kind::ConditionalWrite => session.run_conditional_write().await,
+            Kind::IdempotentCommit => session.run_idempotent_commit().await,
+            Kind::Revocation => session.run_revocation().await,
             Kind::Vacuum => session.run_vacuum().await,
             Kind::Interactive | Kind::InteractiveRollback | Kind::InteractiveRead => {
                 session.run_interactive(kind).await
@@ -153,7 +161,7 @@ impl Workload {
 
     fn start_session<'a>(&'a self, client: &'a dyn Client, database: usize) -> Session<'a> {
         let random = Xoshiro256PlusPlus::from_rng(&mut *self.seed_source.lock());
-        Session { workload: self, client, database, random }
+        Session { workload: self, client, database, token: None, random }
     }
 
     fn allocate_sequence(&self) -> u64 {

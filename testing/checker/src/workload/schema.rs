@@ -43,6 +43,13 @@ pub(super) fn build_append(write_id: u64, byte_count: usize) -> Value {
     build_statement(&sql, &[encode_integer(write_id), encode_text(&payload)])
 }
 
+/// The statement changes nothing, and fails while the list ends before `min_position`.
+pub(super) fn build_length_check(min_position: u64) -> Value {
+    let sql = "INSERT INTO entries SELECT NULL, NULL, NULL, NULL \
+               WHERE (SELECT max(position) FROM entries) < ?1";
+    build_statement(sql, &[encode_integer(min_position)])
+}
+
 /// The statement returns the last entry, then the columns of `check_payload` for the entry that is
 /// `distance` positions earlier.
 pub(super) fn build_read(distance: u64) -> Value {

@@ -19,6 +19,8 @@ pub(super) struct Session<'a> {
     pub workload: &'a Workload,
     pub client: &'a dyn Client,
     pub database: usize,
+    /// `None` for the admin token.
+    pub token: Option<String>,
     pub random: Xoshiro256PlusPlus,
 }
 
@@ -42,7 +44,8 @@ impl<'a> Session<'a> {
 
     pub fn build_request(&mut self, action: Action) -> Request {
         let node_selector = self.random.random::<u32>() as usize;
-        Request { node_selector, database: get_database_name(self.database), action }
+        let (database, token) = (get_database_name(self.database), self.token.clone());
+        Request { node_selector, database, token, action }
     }
 
     pub async fn send_pipeline(&mut self, pipeline: &Pipeline) -> PipelineResults {

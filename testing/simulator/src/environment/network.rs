@@ -29,6 +29,7 @@ pub struct PeerRequest {
     pub source: usize,
     pub target: usize,
     pub lane: Lane,
+    pub body_bytes: usize,
 }
 
 type Listener = (ProcessId, Arc<dyn MessageHandler>);
@@ -130,8 +131,8 @@ impl Transport for Connection {
         });
         count_bytes(&message);
         executor::record_event((address, &message.header, &message.body));
-        let request =
-            PeerRequest { source: self.machine, target: Network::parse_address(address), lane };
+        let (target, body_bytes) = (Network::parse_address(address), message.body.len());
+        let request = PeerRequest { source: self.machine, target, lane, body_bytes };
         let network = self.network.clone();
         let is_reset = random::generate_bool(network.profile.lock().reset_probability);
         let (sender, receiver) = oneshot::channel();

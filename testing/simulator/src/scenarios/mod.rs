@@ -9,6 +9,8 @@ mod hazards;
 mod idempotency;
 mod impairments;
 mod random_faults;
+mod retries;
+mod revocation;
 mod script;
 
 pub(crate) use script::require_success;
@@ -46,6 +48,22 @@ pub enum Scenario {
     DeletionBeforeRepeat,
     /// Responses for `Idempotency-Key` reach their size limit, and then expire.
     KeyExpiry,
+    /// Writes with keys are repeated through a store outage that is longer than a key's retention.
+    LongOutage,
+    /// The first attempt at a write with a key arrives after a repetition has failed.
+    DelayedAttempt,
+    /// The responses to commits with keys are lost, and repetitions are refused.
+    RefusedRepetition,
+    /// Peer connections are reset during interactive transactions.
+    TransactionResets,
+    /// A request kills each owner that executes it.
+    CrashingRequest,
+    /// A third of the nodes lose power at once.
+    MassFailure,
+    /// Tokens are revoked while their writes wait for the write lock.
+    Revocation,
+    /// A token is revoked on the successor of an isolated owner, where it has an open transaction.
+    RevocationAfterTakeover,
     /// A frozen node repeats a forwarded write on itself.
     FrozenSender,
     /// Each node drains and restarts under load.
@@ -122,6 +140,14 @@ impl Scenario {
             Self::LostReply => forwarding::run_lost_reply().await,
             Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
             Self::KeyExpiry => idempotency::run_key_expiry().await,
+            Self::LongOutage => retries::run_long_outage().await,
+            Self::DelayedAttempt => retries::run_delayed_attempt().await,
+            Self::RefusedRepetition => retries::run_refused_repetition().await,
+            Self::TransactionResets => retries::run_transaction_resets().await,
+            Self::CrashingRequest => retries::run_crashing_request().await,
+            Self::MassFailure => retries::run_mass_failure().await,
+            Self::Revocation => revocation::run_revocation().await,
+            Self::RevocationAfterTakeover => revocation::run_revocation_after_takeover().await,
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::StoreOutage => forwarding::run_store_outage().await,

@@ -1,6 +1,7 @@
 //! Chooses the snapshot of each statement, and tracks the stream's transaction.
 
 use flotilla_hrana::Error;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_sqlite::{Connection, Error as SqliteError};
 
 use super::Execution;
@@ -168,7 +169,8 @@ impl Execution<'_> {
     fn record_shown_state(&mut self, transaction_id: u64) {
         self.transaction_id = self.transaction_id.max(transaction_id);
         // Also for a snapshot that an earlier request pinned: a successor may have revoked the token.
-        self.needs_confirmation = true;
+        self.needs_confirmation |=
+            self.snapshot_choice.is_some() || !is_mutated(Mutation::TrustPinnedSnapshot);
     }
 }
 
