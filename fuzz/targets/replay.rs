@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use flotilla_format::keys::{
-    CLUSTER_KEY, format_manifest_key, format_pack_key, format_segment_key,
+    CLUSTER_KEY, format_manifest_key, format_node_key, format_pack_key, format_segment_key,
 };
 use flotilla_format::*;
 use flotilla_fuzz::{MemoryStore, PLATFORM, create_runtime};
@@ -46,8 +46,20 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
             Record { name: name.clone(), database_id, unix_time_ms: 0, change, receipt: None };
         LogEntry { shard: SHARD, sequence, payload: Payload::Inline(record.encode()) }
     });
-    let section = Section(entries.collect()).encode();
-    let (incarnation, length) = (IncarnationId(1), section.len() as u32);
+    let entries: Vec<_> = entries.collect();
+    let (incarnation, last_sequence) = (IncarnationId(1), entries.len() as u64);
+    let (segment, index_length) = encode_segments(entries, usize::MAX).next().unwrap_or_default();
+    let node_record = NodeRecord {
+        version: 1,
+        writer: incarnation,
+        status: NodeStatus::Sealed,
+        peer_address: String::new(),
+        read_lease_ms: 0,
+        slot_window: 1,
+        first_slot: 0,
+        segmented_lsn: last_sequence,
+        segments: vec![SegmentRef { id: 1, index_length }],
+    };
     let metadata = DatabaseMetadata {
         id: database_id,
         settings: DatabaseSettings {
@@ -61,13 +73,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
     };
     let layers = layers.collect();
     let manifest = Manifest {
-        inherited: vec![SectionRef {
-            incarnation,
-            segment_id: 1,
-            offset: 0,
-            length,
-            last_sequence: 1,
-        }],
+        inherited: vec![InheritedLog { incarnation, last_sequence, end_slot: 0 }],
         databases: vec![DatabaseEntry {
             name,
             metadata,
@@ -81,7 +87,8 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
     Some(vec![
         (CLUSTER_KEY.to_owned(), ClusterRecord { shard_count: 1, secret: [0; 32] }.encode()),
         (format_manifest_key(SHARD), manifest.encode()),
-        (format_segment_key(incarnation, 1), section),
+        (format_segment_key(incarnation, 1), segment),
+        (format_node_key(incarnation), node_record.encode()),
         (format_pack_key(SHARD, PACK), [&index, page_bytes].concat().into()),
     ])
 }

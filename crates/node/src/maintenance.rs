@@ -44,6 +44,7 @@ impl Node {
         loop {
             self.runtime.sleep(CLEANUP_INTERVAL).await;
             self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
+            self.remove_unused_replicas();
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);

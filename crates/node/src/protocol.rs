@@ -7,8 +7,10 @@ use bytes::Bytes;
 use flotilla_cluster::{Received, Route, ShardRequest, encode_reply};
 use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
+use flotilla_shard::Grant;
 use serde::{Deserialize, Serialize};
 
+use crate::ownership::Preparation;
 use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
 
 #[derive(Serialize, Deserialize)]
@@ -20,14 +22,14 @@ pub(crate) enum PeerRequest {
     FindRoute(ShardId, Route),
     /// The reply is a `ShardLoad` for each shard that has moved to the sender.
     RequestShards(ShardRequest),
-    /// Asks the node to claim a released shard. The reply is the shard's route.
-    ClaimShard(ShardId),
+    /// Asks the node to claim a stopped shard. The reply is the shard's route.
+    ClaimShard(ShardId, Grant),
     /// The reply's body is a `Listing`.
     ListDatabases(ListQuery),
     /// The sender no longer waits for the forwarded request with this id, and will not repeat it.
     Abandon(ShardId, u64),
-    /// Asks the node to fetch blocks of a shard that it is about to get. The body lists them.
-    WarmCache(ShardId),
+    /// Asks the node to replay a shard that it is about to get. The reply is its last record, if any.
+    PrepareShard(Preparation),
     /// The reply is `Node::is_ready`.
     CheckReadiness,
 }
@@ -103,16 +105,15 @@ async fn dispatch_request(
             );
             encode_reply(&(), Bytes::new())
         }
-        PeerRequest::WarmCache(shard) => {
-            node.warm_cache(shard, body).await;
-            encode_reply(&(), Bytes::new())
+        PeerRequest::PrepareShard(preparation) => {
+            encode_reply(&node.prepare_replica(preparation).await, Bytes::new())
         }
         PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
         PeerRequest::RequestShards(request) => {
             encode_reply(&node.give_shards(request).await, Bytes::new())
         }
-        PeerRequest::ClaimShard(shard) => {
-            encode_reply(&node.claim_offered(shard).await, Bytes::new())
+        PeerRequest::ClaimShard(shard, grant) => {
+            encode_reply(&node.claim_granted_shard(shard, grant).await, Bytes::new())
         }
         PeerRequest::ListDatabases(query) => {
             encode_reply(&(), node.encode_own_listing(query).await)

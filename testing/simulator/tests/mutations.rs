@@ -54,8 +54,14 @@ define_mutation_tests! {
         DeleteSeals in PausedOwner violates P1Durability,
     ignoring_the_manifest_epoch_is_caught:
         IgnoreManifestEpoch in PausedOwner violates P1Durability,
-    inheriting_all_sections_is_caught:
-        InheritAllSections in SnapshotAheadOfSegments violates Availability,
+    dropping_inherited_logs_is_caught:
+        DropInheritedLogs in ChainedMoves violates Availability,
+    deleting_granted_records_is_caught:
+        DeleteGrantedRecords in ChainedMoves violates Availability,
+    granting_before_durability_is_caught:
+        GrantBeforeDurable in ChainedMoves violates P1Durability,
+    ignoring_the_epoch_of_a_grant_is_caught:
+        IgnoreGrantEpoch in DelayedClaim violates P1Durability,
     replaying_before_the_checkpoint_is_caught:
         ReplayBeforeCheckpoint in RandomFaults violates Availability,
     serving_during_a_release_is_caught:

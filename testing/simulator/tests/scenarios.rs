@@ -39,6 +39,26 @@ fn guarantees_hold_under_random_faults() {
 }
 
 #[test]
+fn node_gives_away_its_shards_without_a_checkpoint() {
+    assert_seeds_pass(Scenario::GiverWithoutCheckpoints, 3);
+}
+
+#[test]
+fn records_outlive_moves_and_deaths_until_a_checkpoint() {
+    assert_seeds_pass(Scenario::ChainedMoves, 30);
+}
+
+#[test]
+fn delayed_claim_cannot_use_an_obsolete_grant() {
+    assert_seeds_pass(Scenario::DelayedClaim, 10);
+}
+
+#[test]
+fn stalled_listings_and_deletions_block_no_segment_and_no_takeover() {
+    assert_seeds_pass(Scenario::StalledListings, 3);
+}
+
+#[test]
 fn h1_large_commit_delays_no_other_database() {
     assert_seeds_pass(Scenario::LargeCommit, 2);
 }

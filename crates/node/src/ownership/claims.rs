@@ -6,10 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_cluster::Route;
-use flotilla_format::{DatabaseMetadata, DatabaseName, ShardId};
+use flotilla_format::{DatabaseName, ShardId};
 use flotilla_runtime::Pool;
-use flotilla_shard::{ClaimOutcome, DatabaseView, Shard, claim_shards};
-use futures::{StreamExt, stream};
+use flotilla_shard::{ClaimOutcome, DatabaseView, Grant, Shard, claim_shard};
 
 use crate::errors::report_storage_failure;
 use crate::{Node, NodeError};
@@ -25,13 +24,11 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL_PER_ORPHAN: Duration = Duration::from_micros(5);
 /// How long the error of a failed claim is reported before the claim is repeated.
 const FAILURE_RETENTION: Duration = Duration::from_secs(2);
-/// Bounds the segment bytes that are in memory at once.
-const MAX_CLAIM_GROUP_SIZE: usize = 512;
 /// A database with a commit in this time is prefetched. Any other costs its next request a round trip.
 const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 /// Leaves the network and the disk to the requests that have waited for a takeover.
 const PREFETCH_DELAY: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_PREFETCHES: usize = 4;
+pub(super) const MAX_CONCURRENT_PREFETCHES: usize = 4;
 
 impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
@@ -95,7 +92,9 @@ impl Node {
             let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
             let is_in_transition = self.ownership.transitions.lock().contains(&shard);
             let route = self.cluster.get_view().get_route(shard);
-            if !is_in_transition {
+            if self.get_serving_shard(shard).is_some() && route.is_newer_than(&stale_route) {
+                return Ok(route);
+            } else if !is_in_transition {
                 if let Some(error) = self.get_recent_failure(shard) {
                     return Err(error);
                 } else if has_tried_claim
@@ -117,7 +116,7 @@ impl Node {
         (self.runtime.get_elapsed_time(*time) < FAILURE_RETENTION).then(|| error.clone())
     }
 
-    /// All due orphans are claimed together, so that each segment is read once.
+    /// Each shard is loaded by a task of its own, and serves as soon as that ends.
     fn claim_orphans(self: &Arc<Self>, requested_shard: Option<ShardId>) {
         if !self.cluster.own.is_accepting() {
             return;
@@ -134,89 +133,91 @@ impl Node {
             });
             due_orphans.map(|(shard, _)| *shard).chain(requested_shard).collect()
         };
-        shards.retain(|&shard| self.get_recent_failure(shard).is_none());
-        {
-            let mut transitions = self.ownership.transitions.lock();
-            shards.retain(|&shard| self.shards.get(shard).is_none() && transitions.insert(shard));
-        }
-        if !shards.is_empty() {
-            let node = self.clone();
-            self.runtime.spawn(Pool::Background, async move {
-                for group in shards.chunks(MAX_CLAIM_GROUP_SIZE) {
-                    node.claim_group(group).await;
-                }
-            });
+        shards.retain(|&shard| self.get_recent_failure(shard).is_none() && self.begin_claim(shard));
+        for id in shards {
+            self.runtime.spawn(Pool::Background, self.clone().acquire_shard(id, None));
         }
     }
 
-    async fn claim_group(self: &Arc<Self>, ids: &[ShardId]) {
-        let mut claimed = Vec::new();
-        for (id, outcome) in claim_shards(&self.context, ids.to_vec()).await {
-            self.ownership.failures.lock().remove(&id);
-            match outcome {
-                ClaimOutcome::Claimed(shard) => {
-                    self.shards.insert(shard.clone());
-                    claimed.push(shard);
-                }
-                ClaimOutcome::Owned { owner, epoch } => {
-                    self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
-                }
-                ClaimOutcome::Failed(error) => {
-                    // An object may be missing only because this node is fenced and has a successor.
-                    self.context.log.confirm_read(self.context.log.begin_read()).await;
-                    tracing::error!(shard = %id, %error, "cannot load a shard");
-                    metrics::counter!("flotilla_claim_errors_total").increment(1);
-                    let error = report_storage_failure(format!("cannot load shard {id}: {error}"));
-                    self.ownership
-                        .failures
-                        .lock()
-                        .insert(id, (self.runtime.get_monotonic_time(), error));
-                }
+    /// The receiving side of `transfer_ownership`.
+    pub(crate) async fn claim_granted_shard(self: &Arc<Self>, id: ShardId, grant: Grant) -> Route {
+        if id.0 >= self.shard_count {
+            return Route::default();
+        }
+        while self.cluster.own.is_accepting() && self.shards.get(id).is_none() {
+            let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
+            if self.begin_claim(id) {
+                self.runtime
+                    .run_on(Pool::Background, self.clone().acquire_shard(id, Some(grant)))
+                    .await;
+                break;
+            }
+            change.await;
+        }
+        self.cluster.get_view().get_route(id)
+    }
+
+    /// Returns whether the caller has the shard's transition, and must call `acquire_shard`.
+    fn begin_claim(&self, id: ShardId) -> bool {
+        let mut transitions = self.ownership.transitions.lock();
+        self.shards.get(id).is_none() && transitions.insert(id)
+    }
+
+    async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
+        let replica = self.ownership.replicas.take_replica(id).await;
+        let outcome = claim_shard(&self.context, id, replica, grant).await;
+        self.ownership.failures.lock().remove(&id);
+        match outcome {
+            Ok(ClaimOutcome::Claimed(shard)) => {
+                self.shards.insert(shard.clone());
+                self.cluster.announce_shards(vec![(id, shard.epoch)]);
+                self.runtime.spawn(Pool::Background, self.clone().prefetch_active_databases(id));
+            }
+            Ok(ClaimOutcome::Owned { owner, epoch }) => {
+                self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
+            }
+            Err(error) => {
+                // An object may be missing only because this node is fenced and has a successor.
+                self.context.log.confirm_read(self.context.log.begin_read()).await;
+                tracing::error!(shard = %id, %error, "cannot load a shard");
+                metrics::counter!("flotilla_claim_errors_total").increment(1);
+                let error = report_storage_failure(format!("cannot load shard {id}: {error}"));
+                self.ownership
+                    .failures
+                    .lock()
+                    .insert(id, (self.runtime.get_monotonic_time(), error));
             }
         }
-        if !claimed.is_empty() {
-            self.cluster
-                .announce_shards(claimed.iter().map(|shard| (shard.id, shard.epoch)).collect());
-            self.runtime.spawn(Pool::Background, self.clone().prefetch_active_databases(claimed));
-        }
-        self.end_transitions(ids);
+        self.end_transition(id);
     }
 
-    pub(super) fn end_transitions(&self, ids: &[ShardId]) {
-        let mut transitions = self.ownership.transitions.lock();
-        for id in ids {
-            transitions.remove(id);
-        }
-        drop(transitions);
+    pub(super) fn end_transition(&self, id: ShardId) {
+        self.ownership.transitions.lock().remove(&id);
         self.cluster.signal_change();
     }
 
-    pub(super) fn list_active_databases(
-        &self,
-        shard: &Shard,
-    ) -> impl Iterator<Item = (DatabaseName, DatabaseView)> + use<> {
+    /// Returns them by their last commit, the latest first.
+    pub(super) fn list_active_databases(&self, shard: &Shard) -> Vec<(DatabaseName, DatabaseView)> {
         let window_ms = PREFETCH_ACTIVITY_WINDOW.as_millis() as u64;
         let oldest_time_ms = self.context.get_unix_time_ms().saturating_sub(window_ms);
-        let databases = shard.list_databases().into_iter();
-        databases.filter(move |(_, view)| view.metadata.last_commit_at_ms >= oldest_time_ms)
+        let mut databases = shard.list_databases();
+        databases.retain(|(_, view)| view.metadata.last_commit_at_ms >= oldest_time_ms);
+        databases.sort_by_key(|(_, view)| Reverse(view.metadata.last_commit_at_ms));
+        databases
     }
 
-    async fn prefetch_active_databases(self: Arc<Self>, shards: Vec<Arc<Shard>>) {
+    async fn prefetch_active_databases(self: Arc<Self>, id: ShardId) {
         self.runtime.sleep(PREFETCH_DELAY).await;
-        let mut databases = Vec::new();
-        for shard in shards {
-            let active = self.list_active_databases(&shard);
-            databases.extend(active.map(|(name, view)| (shard.clone(), name, view.metadata)));
-        }
-        databases.sort_by_key(|(.., metadata)| Reverse(metadata.last_commit_at_ms));
-        // The shards of a planned move arrive one by one, and share the concurrency limit.
-        let _prefetch_guard = self.ownership.prefetch_lock.lock().await;
-        let page_store = &self.context.page_store;
-        let prefetch = |(shard, name, metadata): (Arc<Shard>, DatabaseName, DatabaseMetadata)| async move {
-            if let Ok(version) = shard.get_latest_version(&name, metadata.id) {
-                page_store.prefetch_database(&version).await;
+        let databases = self.shards.get(id).map(|shard| self.list_active_databases(&shard));
+        let databases =
+            databases.into_iter().flatten().map(|(name, view)| (name, view.metadata.id));
+        for (name, database_id) in databases.collect::<Vec<_>>() {
+            let _permit = self.ownership.prefetch_permits.0.acquire().await;
+            let version =
+                self.shards.get(id).map(|shard| shard.get_latest_version(&name, database_id));
+            if let Some(Ok(version)) = version {
+                self.context.page_store.prefetch_database(&version).await;
             }
-        };
-        stream::iter(databases).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
+        }
     }
 }

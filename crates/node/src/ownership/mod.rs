@@ -5,6 +5,7 @@ mod claims;
 mod evacuation;
 mod loads;
 mod moves;
+mod replicas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +17,17 @@ use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
 use self::balancing::Balancer;
+pub(crate) use self::replicas::Preparation;
+use self::replicas::Replicas;
 use crate::{Node, NodeError};
+
+struct Permits<const COUNT: usize>(tokio::sync::Semaphore);
+
+impl<const COUNT: usize> Default for Permits<COUNT> {
+    fn default() -> Self {
+        Self(tokio::sync::Semaphore::new(COUNT))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Ownership {
@@ -25,7 +36,9 @@ pub(crate) struct Ownership {
     /// The shards whose last claim failed, when, and why.
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
     balancer: Balancer,
-    prefetch_lock: tokio::sync::Mutex<()>,
+    replicas: Replicas,
+    stop_permits: Permits<{ moves::MAX_CONCURRENT_STOPS }>,
+    prefetch_permits: Permits<{ claims::MAX_CONCURRENT_PREFETCHES }>,
     /// Before this time, the node claims only the shards that a request needs.
     first_sweep_time: OnceLock<Duration>,
     has_known_all_owners: AtomicBool,

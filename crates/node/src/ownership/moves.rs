@@ -1,4 +1,5 @@
-//! Planned moves: this node releases a shard, and asks another to claim it. Requests wait meanwhile.
+//! The giving side of a planned move. The receiver replays the shard while this node serves it. This node
+//! then stops the shard, and sends a grant with which the receiver claims it. It uploads nothing else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,138 +7,189 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
 use flotilla_engine::VolumeId;
-use flotilla_format::{LayerRef, ShardId};
+use flotilla_format::{Sequence, ShardId};
 use flotilla_runtime::Pool;
-use flotilla_shard::Shard;
-use futures::{StreamExt, stream};
+use flotilla_shard::{Grant, Shard};
+use futures::future::join_all;
 
+use super::replicas::{Preparation, Warming};
 use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
 
-const MAX_CONCURRENT_MOVES: usize = 32;
-/// How long a move waits for a moment without open transactions, which it would abort.
-const TRANSACTION_TIMEOUT: Duration = Duration::from_millis(500);
-const TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const WARMING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A shard with over 16 MiB of cached blocks is warmed twice, since it changes much during the first time.
-const MIN_EARLY_WARMING_BLOCK_COUNT: usize = 65;
+/// More claims at once would lengthen each other's pause.
+pub(super) const MAX_CONCURRENT_STOPS: usize = 32;
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A snapshot that ends during a move only makes the receiver replay again, so the wait for one is short.
+const SNAPSHOT_TIMEOUT_DIVISOR: u32 = 8;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time without a moment between transactions, the receiver catches up again.
+const STOP_ATTEMPT_TIME: Duration = Duration::from_millis(100);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum MoveReason {
+    /// The move is given up if it would abort a transaction.
     Balance,
-    Shed,
     Drain,
+    /// This node is too slow for the shard.
+    Shed,
+}
+
+impl MoveReason {
+    /// Returns how long a move waits for the receiver's cache, and then for open transactions.
+    fn get_step_timeout(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Balance => 5000,
+            Self::Drain => 1500,
+            Self::Shed => 100,
+        })
+    }
 }
 
 impl Node {
-    /// Moves each shard to its member, or releases it as an orphan. Returns the shards that have left.
+    /// Moves each shard to its member, or releases it as an orphan, all at once. Returns the shards that
+    /// have left. A shard stays if its member refuses it or does not answer.
     pub(super) async fn move_shards(
         self: &Arc<Self>,
         moves: Vec<(Arc<Shard>, Option<Arc<Member>>)>,
-        _reason: MoveReason,
+        reason: MoveReason,
     ) -> Vec<ShardId> {
-        let mut ids: Vec<_> = moves.iter().map(|(shard, _)| shard.id).collect();
-        let start_move = |(shard, target)| {
-            self.runtime.run_on(Pool::Background, self.clone().move_shard(shard, target))
-        };
-        stream::iter(moves).for_each_concurrent(MAX_CONCURRENT_MOVES, start_move).await;
-        ids.retain(|id| self.shards.get(*id).is_none());
-        ids
+        let moves = moves.into_iter().map(|(shard, target)| {
+            let node = self.clone();
+            self.runtime.run_on(Pool::Foreground, async move {
+                let id = shard.id;
+                if !node.ownership.transitions.lock().insert(id) {
+                    return None;
+                }
+                let has_left = node.move_shard(shard, target.as_deref(), reason).await.is_some();
+                node.end_transition(id);
+                has_left.then_some(id)
+            })
+        });
+        join_all(moves).await.into_iter().flatten().collect()
     }
 
-    async fn move_shard(self: Arc<Self>, shard: Arc<Shard>, target: Option<Arc<Member>>) {
-        if !self.ownership.transitions.lock().insert(shard.id) {
-            return;
+    /// Returns `None` if the shard stays.
+    async fn move_shard(
+        self: &Arc<Self>,
+        shard: Arc<Shard>,
+        target: Option<&Member>,
+        reason: MoveReason,
+    ) -> Option<()> {
+        let (runtime, timeout) = (&self.runtime, reason.get_step_timeout());
+        shard.is_serving().then_some(())?;
+        if target.is_none() && reason == MoveReason::Drain {
+            // The cluster is shutting down. The snapshot only shortens its next start.
+            let shard = shard.clone();
+            let snapshot = async move { shard.write_last_snapshot().await };
+            runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, snapshot)).await;
         }
-        if shard.is_serving() {
-            self.warm_target(&shard, target.as_deref(), MIN_EARLY_WARMING_BLOCK_COUNT).await;
-            let warming = self.warm_target(&shard, target.as_deref(), 0);
-            match shard.release(warming, self.wait_for_transactions(&shard)).await {
-                Ok(true) => self.hand_over(&shard, target).await,
-                Ok(false) => {
-                    tracing::warn!(shard = %shard.id, "uploads are too slow to move a shard")
-                }
-                Err(error) => {
-                    tracing::error!(shard = %shard.id, %error, "cannot release a shard");
-                    if !shard.is_serving() {
-                        // The shard's records are in the log, from where a takeover recovers them.
-                        return self.cluster.seal_own_log().await;
-                    }
-                    self.runtime.sleep(CLAIM_TIMEOUT).await;
-                }
+        let suspension = shard.suspend_snapshots();
+        let suspension =
+            runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, suspension).await;
+        let warming = Warming { blocks: self.list_hot_blocks(&shard), timeout };
+        let mut sequence = self.prepare_target(&shard, target, 0, Some(warming)).await?;
+
+        let deadline = runtime.get_monotonic_time() + timeout;
+        let (_permit, stop_time) = loop {
+            // On a slow link, waiting for a turn would cost a log upload each time.
+            let permit = match reason {
+                MoveReason::Shed => None,
+                _ => Some(self.ownership.stop_permits.0.acquire().await),
+            };
+            sequence = self.prepare_target(&shard, target, sequence, None).await?;
+            let is_last_attempt = runtime.get_monotonic_time() + STOP_ATTEMPT_TIME >= deadline;
+            if self.stop_between_transactions(&shard).await
+                || is_last_attempt && reason != MoveReason::Balance && shard.stop_if(|_| true)
+            {
+                break (permit, runtime.get_monotonic_time());
+            } else if is_last_attempt {
+                return None;
             }
-        }
-        self.end_transitions(&[shard.id]);
+        };
+        let grant = shard.create_grant(sequence).await;
+        shard.retain_records();
+        let route = self.transfer_ownership(&shard, target, grant).await;
+        self.shards.remove(shard.id);
+        list_volumes(&shard).into_iter().for_each(|volume| self.engine.close_volume(volume));
+        self.cluster.record_route(shard.id, route);
+        metrics::counter!("flotilla_shard_moves_total").increment(1);
+        metrics::histogram!("flotilla_shard_move_pause_seconds")
+            .record(runtime.get_elapsed_time(stop_time));
+        drop(suspension);
+        // Freeing its pages takes time.
+        runtime.spawn(Pool::Background, async move { drop(shard) });
+        Some(())
     }
 
-    fn list_active_blocks(&self, shard: &Shard) -> Vec<(LayerRef, Vec<u32>)> {
+    /// Returns the cached blocks of the active databases, by the hash of their layer's index.
+    fn list_hot_blocks(&self, shard: &Shard) -> Vec<(u64, Vec<u32>)> {
         let page_store = &self.context.page_store;
-        (self.list_active_databases(shard))
+        (self.list_active_databases(shard).into_iter())
             .flat_map(|(_, database)| page_store.list_cached_blocks(&database.version))
+            .filter(|(_, blocks)| !blocks.is_empty())
+            .map(|(layer, blocks)| (layer.index_hash, blocks))
             .collect()
     }
 
-    /// Has `target` fetch the blocks of the active databases that this node has cached, unless they are
-    /// fewer than `min_block_count`.
-    async fn warm_target(&self, shard: &Shard, target: Option<&Member>, min_block_count: usize) {
-        let Some(target) = target else { return };
-        let layers = self.list_active_blocks(shard);
-        let block_count: usize = layers.iter().map(|(_, blocks)| blocks.len()).sum();
-        if layers.is_empty() || block_count < min_block_count {
-            return;
+    /// Has `target` replay the durable records after `known_sequence`. Returns the last that it has.
+    async fn prepare_target(
+        &self,
+        shard: &Shard,
+        target: Option<&Member>,
+        known_sequence: Sequence,
+        warming: Option<Warming>,
+    ) -> Option<Sequence> {
+        let Some(target) = target else { return Some(known_sequence) };
+        let timeout = PREPARATION_TIMEOUT + warming.as_ref().map_or(Duration::ZERO, |w| w.timeout);
+        let extent = shard.locate_records(known_sequence);
+        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, extent, warming });
+        let call = self.cluster.call::<Option<Sequence>>(target, &request, Bytes::new());
+        self.runtime.run_with_timeout(timeout, call).await?.ok()?.0
+    }
+
+    /// Returns whether it has stopped the shard.
+    async fn stop_between_transactions(&self, shard: &Shard) -> bool {
+        let deadline = self.runtime.get_monotonic_time() + STOP_ATTEMPT_TIME;
+        while self.runtime.get_monotonic_time() < deadline {
+            let volumes = list_volumes(shard);
+            let is_idle =
+                || !volumes.iter().any(|volume| self.engine.has_open_transaction(*volume));
+            if shard.stop_if(|has_unlogged_commit| !has_unlogged_commit && is_idle()) {
+                return true;
+            }
+            self.runtime.sleep(IDLE_POLL_INTERVAL).await;
         }
-        let body = postcard::to_vec(&layers).expect("all sequences have a known length").into();
-        let request = PeerRequest::WarmCache(shard.id);
-        let call = self.cluster.call::<()>(target, &request, body);
-        self.runtime.run_with_timeout(WARMING_TIMEOUT, call).await;
+        false
     }
 
-    /// The receiving side of `warm_target`.
-    pub(crate) async fn warm_cache(&self, shard: ShardId, body: Bytes) {
-        let page_store = self.context.page_store.clone();
-        let warming = async move {
-            let layers = postcard::from_bytes_exact(&body).unwrap_or_default();
-            page_store.warm_cache(shard, layers).await;
-        };
-        let warming = self.runtime.run_until_dropped(Pool::Background, warming);
-        self.runtime.run_with_timeout(WARMING_TIMEOUT, warming).await;
-    }
-
-    async fn wait_for_transactions(&self, shard: &Shard) {
-        let start_time = self.runtime.get_monotonic_time();
-        let volumes = list_volumes(shard);
-        while volumes.iter().any(|volume| self.engine.has_open_transaction(*volume))
-            && self.runtime.get_elapsed_time(start_time) < TRANSACTION_TIMEOUT
-        {
-            self.runtime.sleep(TRANSACTION_POLL_INTERVAL).await;
-        }
-    }
-
-    async fn hand_over(&self, shard: &Shard, target: Option<Arc<Member>>) {
-        self.shards.remove(shard.id);
-        list_volumes(shard).into_iter().for_each(|volume| self.engine.close_volume(volume));
-        metrics::counter!("flotilla_shard_moves_total").increment(1);
+    /// Returns a route that is newer than this node's, since the shard must never be loaded again in its
+    /// present epoch.
+    async fn transfer_ownership(
+        self: &Arc<Self>,
+        shard: &Shard,
+        target: Option<&Member>,
+        grant: Grant,
+    ) -> Route {
         if let Some(target) = target {
-            let request = PeerRequest::ClaimShard(shard.id);
-            let call = self.cluster.call::<Route>(&target, &request, Bytes::new());
-            if let Some(Ok((route, _))) = self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await {
-                self.cluster.record_route(shard.id, route);
+            let request = PeerRequest::ClaimShard(shard.id, grant.clone());
+            let call = self.cluster.call::<Route>(target, &request, Bytes::new());
+            if let Some(Ok((route, _))) = self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await
+                && route.epoch > shard.epoch
+            {
+                return route;
             }
         }
-        // Without a newer route, the shard is now an orphan.
-        self.cluster.record_route(shard.id, Route { epoch: shard.epoch, owner: None });
-    }
-
-    /// The receiving side of `hand_over`.
-    pub(crate) async fn claim_offered(self: &Arc<Self>, shard: ShardId) -> Route {
-        if shard.0 >= self.shard_count {
-            return Route::default();
+        match shard.release(&grant).await {
+            Ok((epoch, owner)) => Route { epoch, owner },
+            Err(error) => {
+                tracing::error!(shard = %shard.id, %error, "cannot release a shard");
+                // The seal ends this incarnation, and with it this task.
+                self.cluster.seal_own_log().await;
+                std::future::pending().await
+            }
         }
-        let stale_route = self.cluster.get_view().get_route(shard);
-        let route = self.find_newer_route(shard, stale_route).await;
-        route.unwrap_or(stale_route)
     }
 }
 

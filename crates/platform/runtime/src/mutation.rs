@@ -30,11 +30,17 @@ pub enum Mutation {
     DeleteSeals,
     /// A snapshot overwrites the manifest of a later epoch.
     IgnoreManifestEpoch,
-    /// A claim also inherits sections that end before the checkpoint.
-    InheritAllSections,
-    /// Replay starts with the first inherited record instead of at the checkpoint.
+    /// A claim forgets the logs that the previous owner inherited.
+    DropInheritedLogs,
+    /// Replay starts one record before the first that the replica lacks.
     ReplayBeforeCheckpoint,
-    /// A shard serves while the write that releases it may still land.
+    /// A node deletes the segments of a shard once it has given the shard away.
+    DeleteGrantedRecords,
+    /// A grant ends with the last durable record, while later ones may still be acknowledged.
+    GrantBeforeDurable,
+    /// A delayed grant is used after its sender has claimed the shard again.
+    IgnoreGrantEpoch,
+    /// A shard serves after its grant.
     ServeDuringRelease,
     /// A repeated request runs again.
     IgnoreReceipts,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId, Receipt,
-    SectionRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
+    SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
 /// The `cluster` object, which is rewritten only to raise its format version.
@@ -92,6 +92,16 @@ pub struct DatabaseEntry {
     pub layers: Vec<LayerRef>,
 }
 
+/// The log that has a shard's records after those of the previous `InheritedLog`, or after the checkpoint.
+/// It keeps them, live or sealed, until the stored checkpoint has reached `last_sequence`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedLog {
+    pub incarnation: IncarnationId,
+    pub last_sequence: Sequence,
+    /// The records that are in no segment are in slots below this one.
+    pub end_slot: Slot,
+}
+
 /// The owner of a shard, and the shard's state after record `checkpoint`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -101,12 +111,26 @@ pub struct Manifest {
     pub owner: Option<IncarnationId>,
     pub epoch: Epoch,
     pub checkpoint: Sequence,
-    /// The records after `checkpoint` that earlier owners wrote.
-    pub inherited: Vec<SectionRef>,
+    /// The logs of earlier owners with records after `checkpoint`, from oldest to newest.
+    pub inherited: Vec<InheritedLog>,
     pub databases: Vec<DatabaseEntry>,
     /// The size of every pack that `databases` refer to.
     pub pack_sizes: Vec<(PackId, u32)>,
     pub receipts: Vec<Receipt>,
+}
+
+impl Manifest {
+    /// Returns the last record before those of `owner`.
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.inherited.last().map_or(self.checkpoint, |log| log.last_sequence)
+    }
+
+    /// Adds `log` if it has records that the manifest lacks.
+    pub fn inherit_log(&mut self, log: InheritedLog) {
+        if log.last_sequence > self.get_last_sequence() {
+            self.inherited.push(log);
+        }
+    }
 }
 
 impl StoredFormat for Manifest {

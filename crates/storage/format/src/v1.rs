@@ -6,8 +6,8 @@
 use serde::Deserialize;
 
 use crate::{
-    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, PackId, Receipt,
-    SectionRef, Sequence,
+    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog, PackId,
+    Receipt, SectionRef, Sequence,
 };
 
 #[derive(Deserialize)]
@@ -25,13 +25,20 @@ pub(crate) struct Manifest {
 
 impl From<Manifest> for crate::Manifest {
     fn from(manifest: Manifest) -> Self {
+        // Each section is in a sealed log, whose node record lists its segment.
+        let logs = manifest.inherited.chunk_by(|left, right| left.incarnation == right.incarnation);
+        let inherited = logs.filter_map(<[_]>::last).map(|section| InheritedLog {
+            incarnation: section.incarnation,
+            last_sequence: section.last_sequence,
+            end_slot: 0,
+        });
         Self {
             version: manifest.version,
             writer: manifest.writer,
             owner: manifest.owner,
             epoch: manifest.epoch,
             checkpoint: manifest.checkpoint,
-            inherited: manifest.inherited,
+            inherited: inherited.collect(),
             databases: manifest.databases,
             pack_sizes: manifest.pack_sizes,
             receipts: manifest.receipts,

@@ -98,20 +98,13 @@ fn create_manifest() -> Manifest {
         last_commit_at_ms: 2,
         written_bytes: 3,
     };
-    let section = SectionRef {
-        incarnation: INCARNATION,
-        segment_id: 8,
-        offset: 40,
-        length: 50,
-        last_sequence: 12,
-    };
     Manifest {
         version: 5,
         writer: Some(INCARNATION),
         owner: None,
         epoch: 3,
         checkpoint: 10,
-        inherited: vec![section],
+        inherited: vec![InheritedLog { incarnation: INCARNATION, last_sequence: 12, end_slot: 0 }],
         databases: vec![DatabaseEntry {
             name: "app".parse().unwrap(),
             metadata,

@@ -3,14 +3,21 @@
 mod batcher;
 mod blobs;
 mod confirmation;
+mod locations;
 mod log;
+mod reader;
 mod sealed;
 mod sealing;
+mod sections;
 mod segments;
+mod sweep;
 mod uploads;
 
 pub use blobs::read_record_bytes;
 pub use confirmation::ConfirmationTicket;
+pub use locations::LogExtent;
 pub use log::{Log, LogConfig};
-pub use sealed::{delete_log_objects, read_sections, read_unsealed_entries};
+pub use reader::{LogReader, LogReaders};
+pub use sealed::{delete_log_objects, read_log_tail};
 pub use sealing::{FreezeOutcome, freeze_log, seal_log};
+pub use segments::RetentionGuard;

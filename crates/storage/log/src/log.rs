@@ -12,6 +12,8 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::batcher::{Batcher, SLOT_WINDOW};
 use crate::confirmation::Confirmations;
+use crate::locations::Locations;
+use crate::segments::Retention;
 
 #[derive(Clone, Debug)]
 pub struct LogConfig {
@@ -30,6 +32,7 @@ pub(crate) struct LogState {
     pub waiters: BTreeMap<Lsn, Vec<oneshot::Sender<()>>>,
     /// The durable entries that no segment holds yet.
     pub unsegmented: Vec<LogEntry>,
+    pub locations: Locations,
     /// When the oldest pending entry became the oldest.
     pub progress_time: Duration,
     /// The blobs that an upload, an entry or a segment still needs.
@@ -54,6 +57,7 @@ pub struct Log {
     pub(crate) config: LogConfig,
     pub(crate) log_store: Store,
     pub(crate) state: Mutex<LogState>,
+    pub(crate) retention: Mutex<Retention>,
     pub(crate) confirmations: Confirmations,
     pub(crate) durable_lsn: AtomicU64,
     pub(crate) checkpointed_lsn: AtomicU64,
@@ -92,6 +96,7 @@ impl Log {
                 batcher: Batcher::new(config.batch_interval, config.eager_repeat_count),
                 waiters: BTreeMap::new(),
                 unsegmented: Vec::new(),
+                locations: Locations::default(),
                 progress_time: Duration::ZERO,
                 live_blob_ids: BTreeSet::new(),
             }),
@@ -99,6 +104,7 @@ impl Log {
             incarnation,
             config,
             log_store,
+            retention: Mutex::default(),
             confirmations: Confirmations::default(),
             durable_lsn: AtomicU64::new(0),
             checkpointed_lsn: AtomicU64::new(0),
@@ -110,6 +116,7 @@ impl Log {
         runtime.spawn(Pool::Log, log.clone().upload_batches());
         runtime.spawn(Pool::Log, log.clone().request_confirmations());
         runtime.spawn(Pool::Background, log.clone().maintain_segments(record));
+        runtime.spawn(Pool::Background, log.clone().sweep_orphans());
         log
     }
 
@@ -129,6 +136,7 @@ impl Log {
         if state.batcher.get_last_lsn() == state.batcher.get_durable_lsn() {
             state.progress_time = now;
         }
+        state.locations.record_append(&entry);
         let is_step_earlier = state.batcher.append(entry, now);
         let lsn = state.batcher.get_last_lsn();
         drop(state);

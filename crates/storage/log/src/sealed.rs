@@ -1,48 +1,45 @@
-//! Reads and deletes the log of an incarnation that no longer writes.
+//! Reads the slots of another incarnation's log, and deletes a sealed log.
 
 use std::collections::BTreeMap;
 
 use flotilla_format::keys::{
-    format_blob_prefix, format_log_prefix, format_segment_key, format_segment_prefix,
-    format_slot_key, parse_key_id,
+    format_blob_prefix, format_log_prefix, format_node_key, format_segment_prefix, format_slot_key,
+    parse_key_id,
 };
 use flotilla_format::{
-    IncarnationId, LogEntry, Lsn, NodeRecord, SectionRef, SegmentIndex, ShardId, Slot, SlotContent,
-    StoredFormat,
+    IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat,
 };
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectError, Store, decode_object};
-use futures::future::try_join_all;
+use flotilla_store::{ObjectEntry, ObjectError, Store};
+use futures::{StreamExt, stream};
 
-/// Returns the sections of all segments of `record`, by shard.
-pub async fn read_sections(
+const MAX_CONCURRENT_READS: usize = 96;
+
+/// Returns a node record, and the entries after its segments. Together they have every entry that was
+/// durable before the call, and only entries that a sealer would recover. It writes nothing.
+pub async fn read_log_tail(
     store: &Store,
     incarnation: IncarnationId,
-    record: &NodeRecord,
-) -> Result<BTreeMap<ShardId, Vec<SectionRef>>, ObjectError> {
-    let indexes = record.segments.iter().copied().map(|segment| async move {
-        let key = format_segment_key(incarnation, segment.id);
-        let bytes = store.read_range(&key, 0..segment.index_length.into()).await?;
-        Ok(decode_object::<SegmentIndex>(&key, &bytes)?.locate_sections(incarnation, segment))
-    });
-    let mut sections: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (shard, section) in try_join_all(indexes).await?.into_iter().flatten() {
-        sections.entry(shard).or_default().push(section);
+) -> Result<(NodeRecord, Vec<LogEntry>), ObjectError> {
+    let key = format_node_key(incarnation);
+    let record = store.read_value::<NodeRecord>(&key).await?.value;
+    if record.status == NodeStatus::Sealed {
+        return Ok((record, Vec::new()));
     }
-    Ok(sections)
-}
-
-/// Returns the entries that sealing the log would recover now, without writing to the store.
-pub async fn read_unsealed_entries(
-    store: &Store,
-    incarnation: IncarnationId,
-    record: &NodeRecord,
-) -> Result<Vec<LogEntry>, ObjectError> {
-    let slots = list_slots(store, incarnation).await.split_off(&record.first_slot).into_keys();
-    let contents = slots.map(|slot| async move {
-        store.read_value(&format_slot_key(incarnation, slot)).await.map(|content| content.value)
+    let slots = list_slots(store, incarnation, record.first_slot).await;
+    let reads = stream::iter(slots).map(|(slot, entry)| async move {
+        (slot, store.read_value::<SlotContent>(&entry.key).await.map(|content| content.value))
     });
-    Ok(take_gap_free_entries(try_join_all(contents).await?, record.segmented_lsn))
+    let mut contents: BTreeMap<_, _> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
+    // The segments of this later record have the entries of all slots that were deleted meanwhile.
+    let record = store.read_value::<NodeRecord>(&key).await?.value;
+    if record.status == NodeStatus::Sealed {
+        return Ok((record, Vec::new()));
+    }
+    let contents =
+        contents.split_off(&record.first_slot).into_values().collect::<Result<_, _>>()?;
+    let entries = take_gap_free_entries(contents, record.segmented_lsn);
+    Ok((record, entries))
 }
 
 /// Deletes the batches, segments and blobs of a sealed incarnation whose record lists no segment.
@@ -50,10 +47,10 @@ pub async fn read_unsealed_entries(
 ///
 /// Returns whether none was left. Otherwise their deletion is only queued.
 pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) -> bool {
-    let slots = list_slots(store, incarnation).await.into_iter();
+    let slots = list_slots(store, incarnation, 0).await.into_values();
     let mut keys: Vec<_> = slots
-        .filter(|(_, size)| is_batch_size(*size) || is_mutated(Mutation::DeleteSeals))
-        .map(|(slot, _)| format_slot_key(incarnation, slot))
+        .filter(|entry| is_batch_size(entry.size) || is_mutated(Mutation::DeleteSeals))
+        .map(|entry| entry.key)
         .collect();
     for prefix in [format_segment_prefix(incarnation), format_blob_prefix(incarnation)] {
         keys.extend(store.list(&prefix).await.into_iter().map(|entry| entry.key));
@@ -63,10 +60,18 @@ pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) -> bo
     is_deleted
 }
 
-/// Returns the listed slots, each with its size.
-pub(crate) async fn list_slots(store: &Store, incarnation: IncarnationId) -> BTreeMap<Slot, u64> {
-    let entries = store.list(&format_log_prefix(incarnation)).await.into_iter();
-    entries.filter_map(|entry| Some((parse_key_id(&entry.key)?, entry.size))).collect()
+/// Returns the listed slots from `first_slot` on.
+pub(crate) async fn list_slots(
+    store: &Store,
+    incarnation: IncarnationId,
+    first_slot: Slot,
+) -> BTreeMap<Slot, ObjectEntry> {
+    let prefix = format_log_prefix(incarnation);
+    let entries = match first_slot.checked_sub(1) {
+        Some(slot) => store.list_after(&prefix, &format_slot_key(incarnation, slot)).await,
+        None => store.list(&prefix).await,
+    };
+    entries.into_iter().filter_map(|entry| Some((parse_key_id(&entry.key)?, entry))).collect()
 }
 
 pub(crate) fn is_batch_size(slot_size: u64) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_format::keys::{format_node_key, format_slot_key};
-use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat};
+use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, SlotContent, StoredFormat};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{
@@ -20,6 +20,8 @@ use crate::segments::write_segments;
 const LAST_SEGMENT_BYTES: usize = 1 << 20;
 /// More would open connections and queue up until the requests are hedged.
 const MAX_CONCURRENT_SLOTS: usize = 96;
+/// Without the listing, a second of log takes about as many further round trips.
+const LISTING_TIMEOUT_ROUND_TRIPS: u32 = 10;
 
 pub enum FreezeOutcome {
     /// This call changed the record from live to sealing.
@@ -68,7 +70,7 @@ pub async fn seal_log(
     let entries = take_gap_free_entries(slots, record.segmented_lsn);
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments =
-        [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES).await]
+        [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]
             .concat();
     if record.read_lease_ms > 0 && !is_mutated(Mutation::SkipLeaseWait) {
         lease_timer.await;
@@ -91,9 +93,12 @@ async fn resolve_slots(
     record: &NodeRecord,
 ) -> Result<Vec<SlotContent>, ObjectError> {
     // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
-    let listed_slots: BTreeMap<Slot, u64> = list_slots(store, target).await;
+    let timeout = store.get_typical_latency() * LISTING_TIMEOUT_ROUND_TRIPS;
+    let listing = list_slots(store, target, record.first_slot);
+    let listed_slots = store.get_runtime().run_with_timeout(timeout, listing).await;
+    let listed_slots = listed_slots.unwrap_or_default();
     let mut last_batch_slot =
-        listed_slots.iter().rfind(|(_, size)| is_batch_size(**size)).map(|s| *s.0);
+        listed_slots.iter().rfind(|(_, entry)| is_batch_size(entry.size)).map(|s| *s.0);
     let mut contents = Vec::new();
     loop {
         let next_slot = record.first_slot + contents.len() as u64;
@@ -105,7 +110,7 @@ async fn resolve_slots(
         }
         // The seals come first, so that an owner that still writes is stopped.
         let resolutions = stream::iter(slots.rev()).map(|slot| {
-            let listed_size = listed_slots.get(&slot).copied();
+            let listed_size = listed_slots.get(&slot).map(|entry| entry.size);
             let resolution =
                 resolve_slot(store.clone(), format_slot_key(target, slot), listed_size);
             let is_skipped = is_mutated(Mutation::SkipUnresolvedSlots)

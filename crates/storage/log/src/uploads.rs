@@ -92,6 +92,7 @@ impl Log {
     fn record_upload(&self, upload: &Upload) {
         let mut state = self.state.lock();
         let was_window_closed = state.batcher.is_window_closed();
+        state.locations.record_upload(upload.slot, &upload.lsns);
         let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
         if !durable_entries.is_empty() {
             state.progress_time = self.runtime.get_monotonic_time();

@@ -5,20 +5,13 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseMetadata, DatabaseName, FormatError, LogEntry, Manifest, Payload, Record,
-    Sequence,
+    Change, DatabaseMetadata, DatabaseName, FormatError, Manifest, Record, Sequence,
 };
-use flotilla_log::read_record_bytes;
-use flotilla_pages::{PackSet, PageError, Version};
-use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::Store;
-use futures::{StreamExt, stream};
+use flotilla_pages::{PackSet, Version};
 
 use crate::backlog::Backlog;
 use crate::database::Database;
 use crate::receipts::Receipts;
-
-const MAX_CONCURRENT_BLOB_READS: usize = 32;
 
 pub(crate) struct ShardContents {
     /// The last record applied.
@@ -32,42 +25,7 @@ pub(crate) struct ShardContents {
 }
 
 impl ShardContents {
-    /// Loads the snapshot in `manifest` and replays `entries`, which may come in any order and may
-    /// start before the checkpoint. It fetches no page. Call it on `Pool::Background`.
-    pub async fn load(
-        store: &Store,
-        packs: &PackSet,
-        budget: &Arc<WriteBudget>,
-        manifest: &Manifest,
-        mut entries: Vec<LogEntry>,
-    ) -> Result<Self, PageError> {
-        let mut contents = Self::load_snapshot(packs, budget, manifest);
-        let keeps_all = is_mutated(Mutation::ReplayBeforeCheckpoint);
-        entries.retain(|entry| entry.sequence > manifest.checkpoint || keeps_all);
-        entries.sort_by_key(|entry| entry.sequence);
-        let blobs: Vec<_> = (entries.iter().map(|entry| entry.payload.clone()))
-            .filter(|payload| matches!(payload, Payload::Blob(_)))
-            .collect();
-        let mut blobs = stream::iter(blobs)
-            .map(|payload| async move { read_record_bytes(store, &payload).await })
-            .buffered(MAX_CONCURRENT_BLOB_READS);
-        for entry in entries {
-            let expected = contents.sequence + 1;
-            if entry.sequence != expected {
-                let cause = format!("the log has record {}, expected {expected}", entry.sequence);
-                return Err(FormatError::Corrupt(cause).into());
-            }
-            let bytes = match entry.payload {
-                Payload::Inline(bytes) => bytes,
-                Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
-            };
-            store.get_runtime().yield_blocking();
-            contents.apply_record(packs, Record::decode(&bytes)?, bytes.len(), Kind::Inherited)?;
-        }
-        Ok(contents)
-    }
-
-    fn load_snapshot(packs: &PackSet, budget: &Arc<WriteBudget>, manifest: &Manifest) -> Self {
+    pub fn load_snapshot(packs: &PackSet, budget: &Arc<WriteBudget>, manifest: &Manifest) -> Self {
         for &(id, size) in &manifest.pack_sizes {
             packs.register_pack(id, size);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_budget::{Admission, Demand, WriteBudget};
 use flotilla_format::IncarnationId;
-use flotilla_log::Log;
+use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
@@ -28,6 +28,7 @@ pub struct ShardContext {
     pub store: Store,
     /// Of `TrafficClass::Checkpoint`.
     pub checkpoint_store: Store,
+    pub(crate) log_readers: LogReaders,
     pub senders: SenderProgress,
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) config: ShardConfig,
@@ -52,6 +53,7 @@ impl ShardContext {
             log,
             page_store,
             checkpoint_store: store.with_class(TrafficClass::Checkpoint),
+            log_readers: LogReaders::new(store.clone()),
             store,
             senders: SenderProgress::default(),
             config,

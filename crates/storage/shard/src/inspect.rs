@@ -5,29 +5,26 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use flotilla_budget::WriteBudget;
-use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key, format_node_key};
+use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
 use flotilla_format::{
-    ClusterRecord, DatabaseName, IncarnationId, LogEntry, Manifest, NodeRecord, NodeStatus,
-    SectionRef, ShardId,
+    ClusterRecord, DatabaseName, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord,
+    ShardId,
 };
-use flotilla_log::{read_sections, read_unsealed_entries};
-use flotilla_pages::{CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version};
-use flotilla_store::{ObjectError, Store};
+use flotilla_log::{LogReader, LogReaders, read_log_tail};
+use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
+use flotilla_store::{ObjectError, Store, Versioned};
 use tokio::sync::Mutex;
 
-use crate::claim::inherit_sections;
-use crate::contents::ShardContents;
-use crate::sections::FetchedSections;
-
-/// How often a shard is read before an error counts: a running owner deletes objects meanwhile.
-const MAX_ATTEMPT_COUNT: u32 = 5;
+use crate::Replica;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
 /// The records of one incarnation that may not be in snapshots.
 struct OwnerLog {
-    sections: BTreeMap<ShardId, Vec<SectionRef>>,
-    unsealed_entries: Vec<LogEntry>,
+    reader: Arc<LogReader>,
+    record: Arc<NodeRecord>,
+    /// The entries after the segments of `record`.
+    tail: Vec<LogEntry>,
 }
 
 /// Use it on `Pool::Background`. A read shows every commit that was acknowledged before `open`.
@@ -35,7 +32,7 @@ pub struct BucketReader {
     pub shard_count: u32,
     store: Store,
     page_store: Arc<PageStore>,
-    /// An error is final, because nothing that an unchanged node record needs is deleted.
+    readers: LogReaders,
     logs: Mutex<BTreeMap<IncarnationId, Result<Arc<OwnerLog>, ObjectError>>>,
 }
 
@@ -44,7 +41,8 @@ impl BucketReader {
         let shard_count = store.read_value::<ClusterRecord>(CLUSTER_KEY).await?.value.shard_count;
         let cache_config = CacheConfig { memory_bytes: 256 << 20, disk_bytes: 0 };
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
-        Ok(Self { shard_count, store, page_store, logs: Mutex::default() })
+        let readers = LogReaders::new(store.clone());
+        Ok(Self { shard_count, store, page_store, readers, logs: Mutex::default() })
     }
 
     /// Returns the databases of `shard`. It checks the manifest and every record after the checkpoint.
@@ -52,14 +50,39 @@ impl BucketReader {
         &self,
         shard: ShardId,
     ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            if let Ok(Some(databases)) = self.try_read_shard(shard).await {
-                return Ok(databases);
+        let key = format_manifest_key(shard);
+        let mut manifest = self.store.read_value::<Manifest>(&key).await?;
+        // A manifest is read after its owner's log, whose segments a later snapshot may have replaced.
+        let mut owner_log = None;
+        loop {
+            let mut error = None;
+            if owner_log.as_ref().map(|(owner, _)| *owner) != manifest.value.owner {
+                owner_log = match manifest.value.owner {
+                    Some(owner) => Some((owner, self.locate_records(owner, shard).await?)),
+                    None => None,
+                };
+            } else {
+                match self
+                    .load_replica(shard, manifest.clone(), owner_log.as_ref().map(|log| &log.1))
+                    .await
+                {
+                    Ok(replica) => {
+                        let databases =
+                            replica.contents.databases.into_iter().map(|(name, database)| {
+                                let version = database.get_logged_version().clone();
+                                (name, DatabaseView { metadata: database.metadata, version })
+                            });
+                        return Ok(databases.collect());
+                    }
+                    Err(cause) => error = Some(cause),
+                }
+            }
+            let previous = std::mem::replace(&mut manifest, self.store.read_value(&key).await?);
+            if let Some(error) = error.filter(|_| previous.value.version == manifest.value.version)
+            {
+                return Err(error);
             }
         }
-        let key = format_manifest_key(shard);
-        let cause = flotilla_format::FormatError::Corrupt("it changes during every read".into());
-        self.try_read_shard(shard).await?.ok_or(ObjectError::Unreadable(key, cause).into())
     }
 
     /// Returns one region of the database file, and checks every page of its layers.
@@ -67,78 +90,46 @@ impl BucketReader {
         self.page_store.read_region(version, region).await
     }
 
-    /// Returns `None` if the manifest changed during the read.
-    async fn try_read_shard(
+    async fn load_replica(
         &self,
         shard: ShardId,
-    ) -> Result<Option<BTreeMap<DatabaseName, DatabaseView>>, PageError> {
-        let key = format_manifest_key(shard);
-        let mut manifest = self.store.read_value::<Manifest>(&key).await?.value;
-        let (mut entries, mut used_log) = (Vec::new(), None);
-        if let Some(owner) = manifest.owner {
-            let log = used_log.insert(self.get_log(owner).await?);
-            inherit_sections(&mut manifest, log.sections.get(&shard));
-            entries.extend(log.unsealed_entries.iter().filter(|e| e.shard == shard).cloned());
-            if self.store.read_value::<Manifest>(&key).await?.value.version != manifest.version {
-                return Ok(None);
-            }
-        }
-        let result = self.load_databases(shard, &manifest, entries).await;
-        if let (Err(_), Some(used_log)) = (&result, used_log) {
-            // The log may be stale. The read of another shard may have replaced it already.
-            let mut logs = self.logs.lock().await;
-            logs.retain(|_, log| !log.as_ref().is_ok_and(|log| Arc::ptr_eq(log, &used_log)));
-        }
-        result.map(Some)
-    }
-
-    async fn load_databases(
-        &self,
-        shard: ShardId,
-        manifest: &Manifest,
-        mut entries: Vec<LogEntry>,
-    ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
-        let sections = FetchedSections::fetch(&self.store, manifest.inherited.clone()).await;
-        entries.extend(sections.decode()?);
-        let packs = PackSet::new(shard, self.page_store.clone());
+        manifest: Versioned<Manifest>,
+        owner_records: Option<&(InheritedLog, Vec<LogEntry>)>,
+    ) -> Result<Replica, PageError> {
         let budget = WriteBudget::new(u64::MAX);
-        let contents = ShardContents::load(&self.store, &packs, &budget, manifest, entries).await?;
-        let databases = contents.databases.into_iter().map(|(name, database)| {
-            let version = database.get_logged_version().clone();
-            (name, DatabaseView { metadata: database.metadata, version })
-        });
-        Ok(databases.collect())
+        let mut replica =
+            Replica::new(shard, manifest, self.store.clone(), self.page_store.clone(), &budget);
+        let extent = owner_records.map(|(log, _)| (*log).into());
+        let (entries, result) = replica.read_entries(&self.readers, extent.as_ref()).await;
+        result?;
+        replica.replay_entries(entries).await?;
+        let tail = owner_records.iter().flat_map(|(_, tail)| tail);
+        let tail = tail.filter(|entry| entry.sequence > replica.get_sequence()).cloned().collect();
+        replica.replay_entries(tail).await?;
+        Ok(replica)
     }
 
-    async fn get_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
-        match self.logs.lock().await.entry(owner) {
-            Entry::Occupied(entry) => entry.get().clone(),
-            Entry::Vacant(entry) => entry.insert(self.read_log(owner).await.map(Arc::new)).clone(),
-        }
-    }
-
-    async fn read_log(&self, owner: IncarnationId) -> Result<OwnerLog, ObjectError> {
-        let key = format_node_key(owner);
-        loop {
-            let record = self.store.read_value::<NodeRecord>(&key).await?.value;
-            let log = self.try_read_log(owner, record.clone()).await;
-            // A change of the record lets its owner delete slots, which would look like the log's end.
-            if self.store.read_value::<NodeRecord>(&key).await?.value == record {
-                return log;
-            }
-        }
-    }
-
-    async fn try_read_log(
+    /// Returns the end of the shard's records in the segments of `owner`, and its records after them.
+    async fn locate_records(
         &self,
         owner: IncarnationId,
-        record: NodeRecord,
-    ) -> Result<OwnerLog, ObjectError> {
-        let sections = read_sections(&self.store, owner, &record).await?;
-        let unsealed_entries = match record.status {
-            NodeStatus::Sealed => Vec::new(),
-            _ => read_unsealed_entries(&self.store, owner, &record).await?,
-        };
-        Ok(OwnerLog { sections, unsealed_entries })
+        shard: ShardId,
+    ) -> Result<(InheritedLog, Vec<LogEntry>), ObjectError> {
+        let log = match self.logs.lock().await.entry(owner) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(self.read_log(owner).await).clone(),
+        }?;
+        let last_sequence = log.reader.find_last_sequence(log.record.clone(), shard).await?;
+        let tail = log.tail.iter().filter(|entry| entry.shard == shard).cloned().collect();
+        Ok((InheritedLog { incarnation: owner, last_sequence, end_slot: 0 }, tail))
+    }
+
+    async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {
+        let (record, tail) = read_log_tail(&self.store, owner).await?;
+        Ok(Arc::new(OwnerLog {
+            reader: self.readers.open_reader(owner),
+            record: record.into(),
+            tail,
+        }))
     }
 }

@@ -1,44 +1,119 @@
-//! Gives a shard up.
+//! Gives a shard up without a checkpoint. Its records stay in this incarnation's log, from where the next
+//! owners replay them. `journal/hand-over.md` has the reasons.
 
-use std::time::Duration;
-
+use flotilla_format::keys::format_manifest_key;
+use flotilla_format::{Epoch, IncarnationId, Manifest, Sequence};
+use flotilla_log::LogExtent;
 use flotilla_pages::PageError;
+use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::ObjectError;
+use serde::{Deserialize, Serialize};
 
 use crate::Shard;
-use crate::snapshot::Purpose;
 
-/// A release is abandoned if the snapshot before it, which is of similar size, takes longer.
-const MAX_RELEASE_PAUSE: Duration = Duration::from_millis(500);
+/// States that an owner has stopped a shard for good, and where its records end. It stays true, so any
+/// node may use it at any time to replace that owner's manifest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    epoch: Epoch,
+    pub(crate) extent: LogExtent,
+}
+
+impl Grant {
+    pub(crate) fn is_valid_for(&self, manifest: &Manifest) -> bool {
+        manifest.owner == Some(self.extent.log.incarnation)
+            && (manifest.epoch == self.epoch || is_mutated(Mutation::IgnoreGrantEpoch))
+    }
+}
 
 impl Shard {
-    /// Stops the shard once `warm_next_owner` and `wait_until_idle` have completed, and stores all of it
-    /// in a manifest without an owner. Returns false, and still serves, if uploads are too slow for that.
-    ///
-    /// After an error it still serves, unless `is_serving` says otherwise. Call it on
-    /// `Pool::Background`, and do not cancel it.
+    /// Waits for a running snapshot, and starts no other until the result is dropped. A snapshot would
+    /// make the next owner's replica obsolete.
+    pub async fn suspend_snapshots(&self) -> impl Send {
+        self.stored.lock().await
+    }
+
+    /// Call it on `Pool::Background`.
+    pub async fn write_last_snapshot(&self) -> Result<(), PageError> {
+        self.write_snapshot(&mut *self.stored.lock().await).await
+    }
+
+    /// Locates the records after `known_sequence` that are durable now.
+    pub fn locate_records(&self, known_sequence: Sequence) -> LogExtent {
+        let appended_sequence = self.state.lock().contents.sequence;
+        self.context.log.locate_records(self.id, known_sequence, appended_sequence)
+    }
+
+    /// Stops the shard for good in this epoch if `may_stop`, which gets whether a commit would be
+    /// withdrawn. No request passes the shard's lock between the two.
+    pub fn stop_if(&self, may_stop: impl FnOnce(bool) -> bool) -> bool {
+        let mut state = self.state.lock();
+        if !may_stop(
+            state.contents.databases.values().any(|database| !database.unlogged.is_empty()),
+        ) {
+            return false;
+        }
+        state.is_serving = is_mutated(Mutation::ServeDuringRelease);
+        state
+            .contents
+            .databases
+            .values_mut()
+            .for_each(|database| self.drop_unlogged_commits(database));
+        drop(state);
+        self.stopped.cancel();
+        true
+    }
+
+    /// Waits until the last record of the stopped shard is durable. `known_sequence` is the last record
+    /// that the next owner has.
+    pub async fn create_grant(&self, known_sequence: Sequence) -> Grant {
+        if !is_mutated(Mutation::GrantBeforeDurable) {
+            self.wait_until_durable().await;
+        }
+        Grant { epoch: self.epoch, extent: self.locate_records(known_sequence) }
+    }
+
+    /// Stores the manifest without an owner, unless a node has used `grant` to claim the shard. Returns
+    /// the stored epoch and owner.
     pub async fn release(
         &self,
-        warm_next_owner: impl Future<Output = ()>,
-        wait_until_idle: impl Future<Output = ()>,
-    ) -> Result<bool, PageError> {
-        let mut stored = self.stored.lock().await;
-        self.write_snapshot(&mut stored, Purpose::BeginRelease).await?;
-        warm_next_owner.await;
-        let start_time = self.context.runtime.get_monotonic_time();
-        self.write_snapshot(&mut stored, Purpose::PrepareRelease).await?;
-        // On a saturated link, commits wait as long as the pause would last, and only a move helps.
-        let max_time = MAX_RELEASE_PAUSE + 4 * self.context.log.get_overdue_delay();
-        if self.context.runtime.get_elapsed_time(start_time) > max_time {
-            return Ok(false);
+        grant: &Grant,
+    ) -> Result<(Epoch, Option<IncarnationId>), ObjectError> {
+        let (store, key) = (&self.context.store, format_manifest_key(self.id));
+        let mut current = store.read_value::<Manifest>(&key).await?;
+        while grant.is_valid_for(&current.value) {
+            let (version, writer) = (current.value.version + 1, Some(self.context.incarnation));
+            let mut manifest = Manifest { version, writer, owner: None, ..current.value };
+            manifest.inherit_log(grant.extent.log);
+            current =
+                store.swap_value(&key, Some(&current.version), manifest).await?.into_current();
         }
-        wait_until_idle.await;
-        {
-            let mut state = self.state.lock();
-            state.is_serving = is_mutated(Mutation::ServeDuringRelease);
-            state.contents.databases.values_mut().for_each(|d| self.drop_unlogged_commits(d));
-        }
-        // The shard never resumes in this epoch, so a write with an unknown outcome is harmless.
-        self.write_snapshot(&mut stored, Purpose::Release).await.map(|()| true)
+        Ok((current.value.epoch, current.value.owner))
+    }
+
+    /// Keeps the segments and blobs with the stopped shard's records until the checkpoint of a later owner
+    /// has passed them. Call it before `OwnedShards::remove`. After a seal, `collect_sealed_log` applies
+    /// the same rule.
+    pub fn retain_records(&self) {
+        let state = self.state.lock();
+        let (last_lsn, last_sequence) = (state.positions.last_lsn, state.contents.sequence);
+        let Some(first_lsn) = state.positions.first_unsnapshotted_lsn else { return };
+        drop(state);
+        let (context, key) = (self.context.clone(), format_manifest_key(self.id));
+        let guard = context.log.retain_entries(first_lsn, last_lsn);
+        self.context.runtime.spawn(Pool::Background, async move {
+            let is_checkpointed = async || {
+                let manifest = context.checkpoint_store.read_value::<Manifest>(&key).await;
+                manifest.is_ok_and(|manifest| manifest.value.checkpoint >= last_sequence)
+            };
+            while !is_mutated(Mutation::DeleteGrantedRecords) {
+                context.runtime.sleep_with_jitter(context.config.snapshot_period / 4).await;
+                if is_checkpointed().await {
+                    break;
+                }
+            }
+            drop(guard);
+        });
     }
 }

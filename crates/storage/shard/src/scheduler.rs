@@ -70,7 +70,7 @@ impl OwnedShards {
         self.shards.write().insert(shard.id, shard);
     }
 
-    /// Call it only once the shard is released.
+    /// Call it only after `Shard::retain_records`.
     pub fn remove(&self, id: ShardId) {
         let shard = self.shards.write().remove(&id);
         shard.inspect(|shard| shard.revoke_all_pins());
@@ -152,7 +152,9 @@ impl OwnedShards {
 
     async fn maintain_shard(self: Arc<Self>, shard: Arc<Shard>) {
         let (runtime, id) = (&self.context.runtime, shard.id);
-        let maintenance = async move { shard.run_maintenance().await };
+        let maintenance = async move {
+            shard.stopped.run_until_cancelled(shard.run_maintenance()).await.unwrap_or(Ok(()))
+        };
         if let Err(error) = runtime.run_on(Pool::Background, maintenance).await {
             tracing::error!(shard = %id, %error, "cannot write a snapshot");
             metrics::counter!("flotilla_snapshot_errors_total").increment(1);

@@ -12,6 +12,7 @@ use flotilla_format::{
 use flotilla_pages::{PackSet, PackWriter, Version};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::contents::ShardContents;
 use crate::database::Database;
@@ -72,10 +73,12 @@ pub struct Shard {
     pub(crate) packs: PackSet,
     /// Records enter the log under this lock, so their sequence numbers and LSNs have one order.
     pub(crate) state: Mutex<ShardState>,
-    /// Held for the whole of a snapshot or a release.
+    /// Held for the whole of a snapshot or a move.
     pub(crate) stored: tokio::sync::Mutex<StoredSnapshot>,
     /// Signalled when unlogged commits have entered the log or have been dropped.
     pub(crate) unlogged_signal: Notify,
+    /// Cancelled when the shard stops serving.
+    pub(crate) stopped: CancellationToken,
     request_count: AtomicU64,
 }
 
@@ -114,6 +117,7 @@ impl Shard {
             state: Mutex::new(state),
             stored: stored.into(),
             unlogged_signal: Notify::new(),
+            stopped: CancellationToken::new(),
             request_count: AtomicU64::new(0),
         })
     }

@@ -41,16 +41,6 @@ impl StoredSnapshot {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Purpose {
-    Periodic,
-    /// Has the whole backlog, and so is the only large snapshot of a release.
-    BeginRelease,
-    /// Leaves little for `Release`, during which the shard does not serve.
-    PrepareRelease,
-    Release,
-}
-
 /// The state of the shard after one record.
 struct Cut {
     sequence: Sequence,
@@ -69,14 +59,14 @@ struct DatabaseCut {
 
 impl Shard {
     /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
-    /// shard is being released. Call it on `Pool::Background`.
+    /// shard is being moved. Call it on `Pool::Background`.
     pub(crate) async fn run_maintenance(&self) -> Result<(), PageError> {
         let Ok(mut stored) = self.stored.try_lock() else { return Ok(()) };
         if !self.is_serving() {
             return Ok(());
         }
         self.remove_expired_receipts().await;
-        self.write_snapshot(&mut stored, Purpose::Periodic).await?;
+        self.write_snapshot(&mut stored).await?;
         let mut keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
         let is_sweep_due = stored.snapshots_until_sweep == 0;
@@ -100,26 +90,21 @@ impl Shard {
     pub(crate) async fn write_snapshot(
         &self,
         stored: &mut StoredSnapshot,
-        purpose: Purpose,
     ) -> Result<(), PageError> {
-        if purpose != Purpose::Release && self.state.lock().contents.sequence == stored.checkpoint {
+        if self.state.lock().contents.sequence == stored.checkpoint {
             return Ok(());
         }
         let context = &self.context;
-        let store = match purpose {
-            Purpose::Periodic | Purpose::BeginRelease => &context.checkpoint_store,
-            Purpose::PrepareRelease | Purpose::Release => &context.store,
-        };
         let cut = self.take_cut();
-        let mut writer = PackWriter::new(&self.packs, self.epoch, store);
-        let layers = write_layers(&cut, &mut writer, purpose == Purpose::Periodic).await?;
+        let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
+        let layers = write_layers(&cut, &mut writer).await?;
         writer.finish().await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
         let manifest = Manifest {
             version: stored.version + 1,
             writer: Some(context.incarnation),
-            owner: (purpose != Purpose::Release).then_some(context.incarnation),
+            owner: Some(context.incarnation),
             epoch: self.epoch,
             ..describe_cut(&cut, &layers)
         };
@@ -131,9 +116,10 @@ impl Shard {
             SwapOutcome::Stored(manifest) => {
                 *stored = StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1);
             }
-            // Another node has claimed the released shard, or else this incarnation is sealed. In
-            // both cases the new owner has all records.
-            SwapOutcome::Superseded(_) if purpose == Purpose::Release => {}
+            // The next owner has used the grant.
+            SwapOutcome::Superseded(_) if !self.is_serving() => {
+                return std::future::pending().await;
+            }
             SwapOutcome::Superseded(_) => {
                 context.log.stop_as_fenced("another node has claimed a shard");
                 return std::future::pending().await;
@@ -196,12 +182,8 @@ impl Shard {
 }
 
 /// Returns the layers of each database of `cut`. Those of an unchanged one are the same allocation.
-async fn write_layers(
-    cut: &Cut,
-    writer: &mut PackWriter<'_>,
-    allows_merging: bool,
-) -> Result<Vec<Layers>, PageError> {
-    let sparse_packs = if allows_merging { find_sparse_packs(cut) } else { BTreeSet::new() };
+async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Result<Vec<Layers>, PageError> {
+    let sparse_packs = find_sparse_packs(cut);
     let mut all_layers = Vec::with_capacity(cut.databases.len());
     for database in &cut.databases {
         let DatabaseCut { version, layers, layers_transaction_id, .. } = database;
@@ -215,16 +197,16 @@ async fn write_layers(
             version,
             layers,
             layers_transaction_id: *layers_transaction_id,
-            allows_merging,
+            allows_merging: true,
             sparse_packs: &sparse_packs,
         };
         all_layers.push(match update.write(writer).await {
             // One unreadable layer must not keep the shard's other databases out of snapshots.
-            Err(error) if allows_merging => {
+            Err(error) => {
                 tracing::error!(database = %database.name, %error, "cannot merge layers");
                 LayerUpdate { allows_merging: false, ..update }.write(writer).await?
             }
-            result => result?,
+            Ok(layers) => layers,
         });
     }
     Ok(all_layers)

@@ -133,9 +133,9 @@ pub async fn run_lost_drain_replies() -> Result<(), Failure> {
 /// A node fails while one of its two watchers seals another log. The other watcher must seal its log.
 pub async fn run_busy_sealer() -> Result<(), Failure> {
     run_script(ClusterConfig::new(4, 8, 6), async |cluster| {
-        // A seal starts with a listing of the log.
-        let _held_listings = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
-            request.is_request_for(Method::List, "log/")
+        // No seal completes. The nodes' own logs are idle.
+        let _held_seals = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.key.starts_with("log/")
         });
         let first_target = get_incarnation(cluster, 0)?;
         cluster.machines[0].kill();

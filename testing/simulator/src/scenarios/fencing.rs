@@ -72,9 +72,11 @@ pub async fn run_slow_sealer() -> Result<(), Failure> {
     config.node.snapshot_period = Duration::from_secs(5);
     run_script(config, async |cluster| {
         let owner = cluster.find_owner(0)?;
-        let listing = cluster.hold_requests(TOOL_MACHINE, Method::List, "log/");
+        let held_requests = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.machine == TOOL_MACHINE && request.key.starts_with("log/")
+        });
         let write_meanwhile = async move {
-            wait_for_match(&listing).await?;
+            wait_for_match(&held_requests).await?;
             cluster.run_burst(Target::Any, 40, Duration::from_secs(2)).await;
             Ok(())
         };

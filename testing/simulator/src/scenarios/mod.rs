@@ -5,6 +5,7 @@ mod congestion;
 mod degradation;
 mod fencing;
 mod forwarding;
+mod hand_over;
 mod hazards;
 mod idempotency;
 mod impairments;
@@ -68,6 +69,14 @@ pub enum Scenario {
     FrozenSender,
     /// Each node drains and restarts under load.
     RollingRestart,
+    /// A node whose checkpoints have stalled gives away its shards.
+    GiverWithoutCheckpoints,
+    /// Shards pass through several owners without a snapshot.
+    ChainedMoves,
+    /// A claim arrives after its giver has the shard again.
+    DelayedClaim,
+    /// Listings and deletions never complete.
+    StalledListings,
     /// The store is unreachable for 30 s.
     StoreOutage,
     /// One node owns all of a few busy databases.
@@ -150,6 +159,10 @@ impl Scenario {
             Self::RevocationAfterTakeover => revocation::run_revocation_after_takeover().await,
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
+            Self::GiverWithoutCheckpoints => hand_over::run_giver_without_checkpoints().await,
+            Self::ChainedMoves => hand_over::run_chained_moves().await,
+            Self::DelayedClaim => hand_over::run_delayed_claim().await,
+            Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,

@@ -1,0 +1,311 @@
+//! Reads the records of single shards from the log of any incarnation, live or sealed.
+//!
+//! The shards of a takeover or a move are loaded by independent tasks. They share one `LogReader`, which
+//! reads the node record, each segment index and each slot once for all of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
+use flotilla_format::{
+    FormatError, IncarnationId, LogEntry, NodeRecord, NodeStatus, SectionRef, SegmentIndex,
+    SegmentRef, Sequence, ShardId, Slot, SlotContent,
+};
+use flotilla_store::{ObjectError, Store, decode_object};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+
+use crate::LogExtent;
+use crate::sections::SectionReader;
+
+/// Later loads get a new reader, which bounds the slots and the errors that one keeps.
+const MAX_READER_AGE: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_SLOT_READS: usize = 96;
+
+type SharedRead<T> = Result<Arc<T>, ObjectError>;
+type SharedReads<T> = Mutex<BTreeMap<u64, Arc<OnceCell<SharedRead<T>>>>>;
+
+/// The readers that are in use.
+pub struct LogReaders {
+    store: Store,
+    sections: Arc<SectionReader>,
+    readers: Mutex<BTreeMap<IncarnationId, (Duration, Weak<LogReader>)>>,
+}
+
+pub struct LogReader {
+    store: Store,
+    incarnation: IncarnationId,
+    sections: Arc<SectionReader>,
+    started_read_count: AtomicU64,
+    /// The latest read of the node record, and its number.
+    record: tokio::sync::Mutex<Option<(u64, SharedRead<NodeRecord>)>>,
+    indexes: SharedReads<BTreeMap<ShardId, SectionRef>>,
+    slots: SharedReads<SlotContent>,
+    slot_permits: Semaphore,
+}
+
+impl LogReaders {
+    pub fn new(store: Store) -> Self {
+        let sections = Arc::new(SectionReader::new(store.clone()));
+        Self { store, sections, readers: Mutex::default() }
+    }
+
+    pub fn open_reader(&self, incarnation: IncarnationId) -> Arc<LogReader> {
+        let now = self.store.get_runtime().get_monotonic_time();
+        let mut readers = self.readers.lock();
+        readers.retain(|_, (creation_time, _)| now < *creation_time + MAX_READER_AGE);
+        readers.get(&incarnation).and_then(|(_, reader)| reader.upgrade()).unwrap_or_else(|| {
+            let reader = Arc::new(LogReader {
+                store: self.store.clone(),
+                incarnation,
+                sections: self.sections.clone(),
+                started_read_count: AtomicU64::new(0),
+                record: None.into(),
+                indexes: Mutex::default(),
+                slots: Mutex::default(),
+                slot_permits: Semaphore::new(MAX_CONCURRENT_SLOT_READS),
+            });
+            readers.insert(incarnation, (now, Arc::downgrade(&reader)));
+            reader
+        })
+    }
+}
+
+/// The records of one shard from `first_sequence` to `last_sequence`, as they arrive.
+struct Collector {
+    shard: ShardId,
+    /// The first record that is missing.
+    next_sequence: Sequence,
+    last_sequence: Sequence,
+    entries: BTreeMap<Sequence, LogEntry>,
+    error: Option<ObjectError>,
+}
+
+impl Collector {
+    fn is_complete(&self) -> bool {
+        self.next_sequence > self.last_sequence
+    }
+
+    fn add_entries(&mut self, entries: Result<Vec<LogEntry>, ObjectError>) {
+        let entries = entries.map_err(|error| self.error.get_or_insert(error)).unwrap_or_default();
+        // A slot may also hold later records, which are not durable.
+        let sequences = self.next_sequence..=self.last_sequence;
+        for entry in entries.into_iter().filter(|entry| sequences.contains(&entry.sequence)) {
+            self.entries.insert(entry.sequence, entry);
+        }
+        while self.entries.contains_key(&self.next_sequence) {
+            self.next_sequence += 1;
+        }
+    }
+
+    /// Returns the slots of `extent` with the missing records, or `None` if it does not list them all.
+    fn find_slots(&self, extent: &LogExtent) -> Option<BTreeSet<Slot>> {
+        let index =
+            extent.slots.iter().rposition(|(sequence, _)| *sequence <= self.next_sequence)?;
+        Some(extent.slots[index..].iter().map(|(_, slot)| *slot).collect())
+    }
+}
+
+impl LogReader {
+    pub fn get_incarnation(&self) -> IncarnationId {
+        self.incarnation
+    }
+
+    /// Returns the node record as of a time after the call, or any sealed one.
+    pub async fn read_record(&self) -> Result<Arc<NodeRecord>, ObjectError> {
+        let number = self.started_read_count.load(Ordering::SeqCst);
+        let is_sealed = |record: &NodeRecord| record.status == NodeStatus::Sealed;
+        self.read_record_unless(|read_number, record| {
+            read_number > number || record.is_some_and(is_sealed)
+        })
+        .await
+    }
+
+    /// Returns the latest record that this reader has read if it `is_usable`, or else reads it again.
+    async fn read_record_unless(
+        &self,
+        is_usable: impl Fn(u64, Option<&NodeRecord>) -> bool,
+    ) -> Result<Arc<NodeRecord>, ObjectError> {
+        let mut latest = self.record.lock().await;
+        if let Some((number, record)) = &*latest
+            && is_usable(*number, record.as_deref().ok())
+        {
+            return record.clone();
+        }
+        let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
+        let record = self.store.read_value(&format_node_key(self.incarnation)).await;
+        latest.insert((number, record.map(|record| Arc::new(record.value)))).1.clone()
+    }
+
+    /// Returns a record that differs from `record`, or `None` if that is still the current one.
+    async fn read_changed_record(
+        &self,
+        record: &NodeRecord,
+    ) -> Result<Option<Arc<NodeRecord>>, ObjectError> {
+        let number = self.started_read_count.load(Ordering::SeqCst);
+        let is_newer = |latest: &NodeRecord| latest.version > record.version;
+        let read = self.read_record_unless(|read_number, latest| {
+            read_number > number || latest.is_some_and(is_newer)
+        });
+        Ok(Some(read.await?).filter(|latest| is_newer(latest)))
+    }
+
+    /// Returns the sections of one segment, by shard.
+    pub async fn read_index(
+        &self,
+        segment: SegmentRef,
+    ) -> Result<Arc<BTreeMap<ShardId, SectionRef>>, ObjectError> {
+        let read_index = async || {
+            let key = format_segment_key(self.incarnation, segment.id);
+            let bytes = self.store.read_range(&key, 0..segment.index_length.into()).await?;
+            let index = decode_object::<SegmentIndex>(&key, &bytes)?;
+            Ok(Arc::new(index.locate_sections(self.incarnation, segment).collect()))
+        };
+        let read = self.indexes.lock().entry(segment.id).or_default().clone();
+        read.get_or_init(read_index).await.clone()
+    }
+
+    /// Returns, from oldest to newest, the sections of `shard` and the errors of unreadable indexes.
+    async fn list_sections(
+        &self,
+        record: &NodeRecord,
+        shard: ShardId,
+    ) -> Vec<Result<SectionRef, ObjectError>> {
+        let indexes =
+            join_all(record.segments.iter().map(|segment| self.read_index(*segment))).await;
+        let find_section = |index: Arc<BTreeMap<_, _>>| index.get(&shard).copied();
+        indexes.into_iter().filter_map(|index| index.map(find_section).transpose()).collect()
+    }
+
+    /// Returns the last record of `shard` in the segments of `record` or of a later record, or 0.
+    pub async fn find_last_sequence(
+        &self,
+        mut record: Arc<NodeRecord>,
+        shard: ShardId,
+    ) -> Result<Sequence, ObjectError> {
+        loop {
+            match self.list_sections(&record, shard).await.pop().transpose() {
+                Ok(section) => return Ok(section.map_or(0, |section| section.last_sequence)),
+                // The segment may have been deleted since the record was read.
+                Err(error) => record = self.read_changed_record(&record).await?.ok_or(error)?,
+            }
+        }
+    }
+
+    /// Returns the records of `shard` after `known_sequence` up to the end of `extent`, in order. If one
+    /// cannot be read, it returns those before it, and the error.
+    pub async fn read_entries(
+        &self,
+        shard: ShardId,
+        known_sequence: Sequence,
+        extent: &LogExtent,
+    ) -> (Vec<LogEntry>, Result<(), ObjectError>) {
+        let mut collector = Collector {
+            shard,
+            next_sequence: known_sequence.saturating_add(1),
+            last_sequence: extent.log.last_sequence,
+            entries: BTreeMap::new(),
+            error: None,
+        };
+        let result = self.collect_entries(&mut collector, extent).await;
+        collector.entries.split_off(&collector.next_sequence);
+        (collector.entries.into_values().collect(), result)
+    }
+
+    async fn collect_entries(
+        &self,
+        collector: &mut Collector,
+        extent: &LogExtent,
+    ) -> Result<(), ObjectError> {
+        if let Some(slots) = collector.find_slots(extent) {
+            self.collect_slots(collector, slots).await;
+        }
+        if collector.is_complete() {
+            return Ok(());
+        }
+        let mut record = self.read_record_unless(|_, _| true).await?;
+        let mut is_current = false;
+        loop {
+            collector.error = None;
+            self.collect_sections(collector, &record).await;
+            if let Some(slots) = collector.find_slots(extent).filter(|_| !collector.is_complete()) {
+                self.collect_slots(collector, slots).await;
+            }
+            // The scan reads every unsegmented slot of the log, so a newer record is tried first.
+            if is_current && !collector.is_complete() && record.status != NodeStatus::Sealed {
+                self.collect_slots(collector, record.first_slot..extent.log.end_slot).await;
+            }
+            if collector.is_complete() {
+                return Ok(());
+            }
+            // A live incarnation moves records from slots to segments, and deletes the slots.
+            match self.read_changed_record(&record).await? {
+                Some(changed_record) => record = changed_record,
+                None if is_current => break,
+                None => {}
+            }
+            is_current = true;
+        }
+        let (shard, sequence) = (collector.shard, collector.next_sequence);
+        let cause =
+            FormatError::Corrupt(format!("its log lacks record {sequence} of shard {shard}"));
+        Err((collector.error.take())
+            .unwrap_or_else(|| ObjectError::Unreadable(format_node_key(self.incarnation), cause)))
+    }
+
+    async fn collect_sections(&self, collector: &mut Collector, record: &NodeRecord) {
+        let (mut reads, mut previous_sequence) = (Vec::new(), 0);
+        for section in self.list_sections(record, collector.shard).await {
+            if previous_sequence >= collector.last_sequence {
+                break;
+            }
+            previous_sequence = section.as_ref().map_or(previous_sequence, |s| s.last_sequence);
+            if previous_sequence >= collector.next_sequence || section.is_err() {
+                reads.push(async { self.sections.read_entries(section?).await });
+            } else {
+                // An unreadable index before this section has none of the missing records.
+                reads.clear();
+            }
+        }
+        join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
+    }
+
+    async fn collect_slots(
+        &self,
+        collector: &mut Collector,
+        slots: impl IntoIterator<Item = Slot, IntoIter: Send>,
+    ) {
+        let shard = collector.shard;
+        let reads = stream::iter(slots).map(|slot| self.read_slot(slot));
+        let mut reads = reads.buffer_unordered(MAX_CONCURRENT_SLOT_READS);
+        while let Some(content) = reads.next().await {
+            match content.as_deref() {
+                Ok(SlotContent::Batch(batch)) => {
+                    let entries = batch.iter().map(|(_, entry)| entry);
+                    let entries = entries.filter(|entry| entry.shard == shard).cloned();
+                    collector.add_entries(Ok(entries.collect()));
+                }
+                // An upload may have failed, in which case a later slot has its entries.
+                Ok(SlotContent::Seal) | Err(ObjectError::Missing(_)) => {}
+                Err(error) => collector.add_entries(Err(error.clone())),
+            }
+        }
+    }
+
+    async fn read_slot(&self, slot: Slot) -> Result<Arc<SlotContent>, ObjectError> {
+        let read_slot = async || {
+            let _permit = self.slot_permits.acquire().await;
+            let content = self.store.read_value(&format_slot_key(self.incarnation, slot)).await;
+            // The slot may still be stored.
+            content.map(|content| Arc::new(content.value)).inspect_err(|_| {
+                self.slots.lock().remove(&slot);
+            })
+        };
+        let read = self.slots.lock().entry(slot).or_default().clone();
+        read.get_or_init(read_slot).await.clone()
+    }
+}

@@ -1,0 +1,118 @@
+//! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_budget::{Kind, WriteBudget};
+use flotilla_format::{
+    FormatError, LayerRef, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
+};
+use flotilla_log::{LogExtent, LogReader, LogReaders, read_record_bytes};
+use flotilla_pages::{PackSet, PageError, PageStore};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::{Store, Versioned};
+use futures::{StreamExt, stream};
+
+use crate::contents::ShardContents;
+
+const MAX_CONCURRENT_BLOB_READS: usize = 32;
+
+/// It fetches no page. Use it on `Pool::Background`, and discard it after an error.
+pub struct Replica {
+    pub(crate) id: ShardId,
+    pub(crate) manifest: Versioned<Manifest>,
+    pub(crate) packs: PackSet,
+    pub(crate) contents: ShardContents,
+    /// The time spent in reading logs.
+    pub(crate) read_time: Duration,
+    store: Store,
+    /// Keeps what has been read for the next step, and for other shards.
+    reader: Option<Arc<LogReader>>,
+}
+
+impl Replica {
+    pub(crate) fn new(
+        id: ShardId,
+        manifest: Versioned<Manifest>,
+        store: Store,
+        page_store: Arc<PageStore>,
+        budget: &Arc<WriteBudget>,
+    ) -> Self {
+        let packs = PackSet::new(id, page_store);
+        let contents = ShardContents::load_snapshot(&packs, budget, &manifest.value);
+        Self { id, manifest, packs, contents, read_time: Duration::ZERO, store, reader: None }
+    }
+
+    /// Returns the last record that has been replayed.
+    pub fn get_sequence(&self) -> Sequence {
+        self.contents.sequence
+    }
+
+    pub fn list_layers(&self) -> impl Iterator<Item = LayerRef> {
+        let databases = self.contents.databases.values();
+        databases.flat_map(|database| database.layers.iter()).map(|layer| layer.reference)
+    }
+
+    /// Returns whether `manifest` has the snapshot and the history that this replica began with.
+    pub(crate) fn is_based_on(&self, manifest: &Manifest) -> bool {
+        let base = &self.manifest.value;
+        (base.epoch, base.checkpoint, &base.pack_sizes)
+            == (manifest.epoch, manifest.checkpoint, &manifest.pack_sizes)
+    }
+
+    /// Reads the records that the replica lacks: those of the inherited logs, and then those of `extent`.
+    /// If one cannot be read, it returns those before it, and the error.
+    pub(crate) async fn read_entries(
+        &mut self,
+        readers: &LogReaders,
+        extent: Option<&LogExtent>,
+    ) -> (Vec<LogEntry>, Result<(), PageError>) {
+        let runtime = self.store.get_runtime();
+        let start_time = runtime.get_monotonic_time();
+        let inherited = self.manifest.value.inherited.iter().map(|log| LogExtent::from(*log));
+        let mut entries: Vec<LogEntry> = Vec::new();
+        for extent in inherited.chain(extent.cloned()) {
+            let mut sequence =
+                entries.last().map_or(self.contents.sequence, |entry| entry.sequence);
+            if is_mutated(Mutation::ReplayBeforeCheckpoint) {
+                sequence = sequence.saturating_sub(1);
+            }
+            let reader = self.reader.insert(readers.open_reader(extent.log.incarnation));
+            let (log_entries, result) = reader.read_entries(self.id, sequence, &extent).await;
+            entries.extend(log_entries);
+            if let Err(error) = result {
+                return (entries, Err(error.into()));
+            }
+        }
+        self.read_time = runtime.get_elapsed_time(start_time);
+        (entries, Ok(()))
+    }
+
+    /// Applies `entries`, which must be the next records in order.
+    pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
+        let store = &self.store;
+        let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
+            .filter(|payload| matches!(payload, Payload::Blob(_)))
+            .cloned()
+            .collect();
+        let mut blobs = stream::iter(blobs)
+            .map(|payload| async move { read_record_bytes(store, &payload).await })
+            .buffered(MAX_CONCURRENT_BLOB_READS);
+        for entry in entries {
+            let expected = self.contents.sequence + 1;
+            if entry.sequence != expected {
+                let cause = format!("the log has record {}, expected {expected}", entry.sequence);
+                return Err(FormatError::Corrupt(cause).into());
+            }
+            let bytes = match entry.payload {
+                Payload::Inline(bytes) => bytes,
+                Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
+            };
+            let record = Record::decode(&bytes)?;
+            self.contents.apply_record(&self.packs, record, bytes.len(), Kind::Inherited)?;
+            // The last records of another shard, which is stopped, must not wait for a long replay.
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+}
