@@ -35,8 +35,10 @@ SUITES = {
     "kysely": ("javascript", [*NODE, "kysely.test.ts"]),
     "prisma": ("javascript", [*NODE, "prisma.test.ts"]),
     "python": ("python", [*PYTEST, "test_libsql.py", "test_sqlalchemy.py"]),
+    "python-version-1": ("python", [*PYTEST, "test_version_1.py"]),
     "rust": ("rust", [*CARGO_TEST, "--test", "libsql"]),
     "javascript-failover": ("javascript", [*NODE, "failover.test.ts"]),
+    "owner-routing": ("javascript", [*NODE, "owner-routing.test.ts"]),
     "python-failover": ("python", [*PYTEST, "test_failover.py"]),
     "rust-failover": ("rust", [*CARGO_TEST, "--test", "failover"]),
 }

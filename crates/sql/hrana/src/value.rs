@@ -122,6 +122,8 @@ struct ValueFields {
 enum ValueType {
     Null,
     Integer,
+    /// django-libsql-backend sends the other name.
+    #[serde(alias = "real")]
     Float,
     Text,
     Blob,

@@ -1,0 +1,127 @@
+// The files of deploy/routing, before and after the owner is killed.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { type Client, createClient } from "@libsql/client";
+
+import { createOwnerFetch } from "../../../deploy/routing/owner-fetch.mts";
+import { createDatabase, getConfig, queryColumn, runFixture } from "./fixture.ts";
+
+const database = await createDatabase();
+const origins = database.urls.map((url) => new URL(url).origin);
+let rowCount = 0;
+
+/** Returns the database's URL at HAProxy, whose configuration differs only in its addresses. */
+async function startHaproxy(): Promise<string> {
+  const listener = createServer().listen(0, "127.0.0.1");
+  await once(listener, "listening");
+  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
+  await once(listener.close(), "close");
+
+  const config = (await readFile("../../../deploy/routing/haproxy.cfg", "utf8"))
+    .replace("bind :8080", `bind ${address}`)
+    .replace(/10\.0\.0\.(\d):8080/g, (_, number) => new URL(origins[number - 1]).host);
+  const directory = await mkdtemp(`${tmpdir()}/flotilla-haproxy-`);
+  await writeFile(`${directory}/haproxy.cfg`, config);
+  const haproxy = spawn("haproxy", ["-db", "-n", "100", "-f", `${directory}/haproxy.cfg`], {
+    env: { PATH: `${process.env.PATH}:/usr/sbin` },
+    stdio: "inherit",
+  });
+  after(() => haproxy.kill() && rm(directory, { recursive: true }));
+  while (!(await fetch(`http://${address}/health`).catch(() => undefined))?.ok) {
+    assert.equal(haproxy.exitCode, null);
+    await setTimeout(20);
+  }
+  return `http://${address}/db/${database.name}/`;
+}
+
+async function countForwardedRequests(liveOrigins: string[]): Promise<number> {
+  let total = 0;
+  for (const origin of liveOrigins) {
+    const metrics = await (await fetch(`${origin}/metrics`)).text();
+    total += Number(/^flotilla_forwarded_requests_total (\d+)$/m.exec(metrics)?.[1] ?? 0);
+  }
+  return total;
+}
+
+async function insertRow(client: Pick<Client, "execute">): Promise<void> {
+  await client.execute({ sql: "INSERT INTO items VALUES (?)", args: [++rowCount] });
+}
+
+/** Returns how many of 13 requests, which include a transaction, were forwarded. */
+async function measureForwarding(client: Client, liveOrigins = origins): Promise<number> {
+  const initialCount = await countForwardedRequests(liveOrigins);
+  for (let index = 0; index < 10; index++) {
+    await insertRow(client);
+  }
+  const transaction = await client.transaction("write");
+  await insertRow(transaction);
+  await transaction.commit();
+  assert.deepEqual(await queryColumn(client, "SELECT count(*) FROM items"), [rowCount]);
+  return (await countForwardedRequests(liveOrigins)) - initialCount;
+}
+
+const plainClient = createClient(getConfig(database));
+await plainClient.execute("CREATE TABLE items (value)");
+const routingClients = {
+  wrapper: createClient({ ...getConfig(database), fetch: createOwnerFetch() }),
+  haproxy: createClient({ url: await startHaproxy(), authToken: database.token }),
+};
+
+test("without routing, every request is forwarded", async () => {
+  assert.equal(await measureForwarding(plainClient), 13);
+});
+
+for (const [name, client] of Object.entries(routingClients)) {
+  test(`${name}: no request after the first is forwarded`, async () => {
+    await insertRow(client);
+    assert.equal(await measureForwarding(client), 0);
+  });
+}
+
+test("wrapper: a stale route is forwarded once", async () => {
+  let isFirstResponse = true;
+  const fetchWithStaleOwner = async (request: Request) => {
+    const response = await fetch(request);
+    const headers = new Headers(response.headers);
+    if (isFirstResponse) {
+      headers.set("flotilla-owner", origins[1]);
+      isFirstResponse = false;
+    }
+    return new Response(response.body, { status: response.status, headers });
+  };
+  const ownerFetch = createOwnerFetch(fetchWithStaleOwner);
+  const client = createClient({ ...getConfig(database), fetch: ownerFetch });
+  await insertRow(client);
+  assert.equal(await measureForwarding(client), 1);
+});
+
+test("wrapper: a request whose response is lost is not repeated", async () => {
+  let losesResponse = false;
+  const fetchWithLoss = async (request: Request) => {
+    const response = await fetch(request);
+    assert(!losesResponse, "the response is lost");
+    return response;
+  };
+  const client = createClient({ ...getConfig(database), fetch: createOwnerFetch(fetchWithLoss) });
+  await insertRow(client);
+  losesResponse = true;
+  await assert.rejects(insertRow(client), /the response is lost/);
+  assert.deepEqual(await queryColumn(plainClient, "SELECT count(*) FROM items"), [rowCount]);
+});
+
+test("a dead route falls back, and the next owner is learned", async () => {
+  await runFixture("kill-owner", database.name);
+  await Promise.all(Object.values(routingClients).map(insertRow));
+  for (const [name, client] of Object.entries(routingClients)) {
+    // The survivors may move the shard once more while they balance.
+    const forwardedCount = await measureForwarding(client, origins.slice(0, -1));
+    assert(forwardedCount <= 3, `${name}: ${forwardedCount} requests were forwarded`);
+  }
+});

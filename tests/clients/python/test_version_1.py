@@ -1,0 +1,54 @@
+"""Clients of /v1/execute and /v1/batch, and of the protocols that are not served."""
+
+from pathlib import Path
+
+import django
+import libsql
+import libsql_client
+import pytest
+from django.conf import settings
+from django.core.management import call_command
+from django.db import IntegrityError, connection, transaction
+from fixture import Database
+
+
+def test_libsql_client_executes_statements_and_atomic_batches(database: Database) -> None:
+    with libsql_client.create_client_sync(database.urls[0], auth_token=database.token) as client:
+        client.execute("CREATE TABLE items (value UNIQUE)")
+        values: list[libsql_client.InValue] = [2**62, 1.5, "é", b"\x00\xff", bytes(16), None]
+        results = client.batch([("INSERT INTO items VALUES (?)", [value]) for value in values])
+        assert [result.last_insert_rowid for result in results] == [1, 2, 3, 4, 5, 6]
+        with pytest.raises(libsql_client.LibsqlError, match="UNIQUE"):
+            client.batch(["DELETE FROM items WHERE rowid = 1", "INSERT INTO items VALUES (1.5)"])
+        with pytest.raises(libsql_client.LibsqlError, match="no such table: missing"):
+            client.execute("SELECT * FROM missing")
+        assert [row[0] for row in client.execute("SELECT value FROM items ORDER BY rowid")] == values
+
+
+def test_django_migrates_and_stores_models(database: Database) -> None:
+    backend = {"ENGINE": "django_libsql", "NAME": database.urls[0], "AUTH_TOKEN": database.token}
+    applications = ["django.contrib.contenttypes", "django.contrib.auth"]
+    settings.configure(DATABASES={"default": backend}, INSTALLED_APPS=applications)
+    django.setup()
+    from django.contrib.auth.models import Group, User
+
+    call_command("migrate", verbosity=0)
+    user = User.objects.create(username="ada")
+    user.groups.add(Group.objects.create(name="editors"))
+    with pytest.raises(IntegrityError):
+        User.objects.create(username="ada")
+    with transaction.atomic():
+        User.objects.filter(groups__name="editors").update(first_name="Ada")
+    assert list(User.objects.values_list("username", "first_name")) == [("ada", "Ada")]
+    with connection.cursor() as cursor:
+        cursor.execute("SELECT %s * 2", [1.25])
+        assert cursor.fetchall() == [(2.5,)]
+
+
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_embedded_replica_is_unsupported(
+    database: Database, tmp_path: Path, is_offline: bool
+) -> None:
+    path, url = str(tmp_path / "replica.db"), database.urls[0]
+    with pytest.raises(ValueError, match="does not support embedded replicas"):
+        libsql.connect(path, sync_url=url, auth_token=database.token, offline=is_offline).sync()
