@@ -4,8 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use flotilla_sqlite::{
-    MAX_VALUE_BYTES, MemoryAccount, MemoryBudget, MemoryLimits, register_functions,
-    run_with_memory_limit,
+    MemoryAccount, MemoryBudget, MemoryLimits, confine_connection, run_with_memory_limit,
 };
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
@@ -83,9 +82,7 @@ fn run_on_connection<T>(
     let mut connection = Connection::open_with_flags_and_vfs(path, flags, get_vfs_name())?;
     // ATTACH and VACUUM INTO are the statements that name files, and both need an attached database.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
-    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
-    register_functions(&connection)?;
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
+    confine_connection(&connection)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
 
     let interruption = Arc::new(OnceLock::new());

@@ -22,7 +22,8 @@ def test_libsql_client_executes_statements_and_atomic_batches(database: Database
             client.batch(["DELETE FROM items WHERE rowid = 1", "INSERT INTO items VALUES (1.5)"])
         with pytest.raises(libsql_client.LibsqlError, match="no such table: missing"):
             client.execute("SELECT * FROM missing")
-        assert [row[0] for row in client.execute("SELECT value FROM items ORDER BY rowid")] == values
+        rows = client.execute("SELECT value FROM items ORDER BY rowid").rows
+        assert [row[0] for row in rows] == values
 
 
 def test_django_migrates_and_stores_models(database: Database) -> None:
