@@ -28,15 +28,15 @@ struct UsageLimit {
 /// A buffer must be within one of these. The more a database holds, the earlier it is stopped, so
 /// over a hundred databases at their limits still leave memory for those with ordinary traffic.
 const FAIRNESS_TIERS: [UsageLimit; 4] = [
-    UsageLimit { database_bytes: 256 << 10, node_bytes: 768 << 20 },
-    UsageLimit { database_bytes: 2 << 20, node_bytes: 704 << 20 },
-    UsageLimit { database_bytes: 48 << 20, node_bytes: 448 << 20 },
+    UsageLimit { database_bytes: 256 << 10, node_bytes: 576 << 20 },
+    UsageLimit { database_bytes: 2 << 20, node_bytes: 512 << 20 },
+    UsageLimit { database_bytes: 48 << 20, node_bytes: 288 << 20 },
     UsageLimit { database_bytes: 192 << 20, node_bytes: 256 << 20 },
 ];
 
 // It must also be within the limit of its kind. Large requests leave room for small ones, and
 // both leave room for responses, whose refusal makes the outcome of a write unknown.
-const LARGE_REQUEST: UsageLimit = UsageLimit { database_bytes: 96 << 20, node_bytes: 320 << 20 };
+const LARGE_REQUEST: UsageLimit = UsageLimit { database_bytes: 96 << 20, node_bytes: 256 << 20 };
 const SMALL_REQUEST: UsageLimit = UsageLimit { database_bytes: 128 << 20, node_bytes: usize::MAX };
 const RESPONSE: UsageLimit = UsageLimit { database_bytes: usize::MAX, node_bytes: usize::MAX };
 
@@ -229,7 +229,7 @@ mod tests {
                 held_responses.extend(std::iter::from_fn(hold_body));
             }
         }
-        assert!(budget.get_used_bytes() <= 768 << 20);
+        assert!(budget.get_used_bytes() <= 576 << 20);
         let other_reservations: Vec<_> = (100..1100)
             .map(|index| budget.try_reserve(&build_name(index), 32 << 10, SMALL_REQUEST))
             .collect();

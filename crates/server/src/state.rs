@@ -3,10 +3,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, Node, Operation, Reply, Request};
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::{CancellationToken, Pool, Runtime};
 use flotilla_transfer::Transfers;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::budget::MemoryBudget;

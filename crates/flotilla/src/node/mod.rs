@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use flotilla_node::{NodeServices, open_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
-use flotilla_runtime::Runtime;
+use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
     AdminToken, Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener,
     load_tls_acceptor,
@@ -19,7 +19,6 @@ use flotilla_server::{
 use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
 use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
 use tokio::net::TcpListener;
-use tokio_util::sync::CancellationToken;
 
 pub use arguments::NodeArguments;
 use supervisor::Supervisor;

@@ -6,10 +6,10 @@ use std::collections::btree_map::Entry;
 use bytes::Bytes;
 use flotilla_engine::{SqlOutcome, VolumeId};
 use flotilla_format::{IncarnationId, ReceiptKey};
+use flotilla_runtime::CancellationToken;
 use flotilla_shard::MAX_KEPT_RESPONSE_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 
 /// It has an entry for each running request, and for each forwarded one whose next attempt would need
 /// it, until the sender has finished that request.

@@ -14,11 +14,10 @@ use std::time::Duration;
 use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::{CancellationToken, Pool, Runtime};
 use flotilla_shard::{Shard, ShardContext};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use flotilla_cluster::{Cluster, Member, Route};
 use flotilla_format::{IncarnationId, ShardId};
+use flotilla_runtime::CancellationToken;
 use flotilla_shard::{OwnedShards, Shard};
 use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
 
 pub(super) enum Destination {
     Local(Arc<Shard>),

@@ -3,11 +3,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, FutureExt, pending, select};
+use futures::future::{FutureExt, pending};
 use tokio::sync::oneshot;
-use tokio_util::sync::CancellationToken;
 
-use crate::{Platform, Pool};
+use crate::timeout::Timeout;
+use crate::{CancellationToken, Platform, Pool, UntilCancelled};
 
 /// A platform, and a group of tasks that are cancelled together when an incarnation ends.
 #[derive(Clone)]
@@ -31,7 +31,7 @@ impl Runtime {
 
     /// Returns a task group that is cancelled with this one, and can also be cancelled alone.
     pub fn create_child(&self) -> Self {
-        Self { platform: self.platform.clone(), cancellation: self.cancellation.child_token() }
+        Self { platform: self.platform.clone(), cancellation: self.cancellation.create_child() }
     }
 
     pub fn cancel(&self) {
@@ -43,19 +43,17 @@ impl Runtime {
     }
 
     pub async fn wait_until_cancelled(&self) {
-        self.cancellation.cancelled().await;
+        self.cancellation.wait_until_cancelled().await;
     }
 
     /// Returns the output of `future`, or `None` if the task group is cancelled first.
-    pub async fn run_until_cancelled<T>(&self, future: impl Future<Output = T>) -> Option<T> {
-        self.cancellation.run_until_cancelled(future).await
+    pub fn run_until_cancelled<F: Future>(&self, future: F) -> UntilCancelled<F> {
+        self.cancellation.run_until_cancelled(future)
     }
 
     /// Runs `task` until it completes or the task group is cancelled.
     pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
-        // Each `async` wrapper holds two copies of an unboxed future (journal/interference.md).
-        let task = self.cancellation.clone().run_until_cancelled_owned(Box::pin(task));
-        self.platform.spawn(pool, Box::pin(async move { task.await.unwrap_or_default() }));
+        self.platform.spawn(pool, Box::pin(self.run_until_cancelled(task).map(drop)));
     }
 
     /// Starts `task` at once and returns its output. The task continues if the returned future is
@@ -76,9 +74,16 @@ impl Runtime {
         pool: Pool,
         task: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        let child = self.create_child();
-        let _guard = child.cancellation.drop_guard_ref();
-        child.run_on(pool, task).await
+        struct CancelOnDrop(Runtime);
+
+        impl Drop for CancelOnDrop {
+            fn drop(&mut self) {
+                self.0.cancel();
+            }
+        }
+
+        let child = CancelOnDrop(self.create_child());
+        child.0.run_on(pool, task).await
     }
 
     /// Runs `job` on a thread that may block, and returns its output.
@@ -99,15 +104,12 @@ impl Runtime {
     }
 
     /// Returns the output of `future`, or `None` if `timeout` passes first.
-    pub async fn run_with_timeout<T>(
+    pub fn run_with_timeout<F: Future>(
         &self,
         timeout: Duration,
-        future: impl Future<Output = T>,
-    ) -> Option<T> {
-        match select(pin!(future), self.sleep(timeout)).await {
-            Either::Left((output, _)) => Some(output),
-            Either::Right(_) => None,
-        }
+        future: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        Timeout { future, start_timer: move || self.sleep(timeout), timer: None }
     }
 
     pub fn get_elapsed_time(&self, start_time: Duration) -> Duration {

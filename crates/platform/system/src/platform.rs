@@ -6,10 +6,9 @@ use std::time::Duration;
 use flotilla_runtime::{Platform, Pool};
 use futures::future::BoxFuture;
 use rustix::time::ClockId;
-use tokio::io::AsyncReadExt;
 use tokio::runtime::{Builder, Handle};
 
-use crate::clock::{read_clock, start_timer};
+use crate::clock::{PreciseTimer, read_clock};
 use crate::foreground::{self, ForegroundPool};
 use crate::priority::{SchedulingClass, set_scheduling_class};
 use crate::tokio_runtime::TokioRuntime;
@@ -89,8 +88,8 @@ impl Platform for SystemPlatform {
     }
 
     fn sleep_precisely(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        match self.create_timer(|| start_timer(duration)) {
-            Ok(mut timer) => Box::pin(async move { drop(timer.read_u64().await) }),
+        match self.create_timer(|| PreciseTimer::start(duration)) {
+            Ok(timer) => Box::pin(timer.wait_for_expiry()),
             // The process is out of file descriptors, which must not stop the log.
             Err(_) => self.sleep(duration),
         }

@@ -14,15 +14,14 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tower::ServiceExt;
 
 use super::socket::{ClientSocket, Phase};
-use crate::limits::{CHUNK_BYTES, IDLE_TIMEOUT, SOCKET_TIMEOUT};
-use crate::routes::normalize_path;
+use crate::limits::{CHUNK_BYTES, SOCKET_TIMEOUT};
+use crate::routes::route_request;
 use crate::state::ServerState;
 
 pub async fn serve_connection(
@@ -48,22 +47,20 @@ where
 {
     let phase = Arc::new(Mutex::new(Phase::Idle));
     let socket = TokioIo::new(ClientSocket::new(stream, phase.clone()));
-    // Child tokens have their own locks, so connections do not contend when they poll them.
-    let stop_accepting = state.stop_accepting.child_token();
-    let close_idle = state.close_idle.child_token();
     let has_unread_body = Arc::new(AtomicBool::new(false));
-    let service = service_fn(|mut request: Request<Incoming>| {
+    let service = service_fn(|request: Request<Incoming>| {
         *phase.lock() = Phase::Serving;
-        normalize_path(request.uri_mut());
         has_unread_body.store(!request.body().is_end_stream(), Relaxed);
-        let request = request.map(|body| TrackedBody { body, is_unread: has_unread_body.clone() });
+        let request = request.map(|body| {
+            axum::body::Body::new(TrackedBody { body, is_unread: has_unread_body.clone() })
+        });
         async {
-            let Ok(mut response) = router.clone().oneshot(request).await;
+            let mut response = route_request(state, router, request).await;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 // The next request cannot be found behind an unread body, so the connection must end.
                 let has_unread_body = has_unread_body.load(Relaxed);
                 *phase.lock() = if has_unread_body { Phase::Refused } else { Phase::Idle };
-                if has_unread_body || stop_accepting.is_cancelled() {
+                if has_unread_body || state.stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
@@ -73,13 +70,13 @@ where
     });
     let mut connection = pin!(
         http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
+            // `ClientSocket` has the timeouts.
+            .header_read_timeout(None)
             .max_buf_size(CHUNK_BYTES)
             .serve_connection(socket, service)
             .with_upgrades()
     );
-    let result = match close_idle.run_until_cancelled(connection.as_mut()).await {
+    let result = match state.close_idle.run_until_cancelled(connection.as_mut()).await {
         Some(result) => result,
         None => {
             connection.as_mut().graceful_shutdown();

@@ -84,7 +84,7 @@ async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>)
         let stream = tokio::select! {
             biased;
             stream = accept_connection(&state, &listener) => stream,
-            () = state.stop_accepting.cancelled() => return,
+            () = state.stop_accepting.wait_until_cancelled() => return,
         };
         let (task_state, router) = (state.clone(), router.clone());
         state.spawn_connection(async move {
@@ -110,8 +110,6 @@ async fn accept_connection(state: &ServerState, listener: &TcpListener) -> TcpSt
 impl ServerState {
     /// Runs `task` as a connection, which `Server::stop` waits for or cancels.
     pub fn spawn_connection(&self, task: impl Future<Output = ()> + Send + 'static) {
-        // A child has its own lock, so connections do not contend when they poll for cancellation.
-        let runtime = self.runtime.create_child();
-        runtime.spawn(Pool::Foreground, self.connection_tasks.track_future(task));
+        self.runtime.spawn(Pool::Foreground, self.connection_tasks.track_future(task));
     }
 }

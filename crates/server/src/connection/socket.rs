@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::limits::{CHUNK_BYTES, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout};
+use crate::limits::{
+    CHUNK_BYTES, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout,
+};
 
 /// Where the connection is in its current request. The HTTP service and the socket both update it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,10 +38,11 @@ pub struct ClientSocket<S> {
     /// When a write first had to wait since the last completed flush.
     blocked_time: Option<Instant>,
     unflushed_bytes: usize,
+    last_transfer_time: Instant,
     must_yield: bool,
 }
 
-/// Allocated only when a socket has to wait, which is rare.
+/// Moving its deadline to a later time takes no lock, unlike starting a timer for each request.
 #[derive(Default)]
 struct Timer(Option<Pin<Box<Sleep>>>);
 
@@ -62,6 +65,7 @@ impl<S> ClientSocket<S> {
             write_timer: Timer::default(),
             blocked_time: None,
             unflushed_bytes: 0,
+            last_transfer_time: Instant::now(),
             must_yield: false,
         }
     }
@@ -85,14 +89,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         let this = &mut *self;
         let result = Pin::new(&mut this.stream).poll_read(context, buffer);
         let mut phase = this.phase.lock();
-        match (&result, *phase) {
-            (Poll::Ready(_), Phase::Idle) => *phase = Phase::ReadingHeaders(Instant::now()),
-            (Poll::Pending, Phase::ReadingHeaders(start_time)) => {
-                return this.read_timer.poll_timeout(context, start_time + SOCKET_TIMEOUT);
+        if result.is_ready() {
+            this.last_transfer_time = Instant::now();
+            if *phase == Phase::Idle {
+                *phase = Phase::ReadingHeaders(this.last_transfer_time);
             }
-            _ => {}
+            return result;
         }
-        result
+        let deadline = match *phase {
+            Phase::Idle => this.last_transfer_time + IDLE_TIMEOUT,
+            Phase::ReadingHeaders(start_time) => start_time + SOCKET_TIMEOUT,
+            _ => return Poll::Pending,
+        };
+        this.read_timer.poll_timeout(context, deadline)
     }
 }
 
@@ -125,6 +134,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
         match Pin::new(&mut self.stream).poll_write_vectored(context, bounded_slices)? {
             Poll::Ready(byte_count) => {
                 self.unflushed_bytes += byte_count;
+                self.last_transfer_time = Instant::now();
                 self.must_yield = byte_count == CHUNK_BYTES;
                 Poll::Ready(Ok(byte_count))
             }
@@ -220,11 +230,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn read_times_out_only_inside_headers() {
+    async fn read_times_out_early_only_inside_headers() {
         let (mut socket, mut client) = connect_socket(Phase::Idle, 4096);
         assert!(timeout(10 * SOCKET_TIMEOUT, socket.read_u8()).await.is_err());
         client.write_all(b"G").await.unwrap();
         assert_eq!(socket.read_u16().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_timeout_counts_from_the_last_transfer() {
+        let (mut socket, _client) = connect_socket(Phase::Idle, 4096);
+        assert!(timeout(IDLE_TIMEOUT / 2, socket.read_u8()).await.is_err());
+        socket.write_all(b"x").await.unwrap();
+        let start_time = Instant::now();
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(start_time.elapsed().as_secs(), IDLE_TIMEOUT.as_secs());
     }
 
     #[tokio::test]

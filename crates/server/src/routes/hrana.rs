@@ -64,11 +64,23 @@ fn route_probe() -> MethodRouter<Arc<ServerState>> {
 
 fn route_sql(route: SqlRoute) -> MethodRouter<Arc<ServerState>> {
     let handler = move |State(state): State<Arc<ServerState>>, request: HttpRequest| async move {
-        let has_origin = request.headers().contains_key(header::ORIGIN);
-        let response = handle_request(&state, route, request).await;
-        if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
+        handle_request(&state, route, request).await
     };
     post(handler).options(cors::answer_preflight)
+}
+
+pub fn is_pipeline_path(path: &str) -> bool {
+    let prefix = path.strip_suffix("/v2/pipeline").or_else(|| path.strip_suffix("/v3/pipeline"));
+    prefix.is_some_and(|prefix| {
+        prefix.is_empty() || prefix.strip_prefix("/db/").is_some_and(|name| !name.contains('/'))
+    })
+}
+
+pub fn handle_pipeline(
+    state: &ServerState,
+    request: HttpRequest,
+) -> impl Future<Output = Response> {
+    handle_request(state, SqlRoute::Stream(Endpoint::Pipeline), request)
 }
 
 async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpRequest) -> Response {
@@ -81,11 +93,12 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
     let start_time = Instant::now();
     let (parts, body) = request.into_parts();
     let has_key = parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
+    let has_origin = parts.headers.contains_key(header::ORIGIN);
     let mut body = SqlBody::new(body);
     let result = execute_request(state, route, operation, parts, &mut body).await;
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
     let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
-    match (result, route) {
+    let response = match (result, route) {
         (Ok((database, response)), SqlRoute::Stream(_)) => {
             (headers, get_owner_header(state, &database), response).into_response()
         }
@@ -101,7 +114,8 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
             }
         }
         (Err(error), SqlRoute::Stateless(_)) => error.into_response(),
-    }
+    };
+    if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
 }
 
 /// Only callers that the owner has accepted learn its address.

@@ -11,8 +11,10 @@ mod transfer;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
+use tower::ServiceExt;
 
 use crate::error::ApiError;
 use crate::state::ServerState;
@@ -27,9 +29,19 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .method_not_allowed_fallback(refuse_method)
 }
 
+/// Pipelines bypass `router`, whose layers allocate about ten times for a request.
+pub async fn route_request(state: &ServerState, router: &Router, mut request: Request) -> Response {
+    normalize_path(request.uri_mut());
+    if request.method() == Method::POST && hrana::is_pipeline_path(request.uri().path()) {
+        return hrana::handle_pipeline(state, request).await;
+    }
+    let Ok(response) = router.clone().oneshot(request).await;
+    response
+}
+
 /// Removes empty path segments, which clients produce when they append `/v3/pipeline` to a URL that
 /// ends in a slash.
-pub fn normalize_path(uri: &mut Uri) {
+fn normalize_path(uri: &mut Uri) {
     if uri.path().contains("//") {
         let segments: Vec<&str> = uri.path().split('/').filter(|text| !text.is_empty()).collect();
         let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
@@ -104,6 +116,16 @@ mod tests {
         let (routes_text, _) = debug_text.split_once("fallback_router").unwrap();
         let routed_paths = routes_text.split('"').filter(|text| text.starts_with('/')).collect();
         assert_eq!(documented_paths, routed_paths);
+    }
+
+    #[test]
+    fn only_pipeline_paths_bypass_the_router() {
+        for path in ["/v2/pipeline", "/v3/pipeline", "/db/app/v2/pipeline", "/db/v2/v3/pipeline"] {
+            assert!(hrana::is_pipeline_path(path), "{path}");
+        }
+        for path in ["/db/v2/pipeline", "/db/a/b/v2/pipeline", "/a/v2/pipeline", "/v2/pipeline/"] {
+            assert!(!hrana::is_pipeline_path(path), "{path}");
+        }
     }
 
     #[test]

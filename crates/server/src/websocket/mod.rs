@@ -92,7 +92,7 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
     let mut output = BufWriter::new(output);
     let (outbox, outbox_receiver) = outbox::create_outbox();
     let (stream_sender, stream_receiver) = futures::channel::mpsc::unbounded();
-    let stop_reading = context.state.close_idle.child_token();
+    let stop_reading = context.state.close_idle.create_child();
 
     let read_messages = async {
         let messages =

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use flotilla_hrana::ResponseWriter;
+use flotilla_runtime::CancellationToken;
 use flotilla_sqlite::MemoryLimitError;
-use tokio_util::sync::CancellationToken;
 
 use crate::VolumeError;
 

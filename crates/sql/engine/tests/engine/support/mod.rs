@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_engine::{Access, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, SqlRequest};
-use flotilla_runtime::Runtime;
+use flotilla_runtime::{CancellationToken, Runtime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use serde_json::{Value, json};
-use tokio_util::sync::CancellationToken;
 
 use self::platform::{ManualClockPlatform, TOKIO};
 use self::volume::MemoryVolume;
