@@ -1,5 +1,7 @@
 //! Configures the object store from the command line and the `AWS_*` environment variables.
 
+use std::ffi::OsString;
+
 use anyhow::{Context, Result};
 use flotilla_store::{S3Credentials, S3Settings, StoreBackends, create_s3_backends};
 
@@ -22,7 +24,12 @@ pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result
         })
     };
     let credentials = if uses_instance_credentials {
-        S3Credentials::Instance
+        let convert_variable = |(name, value): (OsString, OsString)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
+        };
+        S3Credentials::Instance {
+            variables: std::env::vars_os().filter_map(convert_variable).collect(),
+        }
     } else {
         S3Credentials::Static {
             access_key_id: require_variable("AWS_ACCESS_KEY_ID")?,
@@ -32,7 +39,14 @@ pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result
     };
     let endpoint = read_endpoint();
     let region = read_variable("AWS_REGION").or_else(|| read_variable("AWS_DEFAULT_REGION"));
-    Ok(create_s3_backends(store_url, &S3Settings { endpoint, region, credentials })?)
+    let read_bundle =
+        |path| std::fs::read(&path).with_context(|| format!("cannot read AWS_CA_BUNDLE {path}"));
+    let ca_bundle = read_variable("AWS_CA_BUNDLE").map(read_bundle).transpose()?;
+    let uses_virtual_host = read_variable("AWS_VIRTUAL_HOSTED_STYLE_REQUEST")
+        .map_or(Ok(false), |value| value.parse())
+        .context("AWS_VIRTUAL_HOSTED_STYLE_REQUEST must be true or false")?;
+    let settings = S3Settings { endpoint, region, credentials, ca_bundle, uses_virtual_host };
+    Ok(create_s3_backends(store_url, &settings)?)
 }
 
 /// Names the store in an error message.

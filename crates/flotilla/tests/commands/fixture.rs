@@ -47,7 +47,7 @@ fn connect_bucket(harness: &Harness) -> StoreBackends {
         secret_access_key: endpoint.secret_access_key,
         session_token: None,
     };
-    let settings = S3Settings { endpoint: Some(endpoint.url), region: None, credentials };
+    let settings = S3Settings::new(Some(endpoint.url), None, credentials);
     create_s3_backends(&format!("s3://{}/{STORE_PREFIX}", endpoint.bucket), &settings).unwrap()
 }
 

@@ -1,9 +1,10 @@
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 
 /// Identifies one content of a key. Opaque; equal bytes may have equal versions.
 ///
@@ -62,13 +63,14 @@ pub trait StoreBackend: Send + Sync + 'static {
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError>;
 
-    /// An unconditional `put` that spreads its bytes over `duration`, if the backend can.
+    /// An unconditional `put` that sends `bytes` as `chunks` yields them.
     async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
-        _duration: Duration,
+        chunks: BoxStream<'static, Bytes>,
     ) -> Result<ObjectVersion, StoreError> {
+        chunks.count().await;
         self.put(key, bytes, PutCondition::None).await
     }
 

@@ -3,9 +3,7 @@
 mod hedging;
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,24 +11,20 @@ use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use self::hedging::HedgeBudget;
+use self::hedging::{MAX_HEDGED_BYTES, Method};
 use crate::deletion::DeletionQueue;
-use crate::pacing::{Uplink, UploadPacer};
-use crate::window::{CompletedTransfer, TransferWindow, WindowPermit};
+use crate::link::Link;
 use crate::{
-    LatencyTracker, LinkStatus, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
-    StoreBackends, StoreError, StoredObject, TrafficClass,
+    LatencyTracker, LinkStatus, LogConditions, ObjectEntry, ObjectVersion, PutCondition,
+    StoreBackend, StoreBackends, StoreError, StoredObject, TrafficClass,
 };
 
+/// For each class.
 const MAX_CONCURRENT_OPERATIONS: usize = 384;
-/// Larger transfers say little about the store's latency.
-const MAX_SAMPLED_BYTES: u64 = 64 << 10;
-/// A transfer is expected to take at most this long for each byte (50 MB/s).
-const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
-/// Smaller downloads bypass the window.
-const MIN_BULK_DOWNLOAD_BYTES: u64 = 32 << 10;
-/// A transfer leaves its window after this time, so that unanswered requests do not block others.
-const WINDOW_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A transfer up to this size does not wait for the link scheduler, and measures the store's latency.
+const MAX_SMALL_BYTES: u64 = 32 << 10;
+/// A listing may take several requests, so it is hedged as late as a transfer of this size.
+const LISTING_BYTES: u64 = 1 << 20;
 
 /// The result of a conditional write.
 pub enum PutOutcome {
@@ -45,17 +39,16 @@ pub(crate) struct SharedState {
     pub runtime: Runtime,
     pub backends: StoreBackends,
     pub deletions: Mutex<DeletionQueue>,
-    /// These have an element for each `TrafficClass`.
-    permits: [Semaphore; 6],
-    hedge_budgets: [HedgeBudget; 6],
-    overdue_counts: [AtomicUsize; 6],
-    pacers: [UploadPacer; 6],
-    bulk_latency: Mutex<LatencyTracker>,
-    /// The latency of the requests that bulk transfers must not delay.
-    log_latency: Mutex<LatencyTracker>,
-    /// That of the log's writes alone. A store reads faster, so fewer reads would look like a queue.
-    write_latency: Mutex<LatencyTracker>,
-    download_window: TransferWindow,
+    link: Arc<Link>,
+    classes: [ClassState; TrafficClass::ALL.len()],
+    /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
+    latencies: [[Mutex<LatencyTracker>; 3]; 2],
+}
+
+struct ClassState {
+    operation_permits: Semaphore,
+    /// By `Method`, for small and for large requests.
+    hedge_budgets: [[Semaphore; 2]; 3],
 }
 
 /// A client whose requests have one `TrafficClass`. Operations never give up; dropping one cancels it.
@@ -64,7 +57,6 @@ pub struct Store {
     pub(crate) shared: Arc<SharedState>,
     runtime: Runtime,
     class: TrafficClass,
-    #[expect(dead_code)]
     fairness_key: u64,
 }
 
@@ -72,21 +64,18 @@ impl Store {
     /// Returns a client of `TrafficClass::Awaited`. Derive all other clients of the node from it, so
     /// that they share the link.
     pub fn new(runtime: Runtime, backends: &StoreBackends) -> Self {
-        let uplink = Arc::<Uplink>::default();
         let shared = SharedState {
             runtime: runtime.clone(),
             backends: backends.clone(),
             deletions: Mutex::default(),
-            permits: std::array::from_fn(|_| Semaphore::new(MAX_CONCURRENT_OPERATIONS)),
-            hedge_budgets: Default::default(),
-            overdue_counts: Default::default(),
-            pacers: std::array::from_fn(|index| {
-                UploadPacer::new(uplink.clone(), index == TrafficClass::Checkpoint as usize)
+            link: Arc::new(Link::new(runtime.clone())),
+            classes: TrafficClass::ALL.map(|_| ClassState {
+                operation_permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS),
+                hedge_budgets: std::array::from_fn(|_| {
+                    [(); 2].map(|()| Semaphore::new(MAX_HEDGED_BYTES as usize))
+                }),
             }),
-            bulk_latency: Mutex::default(),
-            log_latency: Mutex::default(),
-            write_latency: Mutex::default(),
-            download_window: TransferWindow::default(),
+            latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
     }
@@ -116,28 +105,59 @@ impl Store {
         }
     }
 
-    fn get_latency_tracker(&self) -> &Mutex<LatencyTracker> {
-        match self.class.get_pool() {
-            Pool::Log => &self.shared.log_latency,
-            _ => &self.shared.bulk_latency,
-        }
+    fn get_latency_tracker(&self, method: Method) -> &Mutex<LatencyTracker> {
+        &self.shared.latencies[usize::from(self.class.get_pool() == Pool::Log)][method as usize]
+    }
+
+    /// Returns whether a transfer of `size` bytes waits for the link scheduler.
+    fn is_scheduled(&self, size: u64) -> bool {
+        size > MAX_SMALL_BYTES && self.class > TrafficClass::Log
     }
 
     pub fn get_link_status(&self) -> LinkStatus {
-        LinkStatus { is_saturated: self.has_delayed_writes(), ..LinkStatus::default() }
+        self.shared.link.get_status()
     }
 
-    /// Returns the latency of the latest few log uploads and heartbeats.
+    pub fn get_log_conditions(&self) -> LogConditions {
+        self.shared.link.get_log_conditions()
+    }
+
+    /// Returns a time that 90% of the small GETs on this client's pool stay within.
+    pub fn get_typical_read_latency(&self) -> Duration {
+        self.get_latency_tracker(Method::Get).lock().get_p90()
+    }
+
+    /// Returns how many bytes may be downloaded at once.
+    pub fn get_download_window(&self) -> usize {
+        self.shared.link.get_download_window() as usize
+    }
+
     pub fn get_recent_write_latency(&self) -> Duration {
-        self.shared.write_latency.lock().get_recent_median()
+        self.get_log_conditions().recent_latency
     }
 
-    /// Sends one PUT, without repeats. Call it on the pool of this client's class.
+    pub fn get_typical_latency(&self) -> Duration {
+        self.get_log_conditions().typical_latency
+    }
+
+    pub fn get_typical_write_latency(&self) -> Duration {
+        self.get_log_conditions().typical_latency
+    }
+
+    pub fn has_delayed_writes(&self) -> bool {
+        !self.get_log_conditions().has_spare_capacity
+    }
+
+    pub fn has_overdue_operation(&self) -> bool {
+        self.get_link_status().is_saturated
+    }
+
+    /// Sends one PUT at once, without repeats. Its latency is the signal of the link scheduler, so use it
+    /// only for small objects. Call it on `Pool::Log`.
     pub async fn try_put(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
-        let start_time = self.runtime.get_monotonic_time();
-        let version = self.get_backend().put(key, bytes, PutCondition::None).await?;
-        self.record_write_latency(self.runtime.get_elapsed_time(start_time));
-        Ok(version)
+        let size = bytes.len() as u64;
+        let put = self.get_backend().put(key, bytes, PutCondition::None);
+        self.run_sampled_write(size, put).await
     }
 
     /// Like `try_put`, with a condition. After an error the outcome is unknown.
@@ -147,55 +167,33 @@ impl Store {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<PutOutcome, StoreError> {
-        let start_time = self.runtime.get_monotonic_time();
-        let outcome = try_put_if(&**self.get_backend(), key, bytes, condition).await?;
-        self.record_write_latency(self.runtime.get_elapsed_time(start_time));
-        Ok(outcome)
+        let size = bytes.len() as u64;
+        self.run_sampled_write(size, try_put_if(&**self.get_backend(), key, bytes, condition)).await
     }
 
-    /// Sends one GET, without repeats. Call it on the pool of this client's class.
+    async fn run_sampled_write<T>(
+        &self,
+        size: u64,
+        write: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        self.record_latency(Method::Put, self.shared.link.run_sampled_write(size, write)).await
+    }
+
+    /// Sends one GET at once, without repeats. Call it on the pool of this client's class.
     pub async fn try_get(&self, key: &str) -> Result<StoredObject, StoreError> {
+        self.record_latency(Method::Get, self.get_backend().get(key, None)).await
+    }
+
+    async fn record_latency<T>(
+        &self,
+        method: Method,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
         let start_time = self.runtime.get_monotonic_time();
-        let object = self.get_backend().get(key, None).await?;
-        self.record_latency(self.runtime.get_elapsed_time(start_time));
-        Ok(object)
-    }
-
-    /// Returns a time that 90% of small requests stay within.
-    pub fn get_typical_latency(&self) -> Duration {
-        self.get_latency_tracker().lock().get_percentile()
-    }
-
-    /// Like `get_typical_latency`, for log uploads and heartbeats only.
-    pub fn get_typical_write_latency(&self) -> Duration {
-        self.shared.write_latency.lock().get_percentile()
-    }
-
-    /// Returns whether the latest log uploads have waited in a queue.
-    pub fn has_delayed_writes(&self) -> bool {
-        self.shared.write_latency.lock().is_delayed()
-    }
-
-    /// Returns whether an operation in progress has needed a hedge.
-    pub fn has_overdue_operation(&self) -> bool {
-        self.shared.overdue_counts[self.class as usize].load(Ordering::Relaxed) > 0
-    }
-
-    pub fn record_latency(&self, latency: Duration) {
-        self.get_latency_tracker()
-            .lock()
-            .record_latency(latency, self.runtime.get_monotonic_time());
-    }
-
-    /// Like `record_latency`, for a log upload or a heartbeat.
-    pub fn record_write_latency(&self, latency: Duration) {
-        self.record_latency(latency);
-        self.shared.write_latency.lock().record_latency(latency, self.runtime.get_monotonic_time());
-    }
-
-    /// Returns how many bytes may be downloaded at once. Further downloads wait in order.
-    pub fn get_download_window(&self) -> usize {
-        self.shared.download_window.get_size()
+        let output = request.await?;
+        let latency = self.runtime.get_elapsed_time(start_time);
+        self.get_latency_tracker(method).lock().record_latency(latency);
+        Ok(output)
     }
 
     /// Returns `None` if the object does not exist.
@@ -211,47 +209,39 @@ impl Store {
         range: Option<Range<u64>>,
         size: u64,
     ) -> Option<StoredObject> {
-        let download = pin!(self.run_hedged("get", key, size, Duration::ZERO, |backend, key| {
-            let range = range.clone();
+        let download = self.run_hedged(Method::Get, key, size, |_| {
+            let (backend, key, range) = (self.get_backend().clone(), key.to_owned(), range.clone());
             async move { get_if_present(&*backend, &key, range).await }
-        }));
-        if size < MIN_BULK_DOWNLOAD_BYTES {
+        });
+        if !self.is_scheduled(size) {
             return download.await;
         }
-        let permit = self.shared.download_window.acquire_permit(size).await;
-        self.run_in_window(permit, compute_transfer_time(size), download).await
+        self.shared
+            .link
+            .run_download((self.class, self.fairness_key), size, Box::pin(download))
+            .await
     }
 
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
-        let size = bytes.len() as u64;
-        if size <= MAX_SAMPLED_BYTES || self.class <= TrafficClass::Log {
-            return self.upload_object(key, bytes, Duration::ZERO).await;
+        let (link, size) = (&self.shared.link, bytes.len() as u64);
+        if !self.is_scheduled(size) {
+            self.put_if(key, bytes, PutCondition::None).await;
+            return;
         }
-        let pacer = &self.shared.pacers[self.class as usize];
-        let (permit, duration) = pacer.wait_for_turn(&self.runtime, size).await;
-        let start_time = self.runtime.get_monotonic_time();
-        let upload = pin!(self.upload_object(key, bytes, duration));
-        self.run_in_window(permit, duration + compute_transfer_time(size), upload).await;
-        let queueing_time = self.shared.write_latency.lock().get_last_queueing_time();
-        pacer.record_queueing(start_time, queueing_time);
+        let upload = self.run_hedged(Method::Put, key, size, |end_signal| {
+            let (backend, key, bytes) = (self.get_backend().clone(), key.to_owned(), bytes.clone());
+            let chunks = link.pace_body(self.class, bytes.clone(), end_signal);
+            async move { backend.put_paced(&key, bytes, chunks).await }
+        });
+        link.run_upload((self.class, self.fairness_key), size, Box::pin(upload)).await;
     }
 
-    async fn upload_object(&self, key: &str, bytes: Bytes, pacing_time: Duration) {
-        self.run_hedged("put", key, bytes.len() as u64, pacing_time, |backend, key| {
-            let bytes = bytes.clone();
-            async move {
-                match pacing_time {
-                    Duration::ZERO => backend.put(&key, bytes, PutCondition::None).await,
-                    _ => backend.put_paced(&key, bytes, pacing_time).await,
-                }
-            }
-        })
-        .await;
-    }
-
+    /// Is sent at once in every class, because other nodes or a client can wait for its outcome.
     pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {
-        self.run_hedged("put", key, bytes.len() as u64, Duration::ZERO, |backend, key| {
+        self.run_hedged(Method::Put, key, bytes.len() as u64, |_| {
+            self.shared.link.charge_bytes(bytes.len() as u64);
+            let (backend, key) = (self.get_backend().clone(), key.to_owned());
             let (bytes, condition) = (bytes.clone(), condition.clone());
             async move { try_put_if(&*backend, &key, bytes, condition).await }
         })
@@ -265,46 +255,15 @@ impl Store {
 
     /// Like `list`, for the keys after `start_after`.
     pub async fn list_after(&self, prefix: &str, start_after: &str) -> Vec<ObjectEntry> {
-        // A listing may take several requests.
-        let size = 16 * MAX_SAMPLED_BYTES;
-        let mut entries = self
-            .run_hedged("list", prefix, size, Duration::ZERO, |backend, prefix| {
-                let start_after = start_after.to_owned();
-                async move { backend.list_after(&prefix, &start_after).await }
-            })
-            .await;
+        let listing = self.run_hedged(Method::List, prefix, LISTING_BYTES, |_| {
+            let backend = self.get_backend().clone();
+            let (prefix, start_after) = (prefix.to_owned(), start_after.to_owned());
+            async move { backend.list_after(&prefix, &start_after).await }
+        });
+        let mut entries = listing.await;
         entries.sort_by(|left, right| left.key.cmp(&right.key));
         entries
     }
-
-    async fn run_in_window<T>(
-        &self,
-        permit: WindowPermit<'_>,
-        transfer_time: Duration,
-        mut transfer: impl Future<Output = T> + Unpin,
-    ) -> T {
-        let start_time = self.runtime.get_monotonic_time();
-        let output = self.runtime.run_with_timeout(WINDOW_PERMIT_TIMEOUT, &mut transfer).await;
-        let end_time = self.runtime.get_monotonic_time();
-        let (base_latency, is_log_delayed) = {
-            let latency = self.shared.log_latency.lock();
-            (latency.get_base_latency(), latency.is_delayed())
-        };
-        permit.record_transfer(CompletedTransfer {
-            end_time,
-            duration: end_time.saturating_sub(start_time),
-            expected_duration: base_latency * 3 / 2 + transfer_time,
-            is_log_delayed,
-        });
-        match output {
-            Some(output) => output,
-            None => transfer.await,
-        }
-    }
-}
-
-fn compute_transfer_time(size: u64) -> Duration {
-    Duration::from_nanos(size * TRANSFER_NANOSECONDS_PER_BYTE)
 }
 
 async fn get_if_present(

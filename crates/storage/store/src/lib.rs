@@ -4,13 +4,11 @@ mod backend;
 mod client;
 mod deletion;
 mod latency;
+mod link;
 mod objects;
-mod paced_http;
-mod pacing;
 mod probe;
 mod s3;
 mod traffic;
-mod window;
 
 pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
@@ -20,4 +18,4 @@ use latency::LatencyTracker;
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
-pub use traffic::{LinkStatus, TrafficClass};
+pub use traffic::{LinkStatus, LogConditions, TrafficClass};

@@ -15,6 +15,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A store that is starting or restarting briefly refuses connections, as a wrong endpoint does.
 const MAX_MISCONFIGURED_COUNT: u32 = 8;
+const MAX_REJECTION_COUNT: u32 = 32;
 const ATTEMPTS_PER_WARNING: u32 = 16;
 
 /// Returns a description of the first defect found.
@@ -40,10 +41,21 @@ async fn check_access(store: &Store, key: String) -> Result<(), String> {
     let key = &keys[0];
     let put = |condition| backend.put(key, Bytes::from_static(b"probe"), condition);
     wait_for_answer(store, "GET", || backend.get(key, None)).await?;
-    let version = wait_for_answer(store, "PUT", || put(PutCondition::Absent)).await?;
-    // There is no version if an attempt was applied and lost its response.
-    if let Some(version) = version {
-        wait_for_answer(store, "PUT", || put(PutCondition::Matches(version.clone()))).await?;
+    wait_for_answer(store, "PUT", || put(PutCondition::Absent)).await?;
+    // A race or a lost response can also cause a rejection, but not every time.
+    for rejection_count in 1.. {
+        let object = wait_for_answer(store, "GET", || backend.get(key, None)).await?;
+        let condition =
+            object.map_or(PutCondition::Absent, |object| PutCondition::Matches(object.version));
+        let version = wait_for_answer(store, "PUT", || put(condition.clone())).await?;
+        if version.is_some() && condition != PutCondition::Absent {
+            break;
+        }
+        if rejection_count == MAX_REJECTION_COUNT {
+            return Err(format!(
+                "the store rejected {rejection_count} writes whose condition held ({condition:?}); it must accept If-None-Match, and If-Match with a quoted ETag"
+            ));
+        }
     }
     wait_for_answer(store, "DELETE", || backend.delete(&keys)).await?;
     wait_for_answer(store, "LIST", || backend.list(PROBE_PREFIX)).await.map(drop)

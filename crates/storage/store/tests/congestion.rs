@@ -31,7 +31,8 @@ struct SlowLinkBackend {
 #[async_trait]
 impl StoreBackend for SlowLinkBackend {
     async fn put(&self, _: &str, _: Bytes, _: PutCondition) -> Result<ObjectVersion, StoreError> {
-        unreachable!("the test only reads")
+        self.get("", None).await.unwrap_err();
+        Ok(ObjectVersion::default())
     }
 
     async fn get(&self, _: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
@@ -69,15 +70,15 @@ fn burst_of_downloads_builds_no_long_queue_and_is_rarely_hedged() {
     let backends = StoreBackends { log: backend.clone(), background: backend.clone() };
     let log_store = Store::new(runtime.clone(), &backends).with_class(TrafficClass::Log);
     let bulk_store = log_store.with_class(TrafficClass::Awaited);
-    (0..256).for_each(|_| log_store.record_latency(STORE_LATENCY));
     for _ in 0..8 {
         let log_store = log_store.clone();
         runtime.spawn(Pool::Log, async move {
             loop {
-                log_store.get("small", None).await;
+                log_store.try_put("small", Bytes::new()).await.unwrap();
             }
         });
     }
+    std::thread::sleep(10 * STORE_LATENCY);
     platform.run_main(join_all((0..96).map(|_| bulk_store.get("large", Some(0..1 << 20)))));
     runtime.cancel();
     let max_delay = *backend.max_queueing_delay.lock();

@@ -52,7 +52,7 @@ impl StoreBackend for HangingBackend {
 }
 
 #[test]
-fn only_32_small_uploads_and_8_mib_of_large_ones_are_hedged_at_once() {
+fn uploads_in_flight_and_their_hedges_are_bounded() {
     let platform = SystemPlatform::new().unwrap();
     let runtime = Runtime::new(platform.clone());
     let backend = Arc::new(HangingBackend::default());
@@ -72,5 +72,9 @@ fn only_32_small_uploads_and_8_mib_of_large_ones_are_hedged_at_once() {
     }
     assert_eq!(backend.count_keys("large", 2), 8);
     assert_eq!(backend.count_keys("small", 2), 32);
+    // Only completions admit further uploads. The window is 200 ms at the rate limit.
+    std::thread::sleep(Duration::from_millis(1500));
+    let started_count = backend.count_keys("large", 1);
+    assert!(started_count < 64, "{started_count} uploads were started, and none has ended");
     runtime.cancel();
 }

@@ -1,13 +1,16 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::get;
+use axum::routing::{get, put};
 use bytes::Bytes;
+use flotilla_runtime::Runtime;
 use flotilla_store::{
-    ObjectVersion, PutCondition, S3Credentials, S3Settings, StoreBackend, StoreError,
-    create_s3_backends, try_put_if,
+    ObjectVersion, PutCondition, S3Credentials, S3Settings, Store, StoreBackend, StoreError,
+    check_store, create_s3_backends, try_put_if,
 };
+use flotilla_system::SystemPlatform;
 use flotilla_teststore::{Fault, FaultEffect, LatencyProfile, TestStore, TestStoreArgs};
 use futures::{StreamExt, stream};
 use tokio::net::TcpListener;
@@ -16,15 +19,12 @@ const SESSION_TOKEN: &str = "secret-session-token";
 const CONTENT: Bytes = Bytes::from_static(b"0123456789");
 
 fn create_settings(endpoint: &str) -> S3Settings {
-    S3Settings {
-        endpoint: Some(endpoint.into()),
-        region: None,
-        credentials: S3Credentials::Static {
-            access_key_id: "test".into(),
-            secret_access_key: "secret-key".into(),
-            session_token: Some(SESSION_TOKEN.into()),
-        },
-    }
+    let credentials = S3Credentials::Static {
+        access_key_id: "test".into(),
+        secret_access_key: "secret-key".into(),
+        session_token: Some(SESSION_TOKEN.into()),
+    };
+    S3Settings::new(Some(endpoint.into()), None, credentials)
 }
 
 fn create_backend(store_url: &str, endpoint: &str) -> Arc<dyn StoreBackend> {
@@ -112,6 +112,7 @@ async fn listing_and_deletion_span_pages_and_stay_under_the_prefix() {
     entries.sort_by(|left, right| left.key.cmp(&right.key));
     assert!(entries.iter().map(|entry| &entry.key).eq(&keys));
     assert!(entries.iter().all(|entry| entry.size == 10));
+    assert_eq!(backend.list_after("log/", &keys[1097]).await.unwrap(), entries[1098..]);
 
     for keys in [&keys[..], &keys[..1], &[]] {
         backend.delete(keys).await.unwrap();
@@ -155,6 +156,7 @@ async fn failures_name_their_cause_without_secrets() {
     for (status, code, expected_cause) in [
         (StatusCode::NOT_FOUND, "NoSuchBucket", "the bucket does not exist"),
         (StatusCode::FORBIDDEN, "SignatureDoesNotMatch", "check the credentials"),
+        (StatusCode::FORBIDDEN, "RequestTimeTooSkewed", "clock"),
         (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect", "region"),
         (StatusCode::NOT_IMPLEMENTED, "NotImplemented", "NotImplemented: text"),
         (StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "SlowDown: text"),
@@ -199,7 +201,79 @@ async fn paced_upload_is_intact_and_takes_its_duration() {
     let (_store, backend) = start_store().await;
     let content: Bytes = (0..4_000_000u32).map(|index| (index % 251) as u8).collect();
     let start_time = std::time::Instant::now();
-    backend.put_paced("key", content.clone(), std::time::Duration::from_millis(100)).await.unwrap();
+    let chunks =
+        stream::iter(content.chunks(400_000).map(Bytes::copy_from_slice).collect::<Vec<_>>());
+    let chunks = chunks.then(async |chunk| {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        chunk
+    });
+    backend.put_paced("key", content.clone(), chunks.boxed()).await.unwrap();
     assert!(start_time.elapsed().as_millis() >= 90);
     assert_eq!(backend.get("key", None).await.unwrap().bytes, content);
+}
+
+#[tokio::test]
+async fn partial_deletion_names_exactly_the_remaining_keys() {
+    let (store, backend) = start_store().await;
+    let keys: Vec<_> = (10..70).map(|index| format!("log/{index}")).collect();
+    for key in &keys {
+        backend.put(key, CONTENT, PutCondition::None).await.unwrap();
+    }
+    let fault = Fault::new(FaultEffect::FailKeys { percent: 50 });
+    store.create_control_client().add_fault(fault).await.unwrap();
+    let Err(StoreError::PartiallyDeleted { failed_keys, .. }) = backend.delete(&keys).await else {
+        panic!("expected a partial deletion");
+    };
+    let mut remaining_keys: Vec<_> =
+        backend.list("log/").await.unwrap().into_iter().map(|entry| entry.key).collect();
+    remaining_keys.sort();
+    assert_eq!(failed_keys, remaining_keys);
+}
+
+#[tokio::test]
+async fn instance_credentials_ignore_keys_and_empty_variables() {
+    const ROLE_PATH: &str = "/latest/meta-data/iam/security-credentials/";
+    let credentials = r#"{"AccessKeyId":"role-key","SecretAccessKey":"secret","Token":"token","Expiration":"2100-01-01T00:00:00Z"}"#;
+    let echo_authorization =
+        async |headers: HeaderMap| headers["authorization"].as_bytes().to_vec();
+    let router = Router::new()
+        .route("/latest/api/token", put(async || "token"))
+        .route(ROLE_PATH, get(async || "role"))
+        .route(&format!("{ROLE_PATH}role"), get(async move || credentials))
+        .route(
+            "/bucket/key",
+            get(async move |headers| ([("etag", "1")], echo_authorization(headers).await)),
+        );
+    let endpoint = serve_router(router).await;
+    let variables = [
+        ("AWS_EC2_METADATA_SERVICE_ENDPOINT", endpoint.as_str()),
+        ("AWS_ACCESS_KEY_ID", "static-key"),
+        ("AWS_SECRET_ACCESS_KEY", ""),
+        ("AWS_ENDPOINT_URL", ""),
+        ("AWS_ROLE_ARN", ""),
+    ];
+    let variables = variables.map(|(name, value)| (name.into(), value.into())).into();
+    let settings = S3Settings::new(Some(endpoint), None, S3Credentials::Instance { variables });
+    let backend = create_s3_backends("s3://bucket", &settings).unwrap().background;
+    let authorization = backend.get("key", None).await.unwrap().bytes;
+    assert!(
+        authorization.starts_with(b"AWS4-HMAC-SHA256 Credential=role-key/"),
+        "{authorization:?}"
+    );
+}
+
+#[test]
+fn store_that_refuses_quoted_etags_is_reported_at_once() {
+    let platform = SystemPlatform::new().unwrap();
+    let error = platform.run_main(async {
+        let write = async |headers: HeaderMap, _: Bytes| match headers.contains_key("if-match") {
+            true => (StatusCode::PRECONDITION_FAILED, [("etag", "")]),
+            false => (StatusCode::OK, [("etag", "\"1\"")]),
+        };
+        let read = async || ([("etag", "\"1\"")], CONTENT);
+        let endpoint = serve_router(Router::new().fallback_service(get(read).put(write))).await;
+        let backends = create_s3_backends("s3://bucket", &create_settings(&endpoint)).unwrap();
+        check_store(&Store::new(Runtime::new(platform.clone()), &backends)).await.unwrap_err()
+    });
+    assert!(error.contains("quoted ETag"), "{error}");
 }

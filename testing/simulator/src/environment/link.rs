@@ -1,8 +1,10 @@
 //! A machine's link to the store.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use flotilla_teststore::link::{Direction, HEADER_BYTES, LinkQueue, split_into_windows};
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 
 use crate::executor::{get_time, sleep};
@@ -24,31 +26,31 @@ pub struct Link {
 }
 
 impl Link {
-    /// Transfers one request or response. Its sender spreads the body over `pacing_duration`.
+    /// Transfers one request or response, whose body becomes available as `chunk_sizes` yields.
     pub(super) async fn transfer(
         &self,
         direction: Direction,
-        body_bytes: usize,
-        pacing_duration: Duration,
+        chunk_sizes: impl Stream<Item = usize>,
     ) {
-        let (start_time, total_bytes) = (get_time(), HEADER_BYTES + body_bytes);
-        let mut sent_bytes = 0;
+        let (mut chunk_sizes, mut header_bytes) = (pin!(chunk_sizes), HEADER_BYTES);
+        while let Some(size) = chunk_sizes.next().await {
+            self.transfer_bytes(direction, size + std::mem::take(&mut header_bytes)).await;
+        }
+        let added_delay = self.profile.lock().added_delay;
+        if !added_delay.is_zero() {
+            sleep(added_delay / 2).await;
+        }
+    }
+
+    async fn transfer_bytes(&self, direction: Direction, total_bytes: usize) {
         for byte_count in split_into_windows(total_bytes) {
             let Some(bytes_per_second) = self.profile.lock().bytes_per_second else { break };
-            let send_time =
-                start_time + pacing_duration.mul_f64(sent_bytes as f64 / total_bytes as f64);
-            sleep(send_time.saturating_sub(get_time())).await;
             let delay = self.queues.lock()[direction as usize].enqueue(
                 get_time(),
                 byte_count,
                 bytes_per_second,
             );
             sleep(delay).await;
-            sent_bytes += byte_count;
-        }
-        let added_delay = self.profile.lock().added_delay;
-        if !added_delay.is_zero() {
-            sleep(added_delay / 2).await;
         }
     }
 }

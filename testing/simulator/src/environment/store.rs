@@ -12,6 +12,7 @@ use flotilla_teststore::link::Direction;
 use flotilla_teststore::object_map::{
     ByteRange, Condition, ListQuery, Metadata, Object, ObjectMap,
 };
+use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -156,21 +157,21 @@ impl Client {
         key: &str,
         bytes: Bytes,
         condition: PutCondition,
-        pacing_duration: Duration,
+        paced_chunks: Option<BoxStream<'static, Bytes>>,
     ) -> Result<ObjectVersion, StoreError> {
         let request = self.describe_request(Method::Put, key, bytes.clone());
         let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
         let refusal = if is_conflict { StoreError::Rejected } else { create_error("status 503") };
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.put_object(&key, bytes, condition) };
-        self.send_request(request, pacing_duration, refusal, effect).await
+        self.send_request(request, paced_chunks, refusal, effect).await
     }
 
     /// Sends `request`, whose `effect` happens in a task that outlives the caller and its process.
     async fn send_request<T: ResponseBody + Send + 'static>(
         &self,
         request: StoreRequest,
-        pacing_duration: Duration,
+        paced_chunks: Option<BoxStream<'static, Bytes>>,
         refusal: StoreError,
         effect: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
@@ -182,13 +183,15 @@ impl Client {
         let link = self.store.get_link(self.machine);
         // The transfers are in the caller's task, because a cancelled request stops using the link.
         let round_trip = async {
-            link.transfer(Direction::Upload, request.body.len(), pacing_duration).await;
+            let chunks =
+                paced_chunks.unwrap_or_else(|| stream::iter([request.body.clone()]).boxed());
+            link.transfer(Direction::Upload, chunks.map(|chunk| chunk.len())).await;
             let (sender, receiver) = oneshot::channel();
             let exchange = Exchange { store: self.store.clone(), process: self.process, request };
             executor::spawn(exchange.run(refusal, effect, sender));
             let response = receiver.await.map_err(|_| create_error("connection reset"))?;
             let body_bytes = response.as_ref().map_or(0, T::get_size);
-            link.transfer(Direction::Download, body_bytes, Duration::ZERO).await;
+            link.transfer(Direction::Download, stream::iter([body_bytes])).await;
             response
         };
         let response = executor::run_with_timeout(CLIENT_TIMEOUT, round_trip).await;
@@ -283,30 +286,30 @@ impl StoreBackend for Client {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError> {
-        self.send_put(key, bytes, condition, Duration::ZERO).await
+        self.send_put(key, bytes, condition, None).await
     }
 
     async fn put_paced(
         &self,
         key: &str,
         bytes: Bytes,
-        duration: Duration,
+        chunks: BoxStream<'static, Bytes>,
     ) -> Result<ObjectVersion, StoreError> {
-        self.send_put(key, bytes, PutCondition::None, duration).await
+        self.send_put(key, bytes, PutCondition::None, Some(chunks)).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
         let request = self.describe_request(Method::Get, key, Bytes::new());
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.get_range(&key, range) };
-        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
+        self.send_request(request, None, create_error("status 503"), effect).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
         let request = self.describe_request(Method::List, prefix, Bytes::new());
         let (store, prefix) = (self.store.clone(), prefix.to_owned());
         let effect = async move { Ok(store.list_in_pages(&prefix).await) };
-        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
+        self.send_request(request, None, create_error("status 503"), effect).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
@@ -324,6 +327,6 @@ impl StoreBackend for Client {
             keys.iter().for_each(|key| drop(store.objects.lock().delete(key)));
             if is_partial { Err(create_error("some keys were not deleted")) } else { Ok(()) }
         };
-        self.send_request(request, Duration::ZERO, create_error("status 503"), effect).await
+        self.send_request(request, None, create_error("status 503"), effect).await
     }
 }

@@ -3,129 +3,88 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::oneshot;
 
-use super::{MAX_SAMPLED_BYTES, Store, compute_transfer_time};
-use crate::{StoreBackend, StoreError, TrafficClass};
+use super::{MAX_SMALL_BYTES, Store};
+use crate::link::compute_transfer_time;
+use crate::{StoreError, TrafficClass};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// For the classes that nobody waits for.
+const MIN_BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
-/// These limit the small and the large operations that are being hedged. Many overdue operations mean
-/// a saturated link, which hedges would slow down further: see `journal/fleet.md`.
-const MAX_HEDGED_SMALL_OPERATIONS: usize = 32;
-const MAX_HEDGED_BYTES: usize = 8 << 20;
-/// A hedge waits this many times the queueing delay longer, since it would join the same queue.
+/// The limit on the operations of one class, method and size that are being hedged. Many overdue operations mean
+/// a saturated link, which hedges would slow down further.
+pub(super) const MAX_HEDGED_BYTES: u32 = 8 << 20;
+/// So at most 32 small operations are hedged.
+const MIN_HEDGE_COST: u32 = MAX_HEDGED_BYTES / 32;
+/// A hedge waits this multiple of the downloads' queueing delay longer, since it would join that queue.
 const HEDGE_QUEUEING_FACTOR: u32 = 4;
 
-pub(super) struct HedgeBudget {
-    small_operations: Semaphore,
-    bytes: Semaphore,
-}
-
-impl Default for HedgeBudget {
-    fn default() -> Self {
-        Self {
-            small_operations: Semaphore::new(MAX_HEDGED_SMALL_OPERATIONS),
-            bytes: Semaphore::new(MAX_HEDGED_BYTES),
-        }
-    }
-}
-
-impl HedgeBudget {
-    async fn acquire_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
-        if size <= MAX_SAMPLED_BYTES {
-            self.small_operations.acquire().await.ok()
-        } else {
-            self.bytes.acquire_many(size.min(MAX_HEDGED_BYTES as u64) as u32).await.ok()
-        }
-    }
-}
-
-/// Counts an operation as overdue until it ends or is cancelled.
-struct OverdueMarker<'a>(&'a AtomicUsize);
-
-impl<'a> OverdueMarker<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Ordering::Relaxed);
-        Self(count)
-    }
-}
-
-impl Drop for OverdueMarker<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Method {
+    Get,
+    Put,
+    List,
 }
 
 impl Store {
-    /// Waits for `delay`, and longer while downloads are queueing.
-    async fn wait_until_overdue(&self, delay: Duration) {
-        self.runtime.sleep(delay).await;
-        let mut extension = Duration::ZERO;
-        let get_queueing_delay =
-            || self.shared.download_window.get_queueing_delay(self.runtime.get_monotonic_time());
-        while extension + delay / 2 < HEDGE_QUEUEING_FACTOR * get_queueing_delay() {
-            self.runtime.sleep(delay).await;
-            extension += delay;
-        }
-    }
-
-    /// Starts attempts at growing intervals until one succeeds.
+    /// Starts attempts at growing intervals until one succeeds. An attempt drops the argument of
+    /// `create_attempt` once its body is sent, which starts its hedge timer.
     pub(super) async fn run_hedged<T, F>(
         &self,
-        operation: &'static str,
+        method: Method,
         key: &str,
         size: u64,
-        pacing_time: Duration,
-        create_attempt: impl Fn(Arc<dyn StoreBackend>, String) -> F,
+        create_attempt: impl Fn(oneshot::Sender<()>) -> F,
     ) -> T
     where
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let _permit = self.shared.permits[self.class as usize].acquire().await;
-        let transfer_time = pacing_time + compute_transfer_time(size);
-        let latency = self.get_typical_latency();
-        let min_hedge_delay =
-            Duration::from_millis(if self.class <= TrafficClass::Awaited { 5 } else { 2000 });
+        let class_state = &self.shared.classes[self.class as usize];
+        let _permit = class_state.operation_permits.acquire().await;
+        let hedge_budget =
+            &class_state.hedge_budgets[method as usize][usize::from(size > MAX_SMALL_BYTES)];
+        let latency = self.get_latency_tracker(method).lock().get_p90();
+        let is_awaited = self.class <= TrafficClass::Awaited;
+        let min_delay = if is_awaited { MIN_RETRY_DELAY } else { MIN_BACKGROUND_HEDGE_DELAY };
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
-        let mut overdue_marker = None;
         let mut hedge_permit = None;
         loop {
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                 // The oldest attempt stays, because a slow store may be about to complete it.
                 attempts.remove(1);
             }
-            let attempt = create_attempt(self.get_backend().clone(), key.to_owned());
-            attempts.push_back(self.run_attempt(operation, size, attempt).boxed());
+            let (body_sender, body_receiver) = oneshot::channel();
+            attempts.push_back(self.run_attempt(method, size, create_attempt(body_sender)).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-            let mut hedge_delay = backoff.max(min_hedge_delay) + transfer_time;
+            let mut hedge_delay = backoff.max(min_delay) + compute_transfer_time(size);
             // If a large upload is slow for lack of bandwidth, each hedge makes it slower still.
-            if operation == "put" && size > MAX_SAMPLED_BYTES {
+            if method == Method::Put && size > MAX_SMALL_BYTES {
                 let extended_delay = hedge_delay * (1 << hedge_count.min(8));
                 hedge_delay = hedge_delay.max(extended_delay.min(MAX_UPLOAD_HEDGE_DELAY));
             }
             attempt_count += 1;
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
-                let hedge_turn = pin!(async {
-                    self.wait_until_overdue(hedge_delay).await;
+                let hedge = pin!(async {
+                    self.wait_until_sent(body_receiver).await;
+                    self.wait_until_overdue(method, size, hedge_delay).await;
                     if hedge_permit.is_none() {
-                        hedge_permit = self.shared.hedge_budgets[self.class as usize]
-                            .acquire_permit(size)
-                            .await;
+                        let cost = size.clamp(MIN_HEDGE_COST.into(), MAX_HEDGED_BYTES.into());
+                        hedge_permit = hedge_budget.acquire_many(cost as u32).await.ok();
                     }
                 });
-                match select(first_result, hedge_turn).await {
+                match select(first_result, hedge).await {
                     Either::Left((result, _)) => Some(result),
                     Either::Right(_) => None,
                 }
@@ -134,37 +93,61 @@ impl Store {
                 Some(Ok(output)) => return output,
                 Some(Err(error)) if attempt_count > 1 => {
                     if attempt_count % 64 == 8 {
-                        tracing::warn!(operation, key, attempt_count, %error, "retrying a store request");
+                        tracing::warn!(?method, key, attempt_count, %error, "retrying a store request");
                     }
-                    self.runtime.sleep_with_jitter(backoff.max(Duration::from_millis(5))).await;
+                    self.runtime.sleep_with_jitter(backoff.max(MIN_RETRY_DELAY)).await;
                 }
                 Some(Err(_)) => {}
                 None => {
                     hedge_count += 1;
-                    overdue_marker.get_or_insert_with(|| {
-                        OverdueMarker::new(&self.shared.overdue_counts[self.class as usize])
-                    });
                     metrics::counter!("flotilla_store_hedges_total").increment(1);
                 }
             }
         }
     }
 
+    /// Also returns if the pacer is not the cause of the delay: a dead connection never takes the last chunk.
+    async fn wait_until_sent(&self, mut body_receiver: oneshot::Receiver<()>) {
+        while self
+            .runtime
+            .run_with_timeout(MIN_BACKGROUND_HEDGE_DELAY, &mut body_receiver)
+            .await
+            .is_none()
+            && !self.get_log_conditions().has_spare_capacity
+        {}
+    }
+
+    /// Waits for `delay`, and longer while the link has a queue that the hedge would join.
+    async fn wait_until_overdue(&self, method: Method, size: u64, delay: Duration) {
+        let link = &self.shared.link;
+        let start_time = self.runtime.get_monotonic_time();
+        self.runtime.sleep(delay).await;
+        loop {
+            let conditions = link.get_log_conditions();
+            let queueing_delay = match method {
+                Method::Get if size > MAX_SMALL_BYTES => link.get_download_delay(),
+                _ if conditions.has_queue => conditions.recent_latency.min(MAX_RETRY_DELAY) / 2,
+                _ => Duration::ZERO,
+            };
+            if self.runtime.get_elapsed_time(start_time) >= HEDGE_QUEUEING_FACTOR * queueing_delay {
+                return;
+            }
+            self.runtime.sleep(delay).await;
+        }
+    }
+
     async fn run_attempt<T: Send + 'static>(
         &self,
-        operation: &'static str,
+        method: Method,
         size: u64,
         attempt: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let start_time = self.runtime.get_monotonic_time();
-        metrics::counter!("flotilla_store_requests_total", "operation" => operation).increment(1);
-        let result = self.runtime.run_until_dropped(self.class.get_pool(), attempt).await;
-        if result.is_err() {
-            metrics::counter!("flotilla_store_errors_total").increment(1);
-        } else if size <= MAX_SAMPLED_BYTES {
-            self.record_latency(self.runtime.get_elapsed_time(start_time));
+        let attempt = self.runtime.run_until_dropped(self.class.get_pool(), attempt);
+        if size <= MAX_SMALL_BYTES {
+            self.record_latency(method, attempt).await
+        } else {
+            attempt.await
         }
-        result
     }
 }
 
