@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_format::{LogEntry, Lsn, Slot};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::LogConditions;
 
 /// See `NodeRecord::slot_window`.
 pub const SLOT_WINDOW: u64 = 64;
@@ -17,9 +18,12 @@ const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Entries that are not overdue are repeated only while the batch stays below this size.
 const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
-/// The number of uploads per round trip during congestion.
-const CONGESTED_UPLOAD_COUNT: u32 = 8;
-const MAX_CONGESTED_INTERVAL: Duration = Duration::from_millis(40);
+/// The slot window while the link has a queue. Each upload is a TCP connection, and more of them would
+/// only lengthen the queue, in which heartbeats and manifests wait too.
+const CONGESTED_SLOT_WINDOW: u64 = 8;
+/// A longer upload has met an outage.
+const MAX_RECENT_LATENCY: Duration = Duration::from_secs(2);
+const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(2);
 /// The number of batches over which `Batcher::delay` follows the load.
 const DELAY_AVERAGING_COUNT: u32 = 32;
 
@@ -50,7 +54,7 @@ pub enum Step {
 pub struct Batcher {
     interval: Duration,
     eager_repeat_count: u32,
-    is_congested: bool,
+    conditions: LogConditions,
     durable_lsn: Lsn,
     /// The entries after `durable_lsn` that have been sent.
     sent: VecDeque<PendingEntry>,
@@ -58,8 +62,8 @@ pub struct Batcher {
     unsent: VecDeque<LogEntry>,
     unsent_bytes: usize,
     next_slot: Slot,
-    /// The first slot outside the window.
-    slot_limit: Slot,
+    /// The slot after the highest one that is stored.
+    window_start: Slot,
     last_send_time: Option<Duration>,
     first_unsent_time: Duration,
     /// How long a batch stays open after its first entry. It adapts so that batches are `interval`
@@ -72,23 +76,33 @@ impl Batcher {
         Self {
             interval,
             eager_repeat_count,
-            is_congested: false,
+            conditions: LogConditions::default(),
             durable_lsn: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
             unsent_bytes: 0,
             next_slot: 0,
-            slot_limit: SLOT_WINDOW,
+            window_start: 0,
             last_send_time: None,
             first_unsent_time: Duration::ZERO,
             delay: Duration::ZERO,
         }
     }
 
-    /// While uploads are queueing, batches are fewer and have no eager repeats, which are half of the
-    /// bytes. Each upload in flight is a TCP connection, and too many collapse a saturated link.
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.is_congested = is_congested;
+    pub fn set_conditions(&mut self, conditions: LogConditions) {
+        self.conditions = conditions;
+    }
+
+    /// Returns the time after which an upload is considered stalled. Without spare capacity the cause may be a
+    /// queue, which repeats would lengthen.
+    pub fn get_overdue_delay(&self) -> Duration {
+        let LogConditions { typical_latency, recent_latency, has_spare_capacity, .. } =
+            self.conditions;
+        let delay = match has_spare_capacity {
+            true => typical_latency * 9 / 8,
+            false => typical_latency.max(recent_latency.min(MAX_RECENT_LATENCY)) * 3 / 2,
+        };
+        delay.max(MIN_OVERDUE_DELAY)
     }
 
     pub fn get_durable_lsn(&self) -> Lsn {
@@ -111,7 +125,8 @@ impl Batcher {
     }
 
     pub fn is_window_closed(&self) -> bool {
-        self.next_slot >= self.slot_limit
+        let window = if self.conditions.has_queue { CONGESTED_SLOT_WINDOW } else { SLOT_WINDOW };
+        self.next_slot >= self.window_start + window
     }
 
     /// Adds `entry` as `get_last_lsn() + 1`. Returns whether the next step may have become earlier.
@@ -126,10 +141,9 @@ impl Batcher {
         [1, FULL_BATCH_BYTES, MAX_BATCH_BYTES].iter().any(|size| new_sizes.contains(size))
     }
 
-    /// `overdue_delay` is the time after which an upload is considered stalled.
-    pub fn take_step(&mut self, now: Duration, overdue_delay: Duration) -> Step {
+    pub fn take_step(&mut self, now: Duration) -> Step {
         let add_to_last_send = |gap| self.last_send_time.map_or(now, |time| time + gap);
-        let mut send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
+        let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
             now
         } else if !self.unsent.is_empty() {
             add_to_last_send(self.interval / 2).max(self.first_unsent_time + self.delay)
@@ -140,20 +154,17 @@ impl Batcher {
                 None => return Step::WaitForEntry,
             }
         };
-        if self.is_congested && self.unsent_bytes < MAX_BATCH_BYTES {
-            let interval = MAX_CONGESTED_INTERVAL.min(overdue_delay / CONGESTED_UPLOAD_COUNT);
-            send_time = send_time.max(add_to_last_send(interval));
-        }
         if self.is_window_closed() {
             Step::WaitForWindow
         } else if send_time > now {
             Step::WaitUntil(send_time)
         } else {
-            Step::Send(self.build_batch(now, overdue_delay))
+            Step::Send(self.build_batch(now))
         }
     }
 
-    fn build_batch(&mut self, now: Duration, overdue_delay: Duration) -> Batch {
+    fn build_batch(&mut self, now: Duration) -> Batch {
+        let overdue_delay = self.get_overdue_delay();
         let slot = self.next_slot;
         self.next_slot += 1;
         self.adjust_delay(now);
@@ -161,7 +172,7 @@ impl Batcher {
         let mut size = 0;
         for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
             let is_overdue = pending.overdue_time <= now && size < MAX_BATCH_BYTES;
-            let is_eager = !self.is_congested
+            let is_eager = self.conditions.has_spare_capacity
                 && pending.send_count <= self.eager_repeat_count
                 && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
             if pending.is_stored || !(is_overdue || is_eager) {
@@ -210,7 +221,7 @@ impl Batcher {
     /// An entry is durable only when every earlier entry is stored as well.
     pub fn record_upload(&mut self, slot: Slot, lsns: &[Lsn]) -> Vec<LogEntry> {
         assert!(slot < self.next_slot, "slot {slot} must be below next_slot {}", self.next_slot);
-        self.slot_limit = self.slot_limit.max(slot + SLOT_WINDOW + 1);
+        self.window_start = self.window_start.max(slot + 1);
         for lsn in lsns {
             if let Some(index) = lsn.checked_sub(self.durable_lsn + 1) {
                 self.sent[index as usize].is_stored = true;

@@ -6,6 +6,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
@@ -19,8 +20,9 @@ use tokio::sync::{Notify, oneshot};
 use crate::Log;
 use crate::log::add_waiter;
 
-/// Reads that arrive within this time share a GET.
-const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(250);
+/// Reads that arrive within this time share a GET, so a node sends at most 800 a second. Under load it costs
+/// less than it seems, because the first response to any later request confirms a read.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(1250);
 /// An idle node also checks its record this often, to learn that it is fenced.
 const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -31,34 +33,46 @@ pub struct ConfirmationTicket(u64);
 
 #[derive(Default)]
 struct ConfirmationState {
-    /// The ticket of the next request.
-    next_ticket: ConfirmationTicket,
     /// All tickets below this one are confirmed.
     first_unconfirmed: ConfirmationTicket,
-    /// The ticket of the latest read that has asked for a request before it waits.
-    announced_ticket: ConfirmationTicket,
-    lease_end_time: Duration,
     waiters: Vec<(ConfirmationTicket, oneshot::Sender<()>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Confirmations {
     state: Mutex<ConfirmationState>,
+    /// The ticket of the next request. It is taken before the request is sent.
+    next_ticket: AtomicU64,
+    /// One above the highest ticket for which a read has asked for a request.
+    requested_ticket_end: AtomicU64,
+    /// In nanoseconds of the monotonic time.
+    lease_end_time: AtomicU64,
     request_signal: Notify,
 }
 
 impl Confirmations {
     /// Returns the ticket of a request that is about to be sent.
     pub fn take_request_ticket(&self) -> ConfirmationTicket {
-        let mut state = self.state.lock();
-        let next_ticket = ConfirmationTicket(state.next_ticket.0 + 1);
-        std::mem::replace(&mut state.next_ticket, next_ticket)
+        ConfirmationTicket(self.next_ticket.fetch_add(1, Ordering::SeqCst))
+    }
+
+    /// Only the first read of each ticket wakes the task that sends requests.
+    fn request_ticket(&self, ticket: ConfirmationTicket) {
+        let end = &self.requested_ticket_end;
+        if end.load(Ordering::SeqCst) <= ticket.0
+            && end.fetch_max(ticket.0 + 1, Ordering::SeqCst) <= ticket.0
+        {
+            self.request_signal.notify_one();
+        }
     }
 
     pub fn record_success(&self, ticket: ConfirmationTicket) {
         let mut state = self.state.lock();
         state.first_unconfirmed = state.first_unconfirmed.max(ConfirmationTicket(ticket.0 + 1));
-        for (_, waiter) in state.waiters.extract_if(.., |(waiting, _)| *waiting <= ticket) {
+        let waiters: Vec<_> =
+            state.waiters.extract_if(.., |(waiting, _)| *waiting <= ticket).collect();
+        drop(state);
+        for (_, waiter) in waiters {
             waiter.send(()).unwrap_or_default();
         }
     }
@@ -67,17 +81,23 @@ impl Confirmations {
 impl Log {
     /// Marks the start of a read.
     pub fn begin_read(&self) -> ConfirmationTicket {
-        self.confirmations.state.lock().next_ticket
+        ConfirmationTicket(self.confirmations.next_ticket.load(Ordering::SeqCst))
     }
 
     /// Starts the request that the reads in progress will wait for in `confirm_read`.
     pub fn request_confirmation(&self) {
-        let mut state = self.confirmations.state.lock();
-        if self.runtime.get_monotonic_time() >= state.lease_end_time {
-            state.announced_ticket = state.next_ticket;
-            drop(state);
-            self.confirmations.request_signal.notify_one();
+        if !self.has_read_lease() {
+            self.confirmations.request_ticket(self.begin_read());
         }
+    }
+
+    fn has_read_lease(&self) -> bool {
+        let end_time = self.confirmations.lease_end_time.load(Ordering::SeqCst);
+        end_time > 0 && self.runtime.get_monotonic_time() < Duration::from_nanos(end_time)
+    }
+
+    fn get_read_overdue_delay(&self) -> Duration {
+        (self.log_store.get_typical_read_latency() * 9 / 8).max(MIN_REQUEST_INTERVAL)
     }
 
     /// Waits for proof that this incarnation was not sealed when `ticket` was taken.
@@ -87,14 +107,14 @@ impl Log {
             {
                 let mut state = self.confirmations.state.lock();
                 if ticket < state.first_unconfirmed
-                    || self.runtime.get_monotonic_time() < state.lease_end_time
+                    || self.has_read_lease()
                     || is_mutated(Mutation::SkipReadConfirmation)
                 {
                     return;
                 }
                 add_waiter(&mut state.waiters, (ticket, sender), |(_, sender)| sender.is_closed());
             }
-            self.confirmations.request_signal.notify_one();
+            self.confirmations.request_ticket(ticket);
             receiver.await.unwrap_or_default();
         }
     }
@@ -112,7 +132,7 @@ impl Log {
             // While no request succeeds, new reads must not add requests without limit.
             let is_failing = oldest_waiting_time.is_some_and(|(waiting_ticket, time)| {
                 self.confirmations.state.lock().first_unconfirmed <= waiting_ticket
-                    && send_time > time + 8 * self.get_overdue_delay()
+                    && send_time > time + 8 * self.get_read_overdue_delay()
             });
             let min_interval = if is_failing { MAX_RETRY_DELAY } else { MIN_REQUEST_INTERVAL };
             self.runtime.sleep_precisely(min_interval).await;
@@ -132,18 +152,12 @@ impl Log {
         idle_interval: Duration,
     ) {
         loop {
-            let newest_waiter = {
-                let state = self.confirmations.state.lock();
-                if state.announced_ticket > last_ticket {
-                    return;
-                }
-                state.waiters.iter().map(|(ticket, _)| *ticket).max()
-            };
-            let delay = match newest_waiter {
-                Some(ticket) if ticket > last_ticket => return,
-                Some(_) => self.get_overdue_delay(),
-                None => idle_interval,
-            };
+            let requested_end = self.confirmations.requested_ticket_end.load(Ordering::SeqCst);
+            if requested_end > last_ticket.0 + 1 {
+                return;
+            }
+            let is_confirmed = requested_end <= self.confirmations.state.lock().first_unconfirmed.0;
+            let delay = if is_confirmed { idle_interval } else { self.get_read_overdue_delay() };
             let remaining = delay.saturating_sub(self.runtime.get_elapsed_time(send_time));
             if remaining.is_zero() {
                 return;
@@ -158,12 +172,10 @@ impl Log {
         let Ok(object) = self.log_store.try_get(&key).await else { return };
         match NodeRecord::decode(&object.bytes).map(|record| record.status) {
             Ok(NodeStatus::Live) => {
-                let mut state = self.confirmations.state.lock();
                 if !self.config.read_lease.is_zero() {
-                    state.lease_end_time =
-                        state.lease_end_time.max(send_time + self.config.read_lease);
+                    let end_time = (send_time + self.config.read_lease).as_nanos() as u64;
+                    self.confirmations.lease_end_time.fetch_max(end_time, Ordering::SeqCst);
                 }
-                drop(state);
                 self.confirmations.record_success(ticket);
             }
             Ok(_) => self.stop_as_fenced("the node record is frozen"),

@@ -187,7 +187,7 @@ impl Log {
     pub fn get_latency(&self) -> Duration {
         let first_pending_time = self.state.lock().batcher.get_first_pending_time();
         let pending_age = first_pending_time.map(|time| self.runtime.get_elapsed_time(time));
-        self.log_store.get_recent_write_latency().max(pending_age.unwrap_or_default())
+        self.log_store.get_log_conditions().recent_latency.max(pending_age.unwrap_or_default())
     }
 
     /// Returns how many more bytes may be appended before segments are too far behind.
@@ -205,9 +205,9 @@ impl Log {
         self.config.max_unsegmented_bytes / 6
     }
 
-    /// Returns the time after which a small request is considered stalled.
+    /// Returns the time after which a log upload is considered stalled.
     pub fn get_overdue_delay(&self) -> Duration {
-        (self.log_store.get_typical_latency() * 9 / 8).max(Duration::from_millis(2))
+        self.state.lock().batcher.get_overdue_delay()
     }
 
     /// Ends the incarnation, because another node has started to seal it.

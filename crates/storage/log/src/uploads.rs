@@ -16,6 +16,8 @@ use crate::batcher::{Batch, Step};
 use crate::{ConfirmationTicket, Log};
 
 const WINDOW_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A stalled upload is cancelled at the first check at which other uploads have made its entries durable.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A slot's bytes never change, so an upload can be repeated.
 struct Upload {
@@ -32,12 +34,11 @@ impl Log {
         let mut retry_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
-            let overdue_delay = self.get_overdue_delay();
-            let is_congested = self.log_store.has_delayed_writes();
-            let step = {
+            let conditions = self.log_store.get_log_conditions();
+            let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
-                batcher.set_congested(is_congested);
-                batcher.take_step(now, overdue_delay)
+                batcher.set_conditions(conditions);
+                (batcher.take_step(now), batcher.get_overdue_delay())
             };
             let wake_time = match step {
                 Step::WaitForEntry => {
@@ -73,23 +74,30 @@ impl Log {
     async fn upload_slot(self: Arc<Self>, upload: Arc<Upload>) {
         let key = format_slot_key(self.incarnation, upload.slot);
         let start_time = self.runtime.get_monotonic_time();
-        match self.log_store.try_put_if(&key, upload.bytes.clone(), PutCondition::Absent).await {
+        let mut put =
+            pin!(self.log_store.try_put_if(&key, upload.bytes.clone(), PutCondition::Absent));
+        let result = loop {
+            match self.runtime.run_with_timeout(STALL_CHECK_INTERVAL, &mut put).await {
+                Some(result) => break result,
+                None if upload.lsns.last() <= Some(&self.get_durable_lsn()) => return,
+                None => {}
+            }
+        };
+        match result {
             Ok(PutOutcome::Stored(_)) => {}
             Ok(PutOutcome::Superseded(_)) => return self.stop_as_fenced("a log slot is sealed"),
-            Err(error) => {
-                metrics::counter!("flotilla_store_errors_total").increment(1);
-                return tracing::debug!(key, %error, "a log upload failed");
-            }
+            Err(error) => return tracing::debug!(key, %error, "a log upload failed"),
         }
-        self.record_upload(&upload);
+        let overdue_delay = self.record_upload(&upload);
         let latency = self.runtime.get_elapsed_time(start_time);
         metrics::histogram!("flotilla_log_upload_seconds").record(latency);
-        if latency > 4 * self.get_overdue_delay() {
+        if latency > 4 * overdue_delay {
             metrics::counter!("flotilla_log_stalls_total").increment(1);
         }
     }
 
-    fn record_upload(&self, upload: &Upload) {
+    /// Returns the overdue delay.
+    fn record_upload(&self, upload: &Upload) -> Duration {
         let mut state = self.state.lock();
         let was_window_closed = state.batcher.is_window_closed();
         state.locations.record_upload(upload.slot, &upload.lsns);
@@ -102,6 +110,7 @@ impl Log {
         self.durable_lsn.store(durable_lsn, Ordering::Release);
         let remaining_waiters = state.waiters.split_off(&(durable_lsn + 1));
         let ready_waiters = std::mem::replace(&mut state.waiters, remaining_waiters);
+        let overdue_delay = state.batcher.get_overdue_delay();
         drop(state);
         for waiter in ready_waiters.into_values().flatten() {
             waiter.send(()).unwrap_or_default();
@@ -110,5 +119,6 @@ impl Log {
         if was_window_closed {
             self.upload_signal.notify_one();
         }
+        overdue_delay
     }
 }

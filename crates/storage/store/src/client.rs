@@ -132,10 +132,6 @@ impl Store {
         self.shared.link.get_download_window() as usize
     }
 
-    pub fn get_recent_write_latency(&self) -> Duration {
-        self.get_log_conditions().recent_latency
-    }
-
     pub fn get_typical_latency(&self) -> Duration {
         self.get_log_conditions().typical_latency
     }

@@ -8,7 +8,19 @@ use proptest::test_runner::RngSeed;
 use super::*;
 
 const INTERVAL: Duration = Duration::from_millis(3);
-const OVERDUE_DELAY: Duration = Duration::from_millis(11);
+/// An upload is overdue after 10.8 ms.
+const CONDITIONS: LogConditions = LogConditions {
+    typical_latency: Duration::from_micros(9600),
+    recent_latency: Duration::from_millis(8),
+    has_queue: false,
+    has_spare_capacity: true,
+};
+
+fn create_batcher(interval: Duration, eager_repeat_count: u32) -> Batcher {
+    let mut batcher = Batcher::new(interval, eager_repeat_count);
+    batcher.set_conditions(CONDITIONS);
+    batcher
+}
 
 fn append_entry(batcher: &mut Batcher, size: usize, now_ms: u64) {
     let payload = Payload::Inline(Bytes::from(vec![0; size]));
@@ -17,7 +29,7 @@ fn append_entry(batcher: &mut Batcher, size: usize, now_ms: u64) {
 }
 
 fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
-    match batcher.take_step(Duration::from_millis(now_ms), OVERDUE_DELAY) {
+    match batcher.take_step(Duration::from_millis(now_ms)) {
         Step::Send(batch) => Some((batch.slot, batch.entries.iter().map(|pair| pair.0).collect())),
         _ => None,
     }
@@ -25,7 +37,7 @@ fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
 
 #[test]
 fn next_batch_makes_a_stalled_batch_durable() {
-    let mut batcher = Batcher::new(INTERVAL, 1);
+    let mut batcher = create_batcher(INTERVAL, 1);
     append_entry(&mut batcher, 100, 0);
     assert_eq!(take_batch(&mut batcher, 0), Some((0, vec![1])));
     append_entry(&mut batcher, 100, 0);
@@ -37,7 +49,7 @@ fn next_batch_makes_a_stalled_batch_durable() {
 
 #[test]
 fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
-    let mut batcher = Batcher::new(INTERVAL, 0);
+    let mut batcher = create_batcher(INTERVAL, 0);
     for (now_ms, slot) in [(0, 0), (3, 1)] {
         append_entry(&mut batcher, 100, now_ms);
         assert_eq!(take_batch(&mut batcher, now_ms), Some((slot, vec![slot + 1])));
@@ -51,29 +63,36 @@ fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
 
 #[test]
 fn window_closes_without_a_successful_upload() {
-    let mut batcher = Batcher::new(INTERVAL, 1);
+    let mut batcher = create_batcher(INTERVAL, 1);
     append_entry(&mut batcher, 100, 0);
     let sent_count = (0..1000).filter_map(|second| take_batch(&mut batcher, second * 1000)).count();
     assert_eq!(sent_count as u64, SLOT_WINDOW);
 }
 
 #[test]
-fn congested_batches_are_fewer_and_have_no_eager_repeats() {
-    let mut batcher = Batcher::new(INTERVAL, 1);
-    batcher.set_congested(true);
+fn queue_on_the_link_limits_the_uploads_in_flight_and_stops_repeats() {
+    let mut batcher = create_batcher(INTERVAL, 1);
+    let recent_latency = Duration::from_millis(160);
+    batcher.set_conditions(LogConditions {
+        recent_latency,
+        has_queue: true,
+        has_spare_capacity: false,
+        ..CONDITIONS
+    });
     let run_step = |now_ms| {
-        append_entry(&mut batcher, 10_000, now_ms);
-        match batcher.take_step(Duration::from_millis(now_ms), Duration::from_millis(160)) {
-            Step::Send(batch) => Some((now_ms, batch.entries.len())),
-            _ => None,
-        }
+        append_entry(&mut batcher, 100_000, now_ms);
+        take_batch(&mut batcher, now_ms)
     };
-    assert_eq!((0..50).filter_map(run_step).collect::<Vec<_>>(), [(0, 1), (20, 20), (40, 20)]);
+    let batches: Vec<_> = (0..50).filter_map(run_step).collect();
+    assert_eq!(batches, (0..8).map(|slot| (slot, vec![slot + 1])).collect::<Vec<_>>());
+    batcher.record_upload(0, &[1]);
+    assert_eq!(take_batch(&mut batcher, 160), Some((8, (9..15).collect())));
+    assert_eq!(take_batch(&mut batcher, 160), None);
 }
 
 /// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.
 fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
-    let mut batcher = Batcher::new(4 * INTERVAL, 0);
+    let mut batcher = create_batcher(4 * INTERVAL, 0);
     let (mut batch_count, mut max_wait_ms) = (0, 0);
     for now_ms in 0..6000 {
         if now_ms % gap_ms == 0 {
@@ -105,7 +124,7 @@ proptest! {
         events in prop::collection::vec((0..3u8, 0..60_000usize), 1..400),
         eager_repeat_count in 0..3u32,
     ) {
-        let mut batcher = Batcher::new(INTERVAL, eager_repeat_count);
+        let mut batcher = create_batcher(INTERVAL, eager_repeat_count);
         let (mut uploads, mut stored_lsns) = (Vec::new(), BTreeSet::new());
         for (now_ms, (event, number)) in (0..).zip(events) {
             match event {
