@@ -22,7 +22,7 @@ pub struct EngineConfig {
     pub max_streams_per_database: usize,
     /// Blocking jobs beside the writer's. Open transactions have as many again.
     pub max_readers_per_database: usize,
-    /// The memory of the node's idle connections.
+    /// The use of the base pool above which idle connections are closed.
     pub connection_pool_bytes: usize,
 }
 
@@ -39,7 +39,7 @@ impl Default for EngineConfig {
             max_requests_per_database: 16_384,
             max_streams_per_database: 256,
             max_readers_per_database: 4,
-            connection_pool_bytes: 256 << 20,
+            connection_pool_bytes: 384 << 20,
         }
     }
 }

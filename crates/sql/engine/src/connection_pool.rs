@@ -1,116 +1,189 @@
-//! The node's idle connections, with their cached schemas and statements.
+//! The node's idle connections, with their parsed schemas and compiled statements. Databases with equal
+//! schemas share them (journal/schema-sharing.md).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_sqlite::Connection;
+use flotilla_sqlite::{
+    Connection, Error, MemoryAccount, MemoryBudget, Reservation, Schema, SchemaDigest, Snapshot,
+    read_schema_cookie,
+};
+use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
-/// A larger connection would keep the burst memory of running statements while it is idle.
-const MAX_CONNECTION_BYTES: usize = 8 << 20;
+use crate::database::Database;
+
+/// This fraction of the capacity is the limit on one connection, and what the pool keeps under any load.
+const CAPACITY_DIVISOR: usize = 8;
 
 /// Identifies one `Database` value, since a volume can be closed and used again.
 pub(crate) type PoolKey = u64;
 
+/// Which databases may use a connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    Database(PoolKey),
+    Schema(SchemaDigest),
+}
+
 struct Entry {
-    key: PoolKey,
+    scope: Scope,
     connection: Connection,
-    size_bytes: usize,
     insertion_time: Duration,
+}
+
+/// The schema that a database's last request saw.
+struct CachedSchema {
+    schema: Arc<Schema>,
+    use_time: Duration,
+    /// Also keeps the engine from dropping the `Database`, and with it the key of this entry.
+    _reservation: Reservation,
 }
 
 #[derive(Default)]
 struct State {
-    /// Ordered from the least recently used.
+    /// Ordered from the least recently used, like `schemas`.
     entries: BTreeMap<u64, Entry>,
-    sequences_by_key: BTreeSet<(PoolKey, u64)>,
+    sequences_by_scope: BTreeSet<(Scope, u64)>,
     next_sequence: u64,
-    /// The entries below this sequence have released their page caches.
-    first_cached_sequence: u64,
-    size_bytes: usize,
+    schemas: LinkedHashMap<PoolKey, CachedSchema>,
 }
 
 impl State {
-    fn remove(&mut self, sequence: u64) -> Option<Connection> {
+    fn remove_entry(&mut self, sequence: u64) -> Option<Connection> {
         let entry = self.entries.remove(&sequence)?;
-        self.sequences_by_key.remove(&(entry.key, sequence));
-        self.size_bytes -= entry.size_bytes;
+        self.sequences_by_scope.remove(&(entry.scope, sequence));
         Some(entry.connection)
     }
 
-    fn remove_oldest_while(
-        &mut self,
-        predicate: impl Fn(&Self, &Entry) -> bool,
-    ) -> Vec<Connection> {
-        let mut connections = Vec::new();
-        while let Some((&sequence, entry)) = self.entries.first_key_value()
-            && predicate(self, entry)
-        {
-            connections.extend(self.remove(sequence));
-        }
-        connections
+    /// The most recently used connection is the likeliest to be in the processor's caches.
+    fn take_newest(&mut self, scope: Scope) -> Option<Connection> {
+        let mut sequences = self.sequences_by_scope.range((scope, 0)..=(scope, u64::MAX));
+        self.remove_entry(sequences.next_back()?.1)
+    }
+
+    fn take_oldest_if(&mut self, predicate: impl FnOnce(&Entry) -> bool) -> Option<Connection> {
+        let (&sequence, _) =
+            self.entries.first_key_value().filter(|(_, entry)| predicate(entry))?;
+        self.remove_entry(sequence)
     }
 }
 
 pub(crate) struct ConnectionPool {
+    budget: Arc<MemoryBudget>,
+    /// Of the idle connections.
+    account: Arc<MemoryAccount>,
+    /// Idle connections are closed while the budget's base pool holds more, their own memory included.
     capacity_bytes: usize,
     state: Mutex<State>,
 }
 
 impl ConnectionPool {
-    pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, state: Mutex::default() }
+    pub fn new(budget: Arc<MemoryBudget>, capacity_bytes: usize) -> Self {
+        let account = budget.create_node_account();
+        Self { budget, account, capacity_bytes, state: Mutex::default() }
     }
 
-    /// Takes the database's most recently used connection, whose page cache is the likeliest to be valid.
-    pub fn take(&self, key: PoolKey) -> Option<Connection> {
-        let mut state = self.state.lock();
-        let &(_, sequence) =
-            state.sequences_by_key.range((key, 0)..=(key, u64::MAX)).next_back()?;
-        state.remove(sequence)
+    /// Returns a connection to `snapshot`, whose memory counts against `database`.
+    pub fn acquire_connection(
+        &self,
+        database: &Database,
+        page_size: u32,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Connection, Error> {
+        let Database { runtime, account, pool_key, .. } = database;
+        let schema = self.get_schema(database, &*snapshot)?;
+        let idle_connection = {
+            let mut state = self.state.lock();
+            let shared =
+                schema.get_digest().and_then(|digest| state.take_newest(Scope::Schema(digest)));
+            shared.or_else(|| state.take_newest(Scope::Database(*pool_key)))
+        };
+        let mut connection = match idle_connection {
+            Some(connection) => connection,
+            None => {
+                metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
+                Connection::open(runtime.clone(), account, page_size, snapshot.clone())?
+            }
+        };
+        connection.attach(runtime.clone(), account, snapshot, &schema)?;
+        Ok(connection)
     }
 
-    pub fn insert(&self, key: PoolKey, connection: Connection, insertion_time: Duration) {
-        let size_bytes = connection.get_memory_bytes();
-        if size_bytes > MAX_CONNECTION_BYTES || connection.has_temporary_database() {
+    /// Takes back a connection of the database `key`, for which `Connection::is_reusable` holds.
+    pub fn release_connection(
+        &self,
+        key: PoolKey,
+        connection: Connection,
+        insertion_time: Duration,
+    ) {
+        if connection.has_temporary_database() {
+            return;
+        }
+        let scope = connection.get_schema_digest().map_or(Scope::Database(key), Scope::Schema);
+        let share_bytes = self.capacity_bytes / CAPACITY_DIVISOR;
+        if connection.detach(&self.account).is_err() || connection.get_memory_bytes() > share_bytes
+        {
             return;
         }
         let mut state = self.state.lock();
         let sequence = state.next_sequence;
         state.next_sequence += 1;
-        state.size_bytes += size_bytes;
-        state.sequences_by_key.insert((key, sequence));
-        state.entries.insert(sequence, Entry { key, connection, size_bytes, insertion_time });
-        let evicted = state.remove_oldest_while(|state, _| state.size_bytes > self.capacity_bytes);
+        state.sequences_by_scope.insert((scope, sequence));
+        state.entries.insert(sequence, Entry { scope, connection, insertion_time });
         drop(state);
-        drop(evicted);
-    }
-
-    /// Removes the connections that were inserted before `time`.
-    pub fn take_idle(&self, time: Duration) -> Vec<Connection> {
-        self.state.lock().remove_oldest_while(|_, entry| entry.insertion_time < time)
-    }
-
-    /// Frees the page caches of the connections that were inserted before `time`.
-    pub fn release_page_caches(&self, time: Duration) {
-        loop {
-            // Requests can take the lock between two connections.
-            let state = &mut *self.state.lock();
-            let next_entry = state.entries.range_mut(state.first_cached_sequence..).next();
-            let Some((sequence, entry)) =
-                next_entry.filter(|(_, entry)| entry.insertion_time < time)
-            else {
-                return;
-            };
-            entry.connection.release_page_cache();
-            let size_bytes = entry.connection.get_memory_bytes();
-            state.size_bytes = state.size_bytes - entry.size_bytes + size_bytes;
-            entry.size_bytes = size_bytes;
-            state.first_cached_sequence = sequence + 1;
+        // Without the share, queued requests that fill the base pool would each have to parse their schema.
+        while self.budget.get_base_bytes() > self.capacity_bytes
+            && self.account.get_used_bytes() > share_bytes
+        {
+            let Some(evicted) = self.state.lock().take_oldest_if(|_| true) else { return };
+            drop(evicted);
         }
+    }
+
+    /// Removes the connections that only the database `key` may use.
+    pub fn remove_database(&self, key: PoolKey) -> Vec<Connection> {
+        let mut state = self.state.lock();
+        state.schemas.remove(&key);
+        std::iter::from_fn(|| state.take_newest(Scope::Database(key))).collect()
+    }
+
+    /// Removes the connections and the schemas that were last used before `time`.
+    pub fn take_idle(&self, time: Duration) -> Vec<Connection> {
+        let mut state = self.state.lock();
+        while state.schemas.front().is_some_and(|(_, cached)| cached.use_time < time) {
+            state.schemas.pop_front();
+        }
+        std::iter::from_fn(|| state.take_oldest_if(|entry| entry.insertion_time < time)).collect()
     }
 
     pub fn get_connection_count(&self) -> usize {
         self.state.lock().entries.len()
+    }
+
+    fn get_schema(
+        &self,
+        database: &Database,
+        snapshot: &dyn Snapshot,
+    ) -> Result<Arc<Schema>, Error> {
+        let (cookie, use_time) =
+            (read_schema_cookie(snapshot)?, database.runtime.get_monotonic_time());
+        if let Some(cached) = self.state.lock().schemas.to_back(&database.pool_key) {
+            cached.use_time = use_time;
+            if cached.schema.get_cookie() == cookie {
+                return Ok(cached.schema.clone());
+            }
+        }
+        let schema = Arc::new(Schema::read(snapshot, &|| database.runtime.yield_blocking())?);
+        let mut reservation = database.account.create_reservation();
+        reservation.resize(schema.get_memory_bytes())?;
+        let cached = CachedSchema { schema: schema.clone(), use_time, _reservation: reservation };
+        let mut state = self.state.lock();
+        // `remove_database` follows the cancellation, and may have run already.
+        if !database.runtime.is_cancelled() {
+            state.schemas.insert(database.pool_key, cached);
+        }
+        Ok(schema)
     }
 }

@@ -23,8 +23,6 @@ use crate::{
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
 const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
-/// An idle connection's page cache is half of its memory, and the node's cache has the same pages.
-const PAGE_CACHE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A database is throttled for one to two of these periods after it exceeds a limit.
 const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
 
@@ -42,10 +40,11 @@ pub struct Engine {
 impl Engine {
     /// Starts an engine whose work ends when `runtime` is cancelled.
     pub fn start(runtime: Runtime, config: EngineConfig) -> Arc<Self> {
+        let budget = MemoryBudget::new(config.memory);
         let engine = Arc::new(Self {
             runtime: runtime.clone(),
-            pool: ConnectionPool::new(config.connection_pool_bytes),
-            budget: MemoryBudget::new(config.memory),
+            pool: ConnectionPool::new(budget.clone(), config.connection_pool_bytes),
+            budget,
             config,
             databases: RwLock::default(),
             next_pool_key: AtomicU64::new(0),
@@ -108,8 +107,7 @@ impl Engine {
         let Some(database) = self.databases.write().remove(&id) else { return };
         database.runtime.cancel();
         let streams = std::mem::take(&mut *database.streams.lock());
-        let connections: Vec<_> =
-            std::iter::from_fn(|| self.pool.take(database.pool_key)).collect();
+        let connections = self.pool.remove_database(database.pool_key);
         self.runtime.spawn(Pool::Background, async move { drop((streams, connections)) });
     }
 
@@ -167,7 +165,6 @@ impl Engine {
 
     /// Enforces the time limits between requests, and frees the state of idle databases.
     fn expire(&self, now: Duration, ends_throttling_period: bool) {
-        self.pool.release_page_caches(now.saturating_sub(PAGE_CACHE_TIMEOUT));
         let connections = self.pool.take_idle(now.saturating_sub(self.config.idle_timeout));
         let mut garbage = Garbage { connections, streams: Vec::new() };
         let databases: Vec<_> =

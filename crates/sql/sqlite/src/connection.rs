@@ -16,10 +16,15 @@ use crate::session::{
     CASE_SENSITIVE_LIKE, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS, SETTING_NAMES,
     build_setting_query,
 };
-use crate::statement::{RawStatement, Statement};
-use crate::{Error, MemoryAccount, PageChanges, Session, Snapshot, extension, scope};
+use crate::statement::{CachedStatement, RawStatement, Statement};
+use crate::{
+    Error, MemoryAccount, PageChanges, Schema, SchemaDigest, Session, Snapshot, extension,
+    relocation, scope,
+};
 
-const CACHED_STATEMENT_COUNT: usize = 32;
+/// A connection that serves one database may be one of thousands. One that serves several is one of few.
+const PRIVATE_STATEMENT_CACHE_CAPACITY: usize = 32;
+const SHARED_STATEMENT_CACHE_CAPACITY: usize = 1024;
 const MAX_CACHED_SQL_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,9 +41,11 @@ pub enum Preparation {
 /// until `take_changes`.
 pub struct Connection {
     // Fields drop in this order: statements before the handle, and the handle before its context.
-    pub(crate) statements: RefCell<LruCache<Box<str>, RawStatement>>,
+    pub(crate) statements: RefCell<LruCache<Box<str>, CachedStatement>>,
     handle: rusqlite::Connection,
     pub(crate) context: Arc<Context>,
+    /// What SQLite had parsed after the last `attach`, if other databases may share that.
+    pub(crate) shareable_schema: Option<Arc<Schema>>,
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
 }
@@ -68,12 +75,72 @@ impl Connection {
         let schema_cookie = context.file.borrow().read_schema_cookie()?;
         context.file.borrow_mut().schema_cookie = Some(schema_cookie);
         Ok(Self {
-            statements: RefCell::new(LruCache::new(CACHED_STATEMENT_COUNT)),
+            statements: RefCell::new(LruCache::new(PRIVATE_STATEMENT_CACHE_CAPACITY)),
             handle,
             context,
+            shareable_schema: None,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
         })
+    }
+
+    /// Gives the connection to the database whose `snapshot` has `schema`. That is either its previous database,
+    /// or one with the digest that `get_schema_digest` returns. After an error, the caller drops the connection.
+    pub fn attach(
+        &mut self,
+        runtime: Runtime,
+        account: &Arc<MemoryAccount>,
+        snapshot: Arc<dyn Snapshot>,
+        schema: &Arc<Schema>,
+    ) -> Result<(), Error> {
+        self.context.runtime.replace(runtime);
+        self.context.deadline.set(Duration::MAX);
+        self.context.meter.set_account(account)?;
+        self.set_snapshot(Some(snapshot));
+        let digest = self.get_schema_digest();
+        let previous_schema = self.shareable_schema.take();
+        if let Some(previous_schema) =
+            previous_schema.filter(|_| digest.is_some() && digest == schema.get_digest())
+        {
+            if !Arc::ptr_eq(&previous_schema, schema) {
+                self.statements.get_mut().set_capacity(SHARED_STATEMENT_CACHE_CAPACITY);
+                // SAFETY: The handle is open and idle. It has a digest, so its schema has not changed.
+                unsafe { relocation::relocate_schema(self.get_handle(), &previous_schema, schema) };
+            }
+            self.context.file.borrow_mut().schema_cookie = Some(schema.cookie);
+            self.is_schema_verified.set(true);
+            self.shareable_schema = Some(schema.clone());
+            return Ok(());
+        }
+        self.verify_schema()?;
+        // Statistics stay in the parsed schema after their table is dropped.
+        // SAFETY: The handle is open.
+        let has_private_content = || unsafe {
+            extension::flotilla_has_added_collations(self.get_handle()) != 0
+                || extension::flotilla_has_row_dependent_schema(self.get_handle()) != 0
+        };
+        if schema.get_digest().is_some() && !has_private_content() {
+            self.statements.get_mut().clear();
+            self.shareable_schema = Some(schema.clone());
+        }
+        Ok(())
+    }
+
+    /// Drops the snapshot and every cached page, and moves the memory to `account`.
+    pub fn detach(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
+        self.context.file.borrow_mut().set_snapshot(None);
+        self.release_page_cache();
+        Ok(self.context.meter.set_account(account)?)
+    }
+
+    /// Returns the digest of the databases that may use the connection next, or `None` if only its own may.
+    pub fn get_schema_digest(&self) -> Option<SchemaDigest> {
+        let schema = self.shareable_schema.as_ref()?;
+        let is_unchanged = self.context.file.borrow().schema_cookie == Some(schema.cookie);
+        // SAFETY: The handle is open.
+        let has_added_collations =
+            unsafe { extension::flotilla_has_added_collations(self.get_handle()) } != 0;
+        schema.get_digest().filter(|_| is_unchanged && !has_added_collations)
     }
 
     pub fn get_snapshot(&self) -> Option<Arc<dyn Snapshot>> {
@@ -91,7 +158,7 @@ impl Connection {
         self.is_schema_verified.set(self.is_pinned());
     }
 
-    pub fn release_page_cache(&self) {
+    fn release_page_cache(&self) {
         scope::enter(&self.context, || drop(self.handle.release_memory()));
     }
 
@@ -142,24 +209,24 @@ impl Connection {
     /// Compiles `sql`, which must be one statement.
     pub fn prepare(&self, sql: &str, preparation: Preparation) -> Result<Statement<'_>, Error> {
         self.verify_schema()?;
-        match preparation {
-            Preparation::Cached if sql.len() <= MAX_CACHED_SQL_BYTES => {
-                let entry = self.statements.borrow_mut().remove_entry(sql);
-                let (key, statement) = match entry {
-                    Some(entry) => entry,
-                    None => (sql.into(), RawStatement::prepare(self, sql)?),
-                };
-                return Ok(Statement::new(self, statement, Some(key)));
-            }
-            Preparation::Uncached => self.statements.borrow_mut().clear(),
-            Preparation::Cached | Preparation::Description => {}
+        if preparation == Preparation::Cached && sql.len() <= MAX_CACHED_SQL_BYTES {
+            let entry = self.statements.borrow_mut().remove_entry(sql);
+            let (key, statement) = match entry {
+                Some((key, cached)) => (key, cached.relocate(self.shareable_schema.as_ref())),
+                None => (sql.into(), RawStatement::prepare(self, sql)?),
+            };
+            return Ok(Statement::new(self, statement, Some(key)));
         }
         let prepare = || RawStatement::prepare(self, sql);
         let statement = match preparation {
             Preparation::Description => self.run_in_mode(Mode::Description, prepare),
             _ => prepare(),
         };
-        Ok(Statement::new(self, statement?, None))
+        let statement = Statement::new(self, statement?, None);
+        if preparation == Preparation::Uncached && !statement.is_read_only() {
+            self.statements.borrow_mut().clear();
+        }
+        Ok(statement)
     }
 
     /// Runs one statement and returns its rows.

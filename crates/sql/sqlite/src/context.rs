@@ -20,7 +20,7 @@ const WORK_PER_CALLBACK: usize = 256;
 const CALLBACK_WORK_PER_PROGRESS_CHECK: usize = 256 * 1024;
 
 pub(crate) struct Context {
-    pub runtime: Runtime,
+    pub runtime: RefCell<Runtime>,
     pub meter: Arc<Meter>,
     pub file: RefCell<PageFile>,
     pub authorizer: RefCell<Authorizer>,
@@ -44,7 +44,7 @@ impl Context {
     pub fn new(runtime: Runtime, account: &Arc<MemoryAccount>, page_size: u32) -> Self {
         let meter = Meter::new(account);
         Self {
-            runtime,
+            runtime: RefCell::new(runtime),
             file: RefCell::new(PageFile::new(page_size, meter.clone())),
             meter,
             authorizer: RefCell::default(),
@@ -109,15 +109,16 @@ impl Context {
 
     /// A preemption point. Returns whether the current call may continue.
     pub fn check_progress(&self) -> bool {
-        scope::leave(|| self.runtime.yield_blocking());
+        let runtime = self.runtime.borrow();
+        scope::leave(|| runtime.yield_blocking());
         if self.has_call_committed.get() {
             return true;
         }
-        if self.runtime.is_cancelled() {
+        if runtime.is_cancelled() {
             self.set_cause(VolumeError::Closed.into());
             return false;
         }
-        if self.runtime.get_monotonic_time() >= self.deadline.get() {
+        if runtime.get_monotonic_time() >= self.deadline.get() {
             self.set_cause(Error::Timeout);
             return false;
         }

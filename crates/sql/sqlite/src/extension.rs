@@ -36,6 +36,8 @@ unsafe extern "C" {
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_has_row_dependent_schema(handle: *mut ffi::sqlite3) -> c_int;
+    pub(crate) fn flotilla_has_added_collations(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_has_temporary_database(handle: *mut ffi::sqlite3) -> c_int;
 }
 
@@ -56,7 +58,7 @@ unsafe extern "C" fn fill_random(buffer: *mut c_void, size: c_int) -> c_int {
         };
         let fill_from_runtime = |bytes: &mut [u8]| {
             for chunk in bytes.chunks_mut(size_of::<u64>()) {
-                let random_bytes = context.runtime.generate_random_u64().to_le_bytes();
+                let random_bytes = context.runtime.borrow().generate_random_u64().to_le_bytes();
                 chunk.copy_from_slice(&random_bytes[..chunk.len()]);
             }
         };

@@ -22,6 +22,9 @@ mod page_file;
 #[allow(unsafe_code)]
 mod regexp;
 #[allow(unsafe_code)]
+mod relocation;
+mod schema;
+#[allow(unsafe_code)]
 mod scope;
 mod session;
 mod snapshot;
@@ -37,6 +40,7 @@ pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES, confine_connection};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryLimitError, MemoryLimits, Reservation};
 pub use regexp::register_functions;
 pub use rusqlite::types::{Value, ValueRef};
+pub use schema::{Schema, SchemaDigest, read_schema_cookie};
 pub use scope::run_with_memory_limit;
 pub use session::Session;
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};

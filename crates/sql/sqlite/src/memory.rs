@@ -24,7 +24,7 @@ impl Default for MemoryLimits {
         Self {
             max_bytes_per_database: 256 * MIB,
             base_bytes_per_database: 2 * MIB,
-            base_pool_bytes: 768 * MIB,
+            base_pool_bytes: 512 * MIB,
             burst_pool_bytes: 384 * MIB,
         }
     }
@@ -58,8 +58,26 @@ impl MemoryBudget {
     }
 
     pub fn create_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
+        self.create_account_with_limits(
+            self.limits.base_bytes_per_database,
+            self.limits.max_bytes_per_database,
+        )
+    }
+
+    /// Returns an account for memory that belongs to no database. All of it comes from the base pool.
+    pub fn create_node_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
+        self.create_account_with_limits(usize::MAX, usize::MAX)
+    }
+
+    fn create_account_with_limits(
+        self: &Arc<Self>,
+        max_base_bytes: usize,
+        max_bytes: usize,
+    ) -> Arc<MemoryAccount> {
         Arc::new(MemoryAccount {
             budget: self.clone(),
+            max_base_bytes,
+            max_bytes,
             used_bytes: Mutex::new(0),
             is_throttled: AtomicBool::new(false),
             has_new_violation: AtomicBool::new(false),
@@ -70,16 +88,16 @@ impl MemoryBudget {
         self.base_bytes.load(Relaxed) + self.burst_bytes.load(Relaxed)
     }
 
-    /// Returns the parts of `used_bytes` that belong to the base pool and to the burst pool.
-    fn split_usage(&self, used_bytes: usize) -> (usize, usize) {
-        let base_bytes = used_bytes.min(self.limits.base_bytes_per_database);
-        (base_bytes, used_bytes - base_bytes)
+    pub fn get_base_bytes(&self) -> usize {
+        self.base_bytes.load(Relaxed)
     }
 }
 
 /// The memory of one database.
 pub struct MemoryAccount {
     budget: Arc<MemoryBudget>,
+    max_base_bytes: usize,
+    max_bytes: usize,
     used_bytes: Mutex<usize>,
     is_throttled: AtomicBool,
     has_new_violation: AtomicBool,
@@ -109,16 +127,22 @@ impl MemoryAccount {
         self.is_throttled.load(Relaxed)
     }
 
+    /// Returns the parts of `used_bytes` that belong to the base pool and to the burst pool.
+    fn split_usage(&self, used_bytes: usize) -> (usize, usize) {
+        let base_bytes = used_bytes.min(self.max_base_bytes);
+        (base_bytes, used_bytes - base_bytes)
+    }
+
     fn acquire(&self, size_bytes: usize, is_enforced: bool) -> Result<(), MemoryLimitError> {
         let budget = &self.budget;
         let limits = &budget.limits;
         let mut used_bytes = self.used_bytes.lock();
         let new_used_bytes = used_bytes.saturating_add(size_bytes);
-        if is_enforced && new_used_bytes > limits.max_bytes_per_database {
-            return Err(MemoryLimitError::Database { limit_bytes: limits.max_bytes_per_database });
+        if is_enforced && new_used_bytes > self.max_bytes {
+            return Err(MemoryLimitError::Database { limit_bytes: self.max_bytes });
         }
-        let (old_base, old_burst) = budget.split_usage(*used_bytes);
-        let (new_base, new_burst) = budget.split_usage(new_used_bytes);
+        let (old_base, old_burst) = self.split_usage(*used_bytes);
+        let (new_base, new_burst) = self.split_usage(new_used_bytes);
         let burst_limit = limits.burst_pool_bytes / if self.is_throttled() { 2 } else { 1 };
         let try_add = |pool: &AtomicUsize, increase: usize, limit: usize| {
             let add =
@@ -130,7 +154,7 @@ impl MemoryAccount {
         }
         if !try_add(&budget.burst_bytes, new_burst - old_burst, burst_limit) {
             budget.base_bytes.fetch_sub(new_base - old_base, Relaxed);
-            let limit_bytes = limits.max_bytes_per_database;
+            let limit_bytes = self.max_bytes;
             return Err(match self.is_throttled() {
                 true => MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit },
                 false => MemoryLimitError::Node { pool_bytes: burst_limit },
@@ -142,9 +166,9 @@ impl MemoryAccount {
 
     fn release(&self, size_bytes: usize) {
         let mut used_bytes = self.used_bytes.lock();
-        let (old_base, old_burst) = self.budget.split_usage(*used_bytes);
+        let (old_base, old_burst) = self.split_usage(*used_bytes);
         *used_bytes -= size_bytes;
-        let (new_base, new_burst) = self.budget.split_usage(*used_bytes);
+        let (new_base, new_burst) = self.split_usage(*used_bytes);
         self.budget.base_bytes.fetch_sub(old_base - new_base, Relaxed);
         if old_burst > 0 {
             self.budget.burst_bytes.fetch_sub(old_burst - new_burst, Relaxed);

@@ -34,6 +34,16 @@ impl Meter {
         self.reserved_bytes.load(Relaxed)
     }
 
+    /// Moves the memory to `account`. After an error, the caller drops the connection.
+    pub fn set_account(&self, account: &Arc<MemoryAccount>) -> Result<(), MemoryLimitError> {
+        let mut reservation = self.reservation.lock();
+        *reservation = account.create_reservation();
+        let result =
+            reservation.resize(self.used_bytes.load(Relaxed).next_multiple_of(CHUNK_BYTES));
+        self.reserved_bytes.store(reservation.get_size(), Relaxed);
+        result
+    }
+
     /// Turns the limits off or on. A rollback, which frees memory, must not fail for lack of it.
     pub fn set_enforced(&self, is_enforced: bool) {
         self.is_enforced.store(is_enforced, Relaxed);

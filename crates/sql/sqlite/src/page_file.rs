@@ -1,16 +1,17 @@
 //! A connection's database file: a snapshot, under the pages that the connection has committed but
 //! not published, under the pages of its open transaction (journal/page-capture.md).
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rusqlite::ffi;
 
 use crate::meter::{Charge, Meter};
+use crate::schema::get_schema_cookie;
 use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
 
 const CHANGE_COUNTER_OFFSET: u64 = 24;
-const SCHEMA_COOKIE_RANGE: std::ops::Range<usize> = 40..44;
 
 #[derive(Default)]
 struct Overlay {
@@ -29,6 +30,8 @@ impl Overlay {
 pub(crate) struct PageFile {
     page_size: usize,
     snapshot: Option<Arc<dyn Snapshot>>,
+    /// Of `snapshot`. Each transaction reads it several times.
+    first_page: OnceCell<Page>,
     committed: Overlay,
     pending: Overlay,
     charge: Charge,
@@ -38,7 +41,7 @@ pub(crate) struct PageFile {
     pub commit_count: u32,
     pub max_size_bytes: u64,
     /// The cookie of the schema that SQLite has cached, if known.
-    pub schema_cookie: Option<[u8; 4]>,
+    pub schema_cookie: Option<u32>,
 }
 
 impl PageFile {
@@ -46,6 +49,7 @@ impl PageFile {
         Self {
             page_size: page_size as usize,
             snapshot: None,
+            first_page: OnceCell::new(),
             committed: Overlay::default(),
             pending: Overlay::default(),
             charge: Charge::new(meter),
@@ -64,6 +68,8 @@ impl PageFile {
     pub fn set_snapshot(&mut self, snapshot: Option<Arc<dyn Snapshot>>) {
         assert!(!self.has_commits(), "the snapshot must not change under unpublished commits");
         self.snapshot = snapshot;
+        self.first_page.take();
+        self.shrink_charge();
     }
 
     pub fn has_commits(&self) -> bool {
@@ -78,10 +84,8 @@ impl PageFile {
         u64::from(self.get_page_count()) * self.page_size as u64
     }
 
-    pub fn read_schema_cookie(&self) -> Result<[u8; 4], VolumeError> {
-        let mut cookie = [0; SCHEMA_COOKIE_RANGE.end - SCHEMA_COOKIE_RANGE.start];
-        self.read(SCHEMA_COOKIE_RANGE.start as u64, &mut cookie)?;
-        Ok(cookie)
+    pub fn read_schema_cookie(&self) -> Result<u32, VolumeError> {
+        Ok(if self.get_page_count() == 0 { 0 } else { get_schema_cookie(&self.read_page(1)?) })
     }
 
     /// Returns a number that changes with each commit of another session.
@@ -149,7 +153,7 @@ impl PageFile {
         };
         if let Some(first_page) = pages.get(&1) {
             self.commit_count = self.commit_count.wrapping_add(1);
-            self.schema_cookie = first_page[SCHEMA_COOKIE_RANGE].try_into().ok();
+            self.schema_cookie = Some(get_schema_cookie(first_page));
         }
         if self.committed.pages.is_empty() {
             self.committed.pages = pages;
@@ -160,10 +164,10 @@ impl PageFile {
         self.shrink_charge();
     }
 
+    /// The pages stay charged until `set_snapshot`, since publishing them may wait.
     pub fn take_changes(&mut self) -> Option<PageChanges> {
         let page_count = self.committed.page_count.take()?;
         let pages = std::mem::take(&mut self.committed.pages);
-        self.shrink_charge();
         let base_transaction_id = self.snapshot.take()?.get_transaction_id();
         Some(PageChanges { base_transaction_id, page_count, pages })
     }
@@ -183,11 +187,17 @@ impl PageFile {
             return Ok(page.clone());
         }
         let snapshot = self.snapshot.as_ref().ok_or(VolumeError::Closed)?;
+        if let Some(page) = self.first_page.get().filter(|_| page_number == 1) {
+            return Ok(page.clone());
+        }
         let page = scope::leave(|| snapshot.read_page(page_number))?;
         if page.len() != self.page_size {
             let (actual, expected) = (page.len(), self.page_size);
             let message = format!("page {page_number} has {actual} bytes, expected {expected}");
             return Err(VolumeError::Failed(message));
+        }
+        if page_number == 1 {
+            self.first_page.get_or_init(|| page.clone());
         }
         Ok(page)
     }

@@ -1,11 +1,12 @@
 use std::borrow::Cow;
 use std::ffi::{CStr, c_char, c_int};
+use std::sync::Arc;
 use std::{ptr, slice};
 
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 
-use crate::{Connection, Error, scope};
+use crate::{Connection, Error, Schema, relocation, scope};
 
 /// Owns a compiled statement. It must be dropped before its connection.
 pub(crate) struct RawStatement(pub *mut ffi::sqlite3_stmt);
@@ -38,6 +39,25 @@ impl Drop for RawStatement {
     fn drop(&mut self) {
         // SAFETY: The pointer is null or a statement of an open connection.
         unsafe { ffi::sqlite3_finalize(self.0) };
+    }
+}
+
+pub(crate) struct CachedStatement {
+    raw: RawStatement,
+    /// The connection's `shareable_schema` when the statement last ran.
+    schema: Option<Arc<Schema>>,
+}
+
+impl CachedStatement {
+    /// Returns the statement for the connection's current `shareable_schema`.
+    pub fn relocate(self, schema: Option<&Arc<Schema>>) -> RawStatement {
+        if let Some((source, target)) = self.schema.as_ref().zip(schema)
+            && !Arc::ptr_eq(source, target)
+        {
+            // SAFETY: Only these kinds are cached, and `attach` clears the cache when the digest changes.
+            unsafe { relocation::relocate_statement(self.raw.0, source, target) };
+        }
+        self.raw
     }
 }
 
@@ -210,7 +230,8 @@ impl Drop for Statement<'_> {
         context.has_call_committed.set(false);
         if let Some(key) = self.cache_key.take() {
             let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
-            self.connection.statements.borrow_mut().insert(key, raw);
+            let schema = self.connection.shareable_schema.clone();
+            self.connection.statements.borrow_mut().insert(key, CachedStatement { raw, schema });
         }
     }
 }

@@ -125,7 +125,7 @@ unsafe extern "C" fn get_full_pathname(
 }
 
 unsafe extern "C" fn get_current_time(_: *mut ffi::sqlite3_vfs, output: *mut i64) -> c_int {
-    let Some(time) = scope::with_context(|context| context.runtime.get_unix_time()) else {
+    let Some(time) = scope::with_context(|context| context.runtime.borrow().get_unix_time()) else {
         return ffi::SQLITE_ERROR;
     };
     // SAFETY: SQLite passes a valid pointer.

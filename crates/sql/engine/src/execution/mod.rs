@@ -197,7 +197,7 @@ impl Execution<'_> {
         let Self { engine, volume, mut stream, output, .. } = self;
         let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
         // The node keeps the response of a commit as its receipt, in memory of its own.
-        let body = output.finish(baton_text.as_deref(), changes.is_none());
+        let (body, _reservation) = output.finish(baton_text.as_deref(), changes.is_none());
         let (transaction_id, needs_confirmation) = (self.transaction_id, self.needs_confirmation);
         let mut outcome = SqlOutcome {
             transaction_id,
@@ -221,9 +221,9 @@ impl Execution<'_> {
                 connection.set_snapshot(Some(volume.get_latest_snapshot()));
             }
         }
-        // The connection returns before the lock, so that the next writer finds its pages cached.
+        // The connection returns before the lock, so that the next writer can use it.
         if let Some(connection) = stream.connection.take_if(|connection| connection.is_reusable()) {
-            engine.pool.insert(database.pool_key, connection, now);
+            engine.pool.release_connection(database.pool_key, connection, now);
         }
         let is_writing =
             stream.connection.as_ref().is_some_and(|connection| connection.is_writing());

@@ -99,13 +99,18 @@ impl Output {
         Ok(())
     }
 
-    pub fn finish(mut self, baton: Option<&str>, keeps_reservation: bool) -> Bytes {
+    /// Also returns the body's reservation, unless the body keeps it.
+    pub fn finish(
+        mut self,
+        baton: Option<&str>,
+        keeps_reservation: bool,
+    ) -> (Bytes, Option<Reservation>) {
         let body = self.writer.finish(baton);
         if !keeps_reservation || body.len() <= CHUNK_BYTES {
-            return body.into();
+            return (body.into(), Some(self.reservation));
         }
         self.reservation.shrink(body.len());
-        Bytes::from_owner(ReservedBody { body, _reservation: self.reservation })
+        (Bytes::from_owner(ReservedBody { body, _reservation: self.reservation }), None)
     }
 
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {

@@ -135,17 +135,8 @@ impl Execution<'_> {
         }
         let (database, transaction_id) = (self.database, snapshot.get_transaction_id());
         let open_connection = || -> Result<Connection, SqliteError> {
-            let connection = match self.engine.pool.take(database.pool_key) {
-                Some(connection) => {
-                    connection.set_snapshot(Some(snapshot));
-                    connection
-                }
-                None => {
-                    let (runtime, page_size) =
-                        (database.runtime.clone(), self.volume.get_page_size());
-                    Connection::open(runtime, &database.account, page_size, snapshot)?
-                }
-            };
+            let page_size = self.volume.get_page_size();
+            let connection = self.engine.pool.acquire_connection(database, page_size, snapshot)?;
             connection.set_deadline(self.deadline);
             connection.load_session(&self.stream.session)?;
             Ok(connection)

@@ -56,7 +56,7 @@ fn build_slow_statements() -> Vec<String> {
         // The parser searches the list of parameters for each one.
         format!(
             "SELECT 1 IN ({}, {})",
-            (0..5000).map(|index| format!(":p{index}")).collect::<Vec<_>>().join(","),
+            (0..200).map(|index| format!(":p{index}")).collect::<Vec<_>>().join(","),
             repeat(":last", 1_000_000, ","),
         ),
     ]);

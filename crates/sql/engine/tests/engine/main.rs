@@ -7,6 +7,7 @@ mod limits;
 mod overload;
 mod pragmas;
 mod protocol;
+mod schema_sharing;
 mod sql_features;
 mod streams;
 mod support;

@@ -1,0 +1,80 @@
+//! Moves a parsed schema and its compiled statements to another database with the same `SchemaDigest`. They
+//! are then what SQLite would have built from that database.
+
+use std::ffi::c_void;
+use std::ptr;
+
+use rusqlite::ffi;
+
+use crate::Schema;
+
+/// `FlotillaRelocation` of `build/extension.c`.
+#[repr(C)]
+struct Relocation {
+    schema_cookie: u32,
+    map_root_page: Option<unsafe extern "C" fn(*const c_void, u32) -> u32>,
+    argument: *const c_void,
+}
+
+unsafe extern "C" {
+    fn flotilla_relocate_schema(handle: *mut ffi::sqlite3, relocation: &Relocation);
+    fn flotilla_relocate_statement(statement: *mut ffi::sqlite3_stmt, relocation: &Relocation);
+}
+
+impl Relocation {
+    /// `find_index` returns the index of a page in `source.root_pages`.
+    fn apply<F: Fn(u32) -> Option<usize>>(
+        source: &Schema,
+        target: &Schema,
+        find_index: F,
+        relocate: impl FnOnce(&Self),
+    ) {
+        unsafe extern "C" fn map_root_page<F: Fn(u32) -> Option<usize>>(
+            argument: *const c_void,
+            root_page: u32,
+        ) -> u32 {
+            // SAFETY: `apply` passes a pointer to this type, which outlives `relocate`.
+            let (find_index, target) = unsafe { &*argument.cast::<(F, &Schema)>() };
+            // `sqlite_schema` is not in the list. It has page 1 in every database.
+            find_index(root_page).map_or(root_page, |index| target.root_pages[index])
+        }
+
+        assert_eq!(source.get_digest(), target.get_digest(), "the schemas must be equal");
+        let argument = (find_index, target);
+        relocate(&Self {
+            schema_cookie: target.cookie,
+            map_root_page: (source.root_pages != target.root_pages).then_some(map_root_page::<F>),
+            argument: ptr::from_ref(&argument).cast(),
+        });
+    }
+}
+
+/// # Safety
+/// `handle` is open and runs no statement. If it has parsed a schema, that is `source`.
+pub(crate) unsafe fn relocate_schema(handle: *mut ffi::sqlite3, source: &Schema, target: &Schema) {
+    let sorted_roots = std::cell::LazyCell::new(|| {
+        let mut roots: Vec<_> = source.root_pages.iter().copied().zip(0_u32..).collect();
+        roots.sort_unstable();
+        roots
+    });
+    let find_index = |root_page| {
+        let position = sorted_roots.binary_search_by_key(&root_page, |&(root, _)| root).ok()?;
+        Some(sorted_roots[position].1 as usize)
+    };
+    // SAFETY: The caller guarantees it.
+    let relocate = |relocation: &_| unsafe { flotilla_relocate_schema(handle, relocation) };
+    Relocation::apply(source, target, find_index, relocate);
+}
+
+/// # Safety
+/// `statement` is valid and reset. It is a query, a data change or transaction control, compiled for `source`.
+pub(crate) unsafe fn relocate_statement(
+    statement: *mut ffi::sqlite3_stmt,
+    source: &Schema,
+    target: &Schema,
+) {
+    let find_index = |root_page| source.root_pages.iter().position(|&root| root == root_page);
+    // SAFETY: The caller guarantees it.
+    let relocate = |relocation: &_| unsafe { flotilla_relocate_statement(statement, relocation) };
+    Relocation::apply(source, target, find_index, relocate);
+}
