@@ -11,6 +11,7 @@ mod fencing;
 mod fixture;
 mod hazards;
 mod minio;
+mod missing_pack;
 mod moves;
 mod random;
 mod sql;

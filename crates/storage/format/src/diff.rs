@@ -9,6 +9,9 @@ use crate::envelope::{FormatError, create_corruption_error};
 /// Pages are compared in words of this size. Every page size is a multiple of it.
 const WORD_BYTES: usize = 8;
 const MAX_PAGE_BYTES: usize = 64 << 10;
+static ZERO_PAGE: [u8; MAX_PAGE_BYTES] = [0; MAX_PAGE_BYTES];
+
+type Word = [u8; WORD_BYTES];
 
 pub fn hash_page(page: &[u8]) -> u64 {
     xxh3_64(page)
@@ -28,11 +31,16 @@ pub struct PageDiff {
 
 impl PageDiff {
     pub fn compute(page_number: u32, base: Option<&[u8]>, page: &[u8]) -> Self {
-        let (words, _) = page.as_chunks::<WORD_BYTES>();
-        let runs = match base.map(|base| base.as_chunks::<WORD_BYTES>().0) {
-            Some(base_words) => encode_runs(words, |index| words[index] != base_words[index]),
-            None => encode_runs(words, |index| words[index] != [0; WORD_BYTES]),
+        let base_words = base.unwrap_or(&ZERO_PAGE[..page.len()]).as_chunks::<WORD_BYTES>().0;
+        let words = page.as_chunks::<WORD_BYTES>().0;
+        let compare_group = |(words, base_words): (&[Word], &[Word])| {
+            let pairs = words.iter().zip(base_words).enumerate();
+            pairs.fold(0, |mask, (index, (word, base))| mask | u64::from(word != base) << index)
         };
+        // `memcmp` skips the unchanged groups, which are most.
+        let groups = words.chunks(64).zip(base_words.chunks(64));
+        let masks = groups.map(|group| if group.0 == group.1 { 0 } else { compare_group(group) });
+        let runs = encode_runs(words, masks);
         Self { page_number, has_base: base.is_some(), hash: hash_page(page), runs }
     }
 
@@ -55,18 +63,18 @@ impl PageDiff {
     /// Returns one diff with the effect of `self` and then `next`, which must have a base. So any number
     /// of diffs of a page takes about one page of memory.
     pub fn combine_with(&self, next: &Self) -> Result<Self, FormatError> {
-        let (mut words, mut is_changed) = (Vec::new(), Vec::new());
+        let (mut words, mut masks) = (Vec::new(), Vec::new());
         for diff in [self, next] {
             diff.visit_runs(MAX_PAGE_BYTES, |start, bytes| {
                 let indexes = start / WORD_BYTES..(start + bytes.len()) / WORD_BYTES;
                 let word_count = indexes.end.max(words.len());
                 words.resize(word_count, [0; WORD_BYTES]);
-                is_changed.resize(word_count, false);
+                masks.resize(word_count.div_ceil(64), 0);
                 words[indexes.clone()].as_flattened_mut().copy_from_slice(bytes);
-                is_changed[indexes].fill(true);
+                indexes.for_each(|index| masks[index / 64] |= 1 << (index % 64));
             })?;
         }
-        let runs = Bytes::copy_from_slice(&encode_runs(&words, |index| is_changed[index]));
+        let runs = encode_runs(&words, masks.into_iter());
         Ok(Self { runs, hash: next.hash, ..*self })
     }
 
@@ -94,11 +102,21 @@ impl PageDiff {
     }
 }
 
-fn encode_runs(words: &[[u8; WORD_BYTES]], is_changed: impl Fn(usize) -> bool) -> Bytes {
-    let mut runs = Vec::with_capacity(256);
-    let mut end = 0;
-    while let Some(start) = (end..words.len()).find(|&index| is_changed(index)) {
-        end = (start..words.len()).find(|&index| !is_changed(index)).unwrap_or(words.len());
+/// Bit `i` of mask `m` tells whether word `64 * m + i` has changed.
+fn encode_runs(words: &[Word], masks: impl Iterator<Item = u64>) -> Bytes {
+    // The indexes at which a run starts or ends.
+    let mut bounds: Vec<usize> = Vec::with_capacity(32);
+    for (group, mask) in masks.chain([0]).enumerate() {
+        let mut transitions = mask ^ (mask << 1 | (bounds.len() % 2) as u64);
+        while transitions != 0 {
+            bounds.push(group * 64 + transitions.trailing_zeros() as usize);
+            transitions &= transitions - 1;
+        }
+    }
+    let ranges = bounds.as_chunks::<2>().0;
+    let length = ranges.iter().map(|[start, end]| 4 + (end - start) * WORD_BYTES).sum();
+    let mut runs = Vec::with_capacity(length);
+    for &[start, end] in ranges {
         runs.extend_from_slice(&(start as u16).to_le_bytes());
         runs.extend_from_slice(&((end - start) as u16).to_le_bytes());
         runs.extend_from_slice(words[start..end].as_flattened());

@@ -1,6 +1,7 @@
 //! A layer: an index, followed by page images from one region of one database.
 //!
 //! Each page is compressed by itself, so a read decompresses one page and a merge only copies bytes.
+//! A replayed page whose base was not at hand is stored as a diff of that page in the older layers.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,9 +9,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{FormatError, create_corruption_error};
+use crate::compression::compress_block;
+use crate::envelope::{FormatError, create_corruption_error, decode_extensible, serialize_after};
 use crate::validation::decode_layer_length;
-use crate::{Epoch, StoredFormat, hash_page};
+use crate::{Epoch, PageDiff, StoredFormat, hash_page};
+
+/// The bit of `LayerPage::length` that marks a diff.
+const DIFF_FLAG: u32 = 1 << 31;
 
 /// Names a pack: an object that holds layers of any databases of one shard, one after another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,8 +57,9 @@ pub struct LayerPage {
     pub page_number: u32,
     /// Counted from the end of the index.
     offset: u32,
-    /// Equal to the page size if the page is not compressed.
+    /// Equal to the page size if the page is not compressed. It may have `DIFF_FLAG`.
     length: u32,
+    /// Of the page, or of the encoded diff.
     #[serde(with = "postcard::fixint::le")]
     pub hash: u64,
 }
@@ -62,24 +68,40 @@ impl LayerPage {
     /// Returns the page's position in `layer`.
     pub fn get_range(&self, layer: &LayerRef) -> Range<usize> {
         let start = layer.index_length as usize + self.offset as usize;
-        start..start + self.length as usize
+        start..start + (self.length & !DIFF_FLAG) as usize
+    }
+
+    pub fn is_diff(&self) -> bool {
+        self.length & DIFF_FLAG != 0
     }
 
     pub fn decode(&self, bytes: &[u8], page_size: u32) -> Result<Arc<[u8]>, FormatError> {
-        let page: Arc<[u8]> = if bytes.len() == page_size as usize {
-            bytes.into()
+        let mut page: Arc<[u8]> = std::iter::repeat_n(0, page_size as usize).collect();
+        self.decode_into(bytes, Arc::make_mut(&mut page)).map(|()| page)
+    }
+
+    pub fn decode_into(&self, bytes: &[u8], page: &mut [u8]) -> Result<(), FormatError> {
+        if bytes.len() == page.len() {
+            page.copy_from_slice(bytes);
         } else {
-            let mut page = vec![0; page_size as usize];
-            lz4_flex::block::decompress_into(bytes, &mut page).map_err(create_corruption_error)?;
-            page.into()
-        };
-        if hash_page(&page) != self.hash {
+            lz4_flex::block::decompress_into(bytes, page).map_err(create_corruption_error)?;
+        }
+        self.check_hash(page)
+    }
+
+    pub fn decode_diff(&self, bytes: &[u8]) -> Result<PageDiff, FormatError> {
+        self.check_hash(bytes)?;
+        decode_extensible(bytes)
+    }
+
+    fn check_hash(&self, bytes: &[u8]) -> Result<(), FormatError> {
+        if hash_page(bytes) != self.hash {
             let page_number = self.page_number;
             return Err(create_corruption_error(format!(
                 "the hash of page {page_number} does not match"
             )));
         }
-        Ok(page)
+        Ok(())
     }
 }
 
@@ -103,26 +125,37 @@ impl LayerIndex {
 pub struct LayerBuilder {
     index: LayerIndex,
     pages: Vec<u8>,
-    compression_buffer: Vec<u8>,
 }
 
 impl LayerBuilder {
+    pub fn with_capacity(page_count: usize, byte_count: usize) -> Self {
+        Self {
+            index: LayerIndex(Vec::with_capacity(page_count)),
+            pages: Vec::with_capacity(byte_count),
+        }
+    }
+
     pub fn add_page(&mut self, page_number: u32, page: &[u8]) {
-        let mut buffer = std::mem::take(&mut self.compression_buffer);
-        buffer.resize(lz4_flex::block::get_maximum_output_size(page.len()), 0);
-        let bytes = match lz4_flex::block::compress_into(page, &mut buffer) {
-            Ok(length) if length < page.len() => &buffer[..length],
-            _ => page,
-        };
-        self.add_encoded_page(page_number, hash_page(page), bytes);
-        self.compression_buffer = buffer;
+        compress_block(&[], page, |compressed| {
+            let bytes = if compressed.len() < page.len() { compressed } else { page };
+            self.add_entry(page_number, hash_page(page), bytes, 0);
+        });
     }
 
     /// Adds a page as another layer stores it.
     pub fn add_encoded_page(&mut self, page_number: u32, hash: u64, bytes: &[u8]) {
+        self.add_entry(page_number, hash, bytes, 0);
+    }
+
+    pub fn add_diff(&mut self, diff: &PageDiff) {
+        let bytes = serialize_after(&[], diff);
+        self.add_entry(diff.page_number, hash_page(&bytes), &bytes, DIFF_FLAG);
+    }
+
+    fn add_entry(&mut self, page_number: u32, hash: u64, bytes: &[u8], flags: u32) {
         let previous = self.index.0.last().map_or(0, |page| page.page_number);
         assert!(page_number > previous, "page {page_number} must be above page {previous}");
-        let (offset, length) = (self.pages.len() as u32, bytes.len() as u32);
+        let (offset, length) = (self.pages.len() as u32, bytes.len() as u32 | flags);
         self.index.0.push(LayerPage { page_number, offset, length, hash });
         self.pages.extend_from_slice(bytes);
     }

@@ -1,5 +1,6 @@
 //! The formats of all stored objects. `docs/storage-format.md` describes them.
 
+mod compression;
 mod diff;
 mod envelope;
 mod ids;

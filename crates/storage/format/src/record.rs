@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::compression::compress_block;
 use crate::envelope::{FormatError, create_corruption_error, serialize_after};
 use crate::validation::decode_page_size;
 use crate::{
@@ -68,10 +69,9 @@ pub enum ReceiptKey {
 /// A record has no envelope of its own: the batch, section or blob part that contains it has one.
 impl Record {
     pub fn encode(&self) -> Bytes {
-        let mut bytes = lz4_flex::block::compress_prepend_size(&serialize_after(&[], self));
-        bytes[3] |= VERSION_2_FLAG.to_le_bytes()[3];
-        bytes.shrink_to_fit();
-        bytes.into()
+        let serialized = serialize_after(&[], self);
+        let prefix = (serialized.len() as u32 | VERSION_2_FLAG).to_le_bytes();
+        compress_block(&prefix, &serialized, Bytes::copy_from_slice)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {

@@ -41,7 +41,7 @@ impl PageStore {
         &self,
         layer: &LayerRef,
         range: Range<usize>,
-        decode: impl Fn(&[u8]) -> Result<T, FormatError>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Option<T> {
         if range.end > layer.length as usize {
             return None;
@@ -59,7 +59,7 @@ impl PageStore {
                     .copy_from_slice(self.get_recent_block(position)?.get(within_block)?);
             }
         }
-        let value = is_readable.then(|| decode(&bytes).ok()).flatten();
+        let value = is_readable.then(|| decode(bytes.into()).ok()).flatten();
         if value.is_none() {
             metrics::counter!("flotilla_cache_disk_errors_total").increment(1);
             for (block, ..) in blocks() {
@@ -74,9 +74,9 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         range: Range<usize>,
-        decode: impl Fn(&[u8]) -> Result<T, FormatError>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
-        let report = |error| ObjectError::Unreadable(layer.pack.key.clone(), error);
+        let report = |error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error);
         if range.end > layer.reference.length as usize {
             return Err(
                 report(FormatError::Corrupt(format!("no layer has bytes {range:?}"))).into()
@@ -96,7 +96,7 @@ impl PageStore {
                 })
             }
         });
-        decode(&try_join_all(pieces).await?.concat()).map_err(|error| {
+        decode(try_join_all(pieces).await?.concat().into()).map_err(|error| {
             // The bytes may have been damaged in transit, so the next read fetches them again.
             for (block, ..) in blocks() {
                 self.evict_block(get_block_position(&layer.reference, block));
@@ -147,7 +147,8 @@ impl PageStore {
         let length = BLOCK_BYTES.min(layer.reference.length as usize - block * BLOCK_BYTES);
         metrics::counter!("flotilla_cache_fetches_total").increment(1);
         let _permit = self.fetch_permits.acquire().await;
-        let bytes = self.store.read_range(&layer.pack.key, start..start + length as u64).await?;
+        let bytes =
+            self.store.read_range(layer.pack.get_key(), start..start + length as u64).await?;
         // A small response may be a slice of the HTTP client's much larger buffer.
         Ok(if length < BLOCK_BYTES / 4 { Bytes::copy_from_slice(&bytes) } else { bytes })
     }

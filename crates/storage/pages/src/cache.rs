@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
+use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
 use crate::{CacheDevice, Page};
@@ -73,6 +74,8 @@ pub struct PageStore {
     pub(crate) disk: Arc<Disk>,
     pub(crate) fetch_permits: Semaphore,
     pub(crate) disk_write_permits: Semaphore,
+    /// One for each byte of `SNAPSHOT_BUFFER_BYTES`.
+    pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
     pub(crate) load_permits: Arc<Semaphore>,
     pub(crate) prefetch_permits: Semaphore,
     /// The databases for which `prefetch_for_queue` is running.
@@ -99,10 +102,15 @@ impl PageStore {
             disk: Disk::new(device, config.disk_bytes),
             fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
             disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
+            snapshot_buffer_permits: Arc::new(Semaphore::new(SNAPSHOT_BUFFER_BYTES)),
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
             prefetching_databases: Mutex::default(),
         })
+    }
+
+    pub fn get_snapshot_buffer_bytes(&self) -> usize {
+        SNAPSHOT_BUFFER_BYTES - self.snapshot_buffer_permits.available_permits()
     }
 
     /// Returns the bytes in use in memory and on disk.

@@ -42,8 +42,8 @@ impl Disk {
         if block.slots.len() < slot_count {
             return Ok(None);
         }
-        for (chunk, &slot) in bytes.chunks(SLOT_BYTES).zip(&block.slots) {
-            self.device.write_at(chunk, get_slot_offset(slot))?;
+        for (position, range) in block.list_extents(0, bytes.len())? {
+            self.device.write_at(&bytes[range], position)?;
         }
         Ok(Some(block))
     }
@@ -72,12 +72,27 @@ impl DiskBlock {
 
     /// Fills `buffer` with the bytes at `offset` in the block.
     pub fn read(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
-        for (index, within_slot, within_buffer) in split_range(offset, buffer.len(), SLOT_BYTES) {
-            let slot = self.slots.get(index).ok_or(io::ErrorKind::UnexpectedEof)?;
-            let position = get_slot_offset(*slot) + within_slot.start as u64;
-            self.disk.device.read_at(&mut buffer[within_buffer], position)?;
+        for (position, range) in self.list_extents(offset, buffer.len())? {
+            self.disk.device.read_at(&mut buffer[range], position)?;
         }
         Ok(())
+    }
+
+    /// Returns the file position of each contiguous part of `length` bytes at `offset`, and its range
+    /// within those bytes. Each costs a system call.
+    fn list_extents(&self, offset: usize, length: usize) -> io::Result<Vec<(u64, Range<usize>)>> {
+        let mut extents: Vec<(u64, Range<usize>)> = Vec::new();
+        for (index, within_slot, range) in split_range(offset, length, SLOT_BYTES) {
+            let slot = self.slots.get(index).ok_or(io::ErrorKind::UnexpectedEof)?;
+            let position = get_slot_offset(*slot) + within_slot.start as u64;
+            match extents.last_mut() {
+                Some((start, last)) if *start + last.len() as u64 == position => {
+                    last.end = range.end
+                }
+                _ => extents.push((position, range)),
+            }
+        }
+        Ok(extents)
     }
 }
 

@@ -1,7 +1,7 @@
-//! Layers and the packs that hold them. Reference counts tell when a pack is no longer read.
+//! Layers and the packs that hold them. A pack is kept in the store while a `PackReference` exists.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use flotilla_format::keys::format_pack_key;
@@ -11,15 +11,47 @@ use tokio::sync::OnceCell;
 
 use crate::PageStore;
 
-pub struct Pack {
-    pub(crate) key: String,
+struct Pack {
+    key: String,
     /// Zero until the pack is complete.
-    pub(crate) size: AtomicU32,
+    size: AtomicU32,
+    reference_count: AtomicUsize,
+}
+
+/// Held by each open layer of the pack, and by its writer until the upload has ended.
+pub(crate) struct PackReference(Arc<Pack>);
+
+impl Pack {
+    fn new(shard: ShardId, id: PackId, size: u32) -> Arc<Self> {
+        let key = format_pack_key(shard, id);
+        Arc::new(Self { key, size: AtomicU32::new(size), reference_count: AtomicUsize::new(0) })
+    }
+}
+
+impl PackReference {
+    fn new(pack: &Arc<Pack>) -> Self {
+        pack.reference_count.fetch_add(1, Ordering::AcqRel);
+        Self(pack.clone())
+    }
+
+    pub fn get_key(&self) -> &str {
+        &self.0.key
+    }
+
+    pub fn set_size(&self, size: u32) {
+        self.0.size.store(size, Ordering::Release);
+    }
+}
+
+impl Drop for PackReference {
+    fn drop(&mut self) {
+        self.0.reference_count.fetch_sub(1, Ordering::AcqRel);
+    }
 }
 
 pub struct Layer {
     pub reference: LayerRef,
-    pub(crate) pack: Arc<Pack>,
+    pub(crate) pack: PackReference,
     /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
     pub(crate) initial_load: OnceCell<()>,
     page_store: Weak<PageStore>,
@@ -37,13 +69,12 @@ pub(crate) fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Lay
 impl Layer {
     /// Opens a layer of another node's shard. Its blocks stay cached when the result is dropped.
     pub(crate) fn open_unowned(shard: ShardId, reference: LayerRef) -> Arc<Self> {
-        let key = format_pack_key(shard, reference.pack);
-        let pack = Arc::new(Pack { key, size: AtomicU32::new(0) });
+        let pack = PackReference::new(&Pack::new(shard, reference.pack, 0));
         Arc::new(Self { reference, pack, initial_load: OnceCell::new(), page_store: Weak::new() })
     }
 
     pub fn get_pack_size(&self) -> u32 {
-        self.pack.size.load(Ordering::Acquire)
+        self.pack.0.size.load(Ordering::Acquire)
     }
 }
 
@@ -77,20 +108,22 @@ impl PackSet {
         &self.page_store
     }
 
-    /// Returns the pack `id`, and adds it with `size` if it is unknown.
-    pub fn register_pack(&self, id: PackId, size: u32) -> Arc<Pack> {
-        let mut entries = self.entries.lock();
-        let entry = entries.entry(id).or_insert_with(|| {
-            let pack = Pack { key: format_pack_key(self.shard, id), size: AtomicU32::new(size) };
-            PackEntry { pack: Arc::new(pack), min_checkpoint: 0 }
-        });
-        entry.pack.clone()
+    /// Adds the pack `id` with `size` if it is unknown.
+    pub fn register_pack(&self, id: PackId, size: u32) {
+        drop(self.open_pack(id, size));
+    }
+
+    /// The reference is counted under the lock of `remove_unused_packs`.
+    pub(crate) fn open_pack(&self, id: PackId, size: u32) -> PackReference {
+        let create_entry =
+            || PackEntry { pack: Pack::new(self.shard, id, size), min_checkpoint: 0 };
+        PackReference::new(&self.entries.lock().entry(id).or_insert_with(create_entry).pack)
     }
 
     /// Call it once for each layer: dropping the result evicts the layer from the caches.
     pub fn open_layer(&self, reference: LayerRef) -> Arc<Layer> {
         let size = reference.offset.saturating_add(reference.length);
-        let pack = self.register_pack(reference.pack, size);
+        let pack = self.open_pack(reference.pack, size);
         let page_store = Arc::downgrade(&self.page_store);
         Arc::new(Layer { reference, pack, initial_load: OnceCell::new(), page_store })
     }
@@ -116,7 +149,7 @@ impl PackSet {
     ) -> Vec<String> {
         let mut entries = self.entries.lock();
         let unused = entries.extract_if(.., |&id, entry| {
-            Arc::strong_count(&entry.pack) == 1
+            entry.pack.reference_count.load(Ordering::Acquire) == 0
                 && entry.min_checkpoint <= checkpoint
                 && !is_in_manifest(id)
         });

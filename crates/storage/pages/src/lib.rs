@@ -13,11 +13,12 @@ mod pack_writer;
 mod prefetch;
 mod reader;
 mod recent_blocks;
+mod region;
 mod version;
 
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, NoCacheDevice};
-pub use layer::{Layer, Layers, Pack, PackSet};
+pub use layer::{Layer, Layers, PackSet};
 pub use merge::LayerUpdate;
 pub use pack_writer::PackWriter;
 pub use prefetch::LoadGuard;

@@ -3,24 +3,21 @@
 //! Each region is merged by itself, so a small write to a large database rewrites little, and a merge
 //! needs bounded memory.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use flotilla_format::{FormatError, LayerBuilder, LayerPage, PackId};
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use flotilla_format::{LayerBuilder, PackId};
 
 use crate::layer::get_region_layers;
-use crate::{Layer, Layers, PackWriter, PageError, PageStore, Version};
+use crate::region::{RegionPage, RegionPages};
+use crate::version::PageContent;
+use crate::{Layer, Layers, PackWriter, PageError, Version};
 
-/// A layer is merged into the new one if it has at most this many times the pages gathered so far.
-const TIER_FACTOR: usize = 2;
-const MAX_REGION_LAYER_COUNT: usize = 6;
-const MAX_CONCURRENT_BASE_READS: usize = 8;
-
-type EncodedPages = BTreeMap<u32, (LayerPage, Bytes)>;
+const MAX_REGION_LAYER_COUNT: usize = 8;
+/// A region is rewritten once its layers hold this many times its pages.
+const MAX_SPACE_FACTOR: usize = 2;
+/// The number of pages that take about 0.5 ms to compress.
+const PAGES_PER_YIELD: usize = 128;
 
 /// The work that brings a database's layers up to `version`.
 pub struct LayerUpdate<'a> {
@@ -28,7 +25,7 @@ pub struct LayerUpdate<'a> {
     /// The current layers, which `version` may predate, and the last transaction in them.
     pub layers: &'a Layers,
     pub layers_transaction_id: u64,
-    /// False when a request waits for the snapshot: then no old layer is read.
+    /// If false, no layer is read from the store, so that `write` cannot fail.
     pub allows_merging: bool,
     /// Packs with so few live layers that these are moved, to let the pack be deleted.
     pub sparse_packs: &'a BTreeSet<PackId>,
@@ -37,22 +34,27 @@ pub struct LayerUpdate<'a> {
 impl LayerUpdate<'_> {
     /// Returns the new layers, which are in the store once `writer` has finished.
     pub async fn write(&self, writer: &mut PackWriter<'_>) -> Result<Layers, PageError> {
-        let mut layers = Vec::new();
+        let mut layers = Vec::with_capacity(self.layers.len() + 1);
         for region in 0..self.version.get_region_count() {
-            let page_numbers = self.version.get_region_pages(region);
-            let changed_pages: Vec<u32> = (self.version.changed_pages.range(page_numbers.clone()))
-                .filter(|(_, page)| page.transaction_id > self.layers_transaction_id)
-                .map(|(page_number, _)| *page_number)
-                .collect();
+            let mut pages = RegionPages::new(self.version, region);
+            pages.add_changed_pages(writer.get_page_store(), self.layers_transaction_id);
             let old_layers = get_region_layers(self.layers, region);
-            let merged_count =
-                self.count_merged_layers(old_layers, changed_pages.len(), page_numbers.count());
+            let merged_count = match pages.is_complete() {
+                true => old_layers.len(),
+                false if !self.allows_merging => 0,
+                false => {
+                    let sizes = old_layers.iter().map(|layer| layer.reference.page_count as usize);
+                    let region_page_count = self.version.get_region_pages(region).count();
+                    count_merged_layers(sizes, pages.get_page_count(), region_page_count)
+                }
+            };
             let (merged_layers, kept_layers) = old_layers.split_at(merged_count);
-            layers.extend(self.write_layer(writer, region, &changed_pages, merged_layers).await?);
+            layers.extend(self.write_layer(writer, region, pages, merged_layers).await?);
             for layer in kept_layers {
                 if self.allows_merging && self.sparse_packs.contains(&layer.reference.pack) {
+                    let pages = RegionPages::new(self.version, region);
                     let moved_layer = std::slice::from_ref(layer);
-                    layers.extend(self.write_layer(writer, region, &[], moved_layer).await?);
+                    layers.extend(self.write_layer(writer, region, pages, moved_layer).await?);
                 } else {
                     layers.push(layer.clone());
                 }
@@ -61,111 +63,92 @@ impl LayerUpdate<'_> {
         Ok(layers.into())
     }
 
-    fn count_merged_layers(
-        &self,
-        layers: &[Arc<Layer>],
-        changed_count: usize,
-        region_page_count: usize,
-    ) -> usize {
-        if changed_count == region_page_count {
-            return layers.len();
-        } else if !self.allows_merging {
-            return 0;
-        }
-        let sizes = || layers.iter().map(|layer| layer.reference.page_count as usize);
-        if changed_count + sizes().sum::<usize>() > TIER_FACTOR * region_page_count {
-            return layers.len();
-        }
-        let mut gathered_count = changed_count;
-        let merged_sizes = sizes().enumerate().take_while(|&(index, size)| {
-            let is_over_limit = changed_count > 0 && layers.len() - index >= MAX_REGION_LAYER_COUNT;
-            let is_similar = size <= TIER_FACTOR * gathered_count;
-            gathered_count += size;
-            is_over_limit || is_similar
-        });
-        merged_sizes.count()
-    }
-
     async fn write_layer(
         &self,
         writer: &mut PackWriter<'_>,
         region: u32,
-        changed_pages: &[u32],
-        mut merged_layers: &[Arc<Layer>],
+        mut pages: RegionPages<'_>,
+        merged_layers: &[Arc<Layer>],
     ) -> Result<Option<Arc<Layer>>, PageError> {
-        let (page_store, version) = (writer.get_page_store(), self.version);
-        let region_pages = version.get_region_pages(region);
-        if changed_pages.len() == region_pages.clone().count() {
-            merged_layers = &[];
-        }
-        let old_pages = page_store.read_newest_pages(merged_layers, version.page_size).await?;
-        let mut sources: BTreeMap<_, _> =
-            old_pages.range(region_pages).map(|(number, old)| (*number, Some(old))).collect();
-        sources.extend(changed_pages.iter().map(|page_number| (*page_number, None)));
-        if sources.is_empty() {
+        let changed_count = pages.get_page_count();
+        if changed_count == 0 && merged_layers.is_empty() {
             return Ok(None);
         }
-        // A replayed page needs its base. The loop below reports any error.
-        let mut replayed_pages = changed_pages.to_vec();
-        replayed_pages.retain(|&page_number| version.needs_base_page(page_number));
-        stream::iter(replayed_pages)
-            .for_each_concurrent(MAX_CONCURRENT_BASE_READS, |page_number| async move {
-                drop(page_store.read_page(version, page_number).await);
-            })
-            .await;
-        let mut builder = LayerBuilder::default();
-        for (page_number, source) in sources {
-            match source {
-                Some((entry, bytes)) => builder.add_encoded_page(page_number, entry.hash, bytes),
-                None => {
-                    let page = page_store.read_page(version, page_number).await?;
-                    builder.add_page(page_number, &page);
+        let page_size = self.version.page_size as usize;
+        let old_bytes: usize = merged_layers.iter().map(|l| l.reference.length as usize).sum();
+        // The old layers, the new one, and its copy in the pack.
+        let permit = writer.reserve_memory(3 * old_bytes + 2 * changed_count * page_size).await;
+        pages.add_layers(writer.get_page_store(), merged_layers).await?;
+        if pages.get_page_count() == 0 {
+            return Ok(None);
+        }
+        let mut builder = LayerBuilder::with_capacity(pages.get_page_count(), pages.get_size());
+        let mut copied_bytes = 0;
+        for (index, (page_number, page)) in pages.into_pages().enumerate() {
+            if (index + 1).is_multiple_of(PAGES_PER_YIELD) {
+                tokio::task::yield_now().await;
+            }
+            match page {
+                RegionPage::Encoded(entry, bytes) => {
+                    copied_bytes += bytes.len() as u64;
+                    builder.add_encoded_page(page_number, entry.hash, &bytes);
                 }
+                RegionPage::Decoded(PageContent::Image(page)) => {
+                    builder.add_page(page_number, &page)
+                }
+                RegionPage::Decoded(PageContent::Diff(diff)) => builder.add_diff(&diff),
             }
         }
-        Ok(Some(writer.add_layer(region, builder).await))
+        if copied_bytes > 0 {
+            metrics::counter!("flotilla_merged_bytes_total").increment(copied_bytes);
+        }
+        Ok(Some(writer.add_reserved_layer(region, builder, Some(permit)).await))
     }
 }
 
-impl PageStore {
-    /// Returns the newest copy of each page in `layers`, verified but still encoded.
-    pub(crate) async fn read_newest_pages(
-        self: &Arc<Self>,
-        layers: &[Arc<Layer>],
-        page_size: u32,
-    ) -> Result<EncodedPages, PageError> {
-        let reads: Vec<_> = layers.iter().map(|layer| self.read_layer(layer, page_size)).collect();
-        let mut newest_pages = BTreeMap::new();
-        for pages in try_join_all(reads).await?.into_iter().rev() {
-            newest_pages.extend(pages);
+/// Returns how many of a region's layers, given by their page counts from the newest on, are merged
+/// with `changed_count` new pages. A page is copied only into a layer of at least twice the size.
+fn count_merged_layers(
+    sizes: impl ExactSizeIterator<Item = usize> + Clone,
+    changed_count: usize,
+    region_page_count: usize,
+) -> usize {
+    let layer_count = sizes.len();
+    if changed_count + sizes.clone().sum::<usize>() > MAX_SPACE_FACTOR * region_page_count {
+        return layer_count;
+    }
+    let mut gathered_count = changed_count;
+    let merged_sizes = sizes.enumerate().take_while(|&(index, size)| {
+        let is_over_limit = changed_count > 0 && layer_count - index >= MAX_REGION_LAYER_COUNT;
+        let is_smaller = size <= gathered_count;
+        gathered_count += size;
+        is_over_limit || is_smaller
+    });
+    merged_sizes.count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn appends_to_a_region_are_copied_a_logarithmic_number_of_times() {
+        let (mut sizes, mut copied_count) = (Vec::new(), 0);
+        for page_count in (16..=2048).step_by(16) {
+            let merged_count = count_merged_layers(sizes.iter().copied(), 16, page_count);
+            let merged_size: usize = sizes.drain(..merged_count).sum();
+            copied_count += merged_size;
+            sizes.insert(0, merged_size + 16);
+            assert!(sizes.len() <= MAX_REGION_LAYER_COUNT, "{sizes:?}");
         }
-        Ok(newest_pages)
+        assert_eq!(copied_count, 2048 * 7 / 2);
     }
 
-    async fn read_layer(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        page_size: u32,
-    ) -> Result<EncodedPages, PageError> {
-        let reference = &layer.reference;
-        let decode = |bytes: &[u8]| {
-            let bytes = Bytes::copy_from_slice(bytes);
-            let slice = |range: Range<usize>| {
-                let report = || FormatError::Corrupt(format!("no layer has bytes {range:?}"));
-                bytes.get(range.clone()).map(|slice| bytes.slice_ref(slice)).ok_or_else(report)
-            };
-            let index = reference.decode_index(&slice(0..reference.index_length as usize)?)?;
-            let verify_page = |entry: LayerPage| {
-                let encoded = slice(entry.get_range(reference))?;
-                entry.decode(&encoded, page_size)?;
-                Ok((entry.page_number, (entry, encoded)))
-            };
-            index.0.into_iter().map(verify_page).collect()
-        };
-        let range = 0..reference.length as usize;
-        match self.read_from_cache(reference, range.clone(), decode) {
-            Some(pages) => Ok(pages),
-            None => self.read_from_store(layer, range, decode).await,
-        }
+    #[test]
+    fn a_region_with_too_many_layers_or_pages_is_merged() {
+        let sizes = [2, 4, 8, 16, 32, 64, 128, 256];
+        assert_eq!(count_merged_layers(sizes[1..].iter().copied(), 1, 2048), 0);
+        assert_eq!(count_merged_layers(sizes.into_iter(), 1, 2048), 1);
+        assert_eq!(count_merged_layers(sizes[1..].iter().copied(), 1, 254), 7);
     }
 }

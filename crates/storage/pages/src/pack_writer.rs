@@ -1,23 +1,27 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use flotilla_format::{Epoch, LayerBuilder, PackId};
 use flotilla_runtime::Pool;
 use flotilla_store::Store;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Layer, Pack, PackSet, PageStore};
+use crate::layer::PackReference;
+use crate::{Layer, PackSet, PageStore};
 
 /// A pack is uploaded once it has this size.
 const PACK_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
+/// The buffers of all snapshots of a node, from the reads of a merge to the end of the upload.
+pub(crate) const SNAPSHOT_BUFFER_BYTES: usize = 96 << 20;
 
 struct OpenPack {
     id: PackId,
-    pack: Arc<Pack>,
+    pack: PackReference,
     bytes: Vec<u8>,
+    memory_permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// Collects layers into packs, so that a snapshot of many small databases is one store write.
@@ -39,13 +43,43 @@ impl<'a> PackWriter<'a> {
         self.packs.get_page_store()
     }
 
+    /// Waits for a part of `SNAPSHOT_BUFFER_BYTES`.
+    pub(crate) async fn reserve_memory(&mut self, byte_count: usize) -> OwnedSemaphorePermit {
+        let permits = &self.get_page_store().snapshot_buffer_permits;
+        let permit_count = byte_count.min(SNAPSHOT_BUFFER_BYTES) as u32;
+        if let Ok(permit) = permits.clone().try_acquire_many_owned(permit_count) {
+            return permit;
+        }
+        // The open pack's permits are returned only after its upload.
+        self.start_upload();
+        permits.clone().acquire_many_owned(permit_count).await.expect("the semaphore is not closed")
+    }
+
     pub async fn add_layer(&mut self, region: u32, builder: LayerBuilder) -> Arc<Layer> {
+        self.add_reserved_layer(region, builder, None).await
+    }
+
+    /// Keeps as much of `permit` as the layer takes, until it is uploaded.
+    pub(crate) async fn add_reserved_layer(
+        &mut self,
+        region: u32,
+        builder: LayerBuilder,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Arc<Layer> {
         let open_pack = self.open_pack.get_or_insert_with(|| {
             let id =
                 PackId { epoch: self.epoch, id: self.store.get_runtime().generate_random_u64() };
-            OpenPack { id, pack: self.packs.register_pack(id, 0), bytes: Vec::new() }
+            OpenPack {
+                id,
+                pack: self.packs.open_pack(id, 0),
+                bytes: Vec::new(),
+                memory_permits: Vec::new(),
+            }
         });
         let reference = builder.finish(region, open_pack.id, &mut open_pack.bytes);
+        open_pack.memory_permits.extend(permit.and_then(|mut permit| {
+            permit.split(permit.num_permits().min(reference.length as usize))
+        }));
         let layer_bytes = &open_pack.bytes[reference.offset as usize..];
         self.packs.get_page_store().cache_layer(&reference, layer_bytes);
         let layer = self.packs.open_layer(reference);
@@ -69,11 +103,16 @@ impl<'a> PackWriter<'a> {
     }
 
     fn start_upload(&mut self) {
-        let Some(OpenPack { pack, bytes, .. }) = self.open_pack.take() else { return };
-        pack.size.store(bytes.len() as u32, Ordering::Release);
+        let Some(OpenPack { pack, bytes, memory_permits, .. }) = self.open_pack.take() else {
+            return;
+        };
+        pack.set_size(bytes.len() as u32);
         metrics::counter!("flotilla_layer_bytes_total").increment(bytes.len() as u64);
         let store = self.store.clone();
-        let upload = async move { store.put(&pack.key, bytes.into()).await };
+        let upload = async move {
+            store.put(pack.get_key(), bytes.into()).await;
+            drop(memory_permits);
+        };
         self.uploads.push_back(self.store.get_runtime().run_on(Pool::Background, upload).boxed());
     }
 }

@@ -154,6 +154,14 @@ impl PageStore {
         }
     }
 
+    /// Starts to fetch the blocks of `layer` that are not cached, and returns their completion.
+    pub(crate) fn fetch_layer(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> impl Future<Output = ()> + use<> {
+        self.start_fetches(layer, 0..usize::MAX, Deferred)
+    }
+
     /// Starts to fetch those of `blocks` that are not cached, and returns their completion.
     fn start_fetches(
         self: &Arc<Self>,

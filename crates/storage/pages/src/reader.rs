@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use flotilla_format::FormatError;
+use bytes::Bytes;
+use flotilla_format::{FormatError, LayerIndex, PageDiff};
 use futures::FutureExt;
 
 use crate::blocks::BLOCK_BYTES;
@@ -32,30 +33,6 @@ impl PageStore {
         self.find_page(version, page_number, OnMiss::Fetch).await
     }
 
-    /// Returns one region of the database file. Call it on `Pool::Background`.
-    pub async fn read_region(
-        self: &Arc<Self>,
-        version: &Version,
-        region: u32,
-    ) -> Result<Vec<u8>, PageError> {
-        let page_numbers = version.get_region_pages(region);
-        let layers = get_region_layers(&version.layers, region);
-        let mut stored_pages = self.read_newest_pages(layers, version.page_size).await?;
-        let mut bytes =
-            Vec::with_capacity(page_numbers.clone().count() * version.page_size as usize);
-        for page_number in page_numbers {
-            // This bypasses the page cache, which a copy of a whole database would flush.
-            let page = match stored_pages.remove(&page_number) {
-                Some((entry, encoded)) if !version.changed_pages.contains_key(&page_number) => {
-                    entry.decode(&encoded, version.page_size)?
-                }
-                _ => self.read_page(version, page_number).await?,
-            };
-            bytes.extend_from_slice(&page);
-        }
-        Ok(bytes)
-    }
-
     async fn find_page(
         self: &Arc<Self>,
         version: &Version,
@@ -65,61 +42,70 @@ impl PageStore {
         if !(1..=version.page_count).contains(&page_number) {
             return Err(PageError::Missing(page_number));
         }
-        let diff = match version.changed_pages.get(&page_number).map(|page| &page.content) {
+        // The diffs that apply to the image, newest first.
+        let mut diffs = Vec::new();
+        match version.changed_pages.get(&page_number).map(|page| &page.content) {
             Some(PageContent::Image(page)) => return Ok(page.clone()),
-            Some(PageContent::Diff(diff)) => diff,
-            None => return self.find_stored_page(version, page_number, on_miss).await,
-        };
-        let key = (version.database_id, page_number, diff.hash);
-        if let Some(page) = self.pages.get(&key) {
-            return Ok(page);
+            Some(PageContent::Diff(diff)) => diffs.push(diff.clone()),
+            None => {}
         }
-        let mut page = self.find_stored_page(version, page_number, on_miss).await?;
-        diff.apply(Arc::make_mut(&mut page))?;
-        self.pages.insert(key, page.clone());
-        Ok(page)
-    }
-
-    async fn find_stored_page(
-        self: &Arc<Self>,
-        version: &Version,
-        page_number: u32,
-        on_miss: OnMiss,
-    ) -> Result<Page, PageError> {
+        let create_key = |hash| (version.database_id, page_number, hash);
+        let find_result = |diffs: &[PageDiff]| self.pages.get(&create_key(diffs.first()?.hash));
         let layers = get_region_layers(&version.layers, version.get_region(page_number));
         for layer in layers {
-            let reference = &layer.reference;
-            let index = match self.indexes.get(&(reference.pack, reference.offset)) {
-                Some(index) => index,
-                None => {
-                    let range = 0..reference.index_length as usize;
-                    let decode = |bytes: &[u8]| reference.decode_index(bytes).map(Arc::new);
-                    let index = self.read_bytes(layers, layer, range, on_miss, decode).await?;
-                    self.indexes.insert((reference.pack, reference.offset), index.clone());
-                    index
-                }
-            };
-            let Some(entry) = index.find_page(page_number) else { continue };
-            let key = (version.database_id, page_number, entry.hash);
-            if let Some(page) = self.pages.get(&key) {
+            if let Some(page) = find_result(&diffs) {
                 return Ok(page);
             }
-            let decode = |bytes: &[u8]| entry.decode(bytes, version.page_size);
-            let page = self.read_bytes(layers, layer, entry.get_range(reference), on_miss, decode);
-            let page = page.await?;
-            self.pages.insert(key, page.clone());
+            let index = self.read_index(version, layer, on_miss).await?;
+            let Some(entry) = index.find_page(page_number) else { continue };
+            let range = entry.get_range(&layer.reference);
+            if entry.is_diff() {
+                let decode = |bytes: Bytes| entry.decode_diff(&bytes);
+                diffs.push(self.read_bytes(version, layer, range, on_miss, decode).await?);
+                continue;
+            }
+            let mut page = match self.pages.get(&create_key(entry.hash)) {
+                Some(page) if diffs.is_empty() => return Ok(page),
+                Some(page) => page,
+                None => {
+                    let decode = |bytes: Bytes| entry.decode(&bytes, version.page_size);
+                    self.read_bytes(version, layer, range, on_miss, decode).await?
+                }
+            };
+            for diff in diffs.iter().rev() {
+                diff.apply(Arc::make_mut(&mut page))?;
+            }
+            let hash = diffs.first().map_or(entry.hash, |diff| diff.hash);
+            self.pages.insert(create_key(hash), page.clone());
             return Ok(page);
         }
         Err(PageError::Missing(page_number))
     }
 
+    async fn read_index(
+        self: &Arc<Self>,
+        version: &Version,
+        layer: &Arc<Layer>,
+        on_miss: OnMiss,
+    ) -> Result<Arc<LayerIndex>, PageError> {
+        let reference = &layer.reference;
+        if let Some(index) = self.indexes.get(&(reference.pack, reference.offset)) {
+            return Ok(index);
+        }
+        let range = 0..reference.index_length as usize;
+        let decode = |bytes: Bytes| reference.decode_index(&bytes).map(Arc::new);
+        let index = self.read_bytes(version, layer, range, on_miss, decode).await?;
+        self.indexes.insert((reference.pack, reference.offset), index.clone());
+        Ok(index)
+    }
+
     async fn read_bytes<T>(
         self: &Arc<Self>,
-        region_layers: &[Arc<Layer>],
+        version: &Version,
         layer: &Arc<Layer>,
         range: Range<usize>,
         on_miss: OnMiss,
-        decode: impl Fn(&[u8]) -> Result<T, FormatError>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
         if let Some(value) = self.read_from_cache(&layer.reference, range.clone(), &decode) {
             return Ok(value);
@@ -127,7 +113,9 @@ impl PageStore {
         if on_miss == OnMiss::Fail {
             return Err(PageError::NotCached);
         }
+        let region_layers = get_region_layers(&version.layers, layer.reference.region);
         self.read_ahead(region_layers, layer, range.start / BLOCK_BYTES);
-        self.read_from_store(layer, range, decode).await
+        // Boxed, so that the future of a cache hit is small.
+        Box::pin(self.read_from_store(layer, range, decode)).await
     }
 }

@@ -101,11 +101,6 @@ impl Version {
         (page_number - 1) / (REGION_BYTES / self.page_size)
     }
 
-    pub(crate) fn needs_base_page(&self, page_number: u32) -> bool {
-        let page = self.changed_pages.get(&page_number);
-        page.is_some_and(|page| matches!(page.content, PageContent::Diff(_)))
-    }
-
     /// `region` must be below the region count.
     pub(crate) fn get_region_pages(&self, region: u32) -> RangeInclusive<u32> {
         let region_page_count = REGION_BYTES / self.page_size;

@@ -1,0 +1,169 @@
+//! Gathers the newest copy of each page of one region, for a merge or an export.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_format::{FormatError, LayerPage};
+
+use crate::layer::get_region_layers;
+use crate::version::PageContent;
+use crate::{Layer, PageError, PageStore, Version};
+
+pub(crate) enum RegionPage {
+    /// An image as a layer stores it, verified.
+    Encoded(LayerPage, Bytes),
+    Decoded(PageContent),
+}
+
+pub(crate) struct RegionPages<'a> {
+    version: &'a Version,
+    page_numbers: RangeInclusive<u32>,
+    pages: BTreeMap<u32, RegionPage>,
+}
+
+impl RegionPage {
+    fn is_diff(&self) -> bool {
+        matches!(self, Self::Decoded(PageContent::Diff(_)))
+    }
+
+    fn into_content(self, page_size: u32) -> Result<PageContent, FormatError> {
+        match self {
+            Self::Encoded(entry, bytes) => entry.decode(&bytes, page_size).map(PageContent::Image),
+            Self::Decoded(content) => Ok(content),
+        }
+    }
+}
+
+impl<'a> RegionPages<'a> {
+    pub fn new(version: &'a Version, region: u32) -> Self {
+        Self { version, page_numbers: version.get_region_pages(region), pages: BTreeMap::new() }
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Returns the size of the pages in a layer, if none of the decoded ones is compressible.
+    pub fn get_size(&self) -> usize {
+        let get_page_size = |page: &RegionPage| match page {
+            RegionPage::Encoded(_, bytes) => bytes.len(),
+            RegionPage::Decoded(_) => self.version.page_size as usize,
+        };
+        self.pages.values().map(get_page_size).sum()
+    }
+
+    /// Returns whether no older layer is needed.
+    pub fn is_complete(&self) -> bool {
+        self.pages.len() == self.page_numbers.clone().count()
+            && !self.pages.values().any(RegionPage::is_diff)
+    }
+
+    pub fn into_pages(self) -> impl Iterator<Item = (u32, RegionPage)> + use<> {
+        self.pages.into_iter()
+    }
+
+    /// Starts with the pages that changed after `transaction_id`. A replayed page stays a diff unless
+    /// its base is cached.
+    pub fn add_changed_pages(&mut self, page_store: &Arc<PageStore>, transaction_id: u64) {
+        let changed_pages = self.version.changed_pages.range(self.page_numbers.clone());
+        let new_pages = changed_pages.filter(|(_, page)| page.transaction_id > transaction_id);
+        let pages = new_pages.map(|(&page_number, page)| {
+            let image = match page.content {
+                PageContent::Image(_) => None,
+                PageContent::Diff(_) => page_store.read_cached_page(self.version, page_number),
+            };
+            let content = image.map_or_else(|| page.content.clone(), PageContent::Image);
+            (page_number, RegionPage::Decoded(content))
+        });
+        self.pages = pages.collect();
+    }
+
+    /// Adds the missing pages, and the bases of diffs, from `layers`, which are sorted newest first.
+    pub async fn add_layers(
+        &mut self,
+        page_store: &Arc<PageStore>,
+        layers: &[Arc<Layer>],
+    ) -> Result<(), PageError> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        let fetches: Vec<_> = layers.iter().map(|layer| page_store.fetch_layer(layer)).collect();
+        for (layer, fetch) in layers.iter().zip(fetches) {
+            fetch.await;
+            let range = 0..layer.reference.length as usize;
+            let decode = |bytes| self.decode_needed_pages(layer, bytes);
+            let old_pages =
+                match page_store.read_from_cache(&layer.reference, range.clone(), decode) {
+                    Some(pages) => pages,
+                    None => page_store.read_from_store(layer, range, decode).await?,
+                };
+            for (page_number, mut page) in old_pages {
+                if let Some(RegionPage::Decoded(PageContent::Diff(diff))) =
+                    self.pages.remove(&page_number)
+                {
+                    let base = page.into_content(self.version.page_size)?;
+                    page = RegionPage::Decoded(base.apply_diff(diff)?);
+                }
+                self.pages.insert(page_number, page);
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_needed_pages(
+        &self,
+        layer: &Layer,
+        bytes: Bytes,
+    ) -> Result<Vec<(u32, RegionPage)>, FormatError> {
+        let slice = |range: Range<usize>| {
+            let create_error = || FormatError::Corrupt(format!("no layer has bytes {range:?}"));
+            bytes.get(range.clone()).map(|slice| bytes.slice_ref(slice)).ok_or_else(create_error)
+        };
+        let reference = &layer.reference;
+        let index = reference.decode_index(&slice(0..reference.index_length as usize)?)?;
+        let is_needed = |entry: &LayerPage| {
+            self.page_numbers.contains(&entry.page_number)
+                && self.pages.get(&entry.page_number).is_none_or(RegionPage::is_diff)
+        };
+        let mut buffer = vec![0; self.version.page_size as usize];
+        let decode_page = |entry: LayerPage| {
+            let encoded = slice(entry.get_range(reference))?;
+            let page = if entry.is_diff() {
+                RegionPage::Decoded(PageContent::Diff(entry.decode_diff(&encoded)?))
+            } else {
+                entry.decode_into(&encoded, &mut buffer)?;
+                RegionPage::Encoded(entry, encoded)
+            };
+            Ok((entry.page_number, page))
+        };
+        index.0.into_iter().filter(is_needed).map(decode_page).collect()
+    }
+}
+
+impl PageStore {
+    /// Returns one region of the database file. It bypasses the page cache, which a copy of a whole
+    /// database would flush. Call it on `Pool::Background`.
+    pub async fn read_region(
+        self: &Arc<Self>,
+        version: &Version,
+        region: u32,
+    ) -> Result<Vec<u8>, PageError> {
+        let mut pages = RegionPages::new(version, region);
+        pages.add_changed_pages(self, 0);
+        pages.add_layers(self, get_region_layers(&version.layers, region)).await?;
+        let page_size = version.page_size as usize;
+        let mut bytes = vec![0; pages.page_numbers.clone().count() * page_size];
+        for (page_number, target) in pages.page_numbers.zip(bytes.chunks_mut(page_size)) {
+            match pages.pages.remove(&page_number) {
+                Some(RegionPage::Encoded(entry, encoded)) => entry.decode_into(&encoded, target)?,
+                Some(RegionPage::Decoded(PageContent::Image(page))) => {
+                    target.copy_from_slice(&page)
+                }
+                _ => return Err(PageError::Missing(page_number)),
+            }
+        }
+        Ok(bytes)
+    }
+}
