@@ -1,22 +1,32 @@
-use std::pin::pin;
+//! Assembles the parts of one incarnation's membership, joins the cluster, and dispatches its messages.
+
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, ShardId};
+use bytes::Bytes;
+use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_log::Log;
-use flotilla_peer::Transport;
+use flotilla_peer::{Message, Transport};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::Store;
-use futures::future::select;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use tokio::sync::Notify;
+use futures::future::join_all;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::control::{CapacityController, Health};
-use crate::membership::PendingAnnouncement;
-use crate::{Member, MemberProfile, Route, View};
+use crate::announcer::Announcer;
+use crate::capacity_monitor::CapacityMonitor;
+use crate::health_monitor::HealthMonitor;
+use crate::messenger::Messenger;
+use crate::protocol::{AnyRequest, ControlRequest, PingReply};
+use crate::sealer::Sealer;
+use crate::view::Phase;
+use crate::watcher::Watcher;
+use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
-/// A takeover loads its successors for about this long, which says nothing about their capacity.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+const LISTING_INTERVAL: Duration = Duration::from_secs(5);
+const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const JOIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub struct ClusterServices {
     /// The mean requests per second of the members below which no node gives up load for being slow.
@@ -31,107 +41,209 @@ pub struct ClusterServices {
     pub sealing_store: Store,
 }
 
+pub enum Received<T> {
+    /// A request for the node, and its sender.
+    Request(T, IncarnationId),
+    /// The reply to a message that the cluster has handled itself.
+    Reply(Message),
+}
+
 /// One incarnation's membership in the cluster.
 pub struct Cluster {
-    pub own: Arc<Member>,
-    pub(crate) runtime: Runtime,
-    pub(crate) services: ClusterServices,
-    pub(crate) view: RwLock<View>,
-    pub(crate) health: Mutex<Health>,
-    pub(crate) capacity: Mutex<CapacityController>,
-    /// The sealed incarnations whose objects may still be in the store.
-    pub(crate) uncollected: Mutex<Vec<IncarnationId>>,
-    pub(crate) pending_announcement: Mutex<PendingAnnouncement>,
-    pub(crate) announcement_signal: Notify,
-    pub(crate) sample_signal: Notify,
-    /// Each seal in progress holds a reference.
-    pub(crate) seal_marker: Arc<()>,
-    change_signal: Notify,
+    runtime: Runtime,
+    directory: Arc<Directory>,
+    messenger: Arc<Messenger>,
+    announcer: Arc<Announcer>,
+    health_monitor: Arc<HealthMonitor>,
+    capacity_monitor: Arc<CapacityMonitor>,
+    sealer: Arc<Sealer>,
+    watcher: Arc<Watcher>,
+}
+
+impl Deref for Cluster {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        &self.directory
+    }
 }
 
 impl Cluster {
     /// Starts to join. The node accepts shards once it has found that it reaches its peers.
     pub fn start(services: ClusterServices, address: &str, shard_count: u32) -> Arc<Self> {
-        let runtime = services.control_store.get_runtime().clone();
-        let now = runtime.get_monotonic_time();
-        let mut view = View::new(shard_count, now);
-        let own = view.add_member(services.log.get_incarnation(), address);
-        let own = own.expect("an empty view has no sealed incarnation");
-        own.profile.get_or_init(|| services.profile.clone());
-        let cluster = Arc::new(Self {
-            own,
+        let ClusterServices { control_store: store, log, profile, transport, .. } = &services;
+        let runtime = store.get_runtime().clone();
+        let directory = Arc::new(Directory::new(
+            store.clone(),
+            log.clone(),
+            profile.clone(),
+            address,
+            shard_count,
+        ));
+        let messenger = Arc::new(Messenger {
             runtime: runtime.clone(),
-            services,
-            view: RwLock::new(view),
-            health: Mutex::default(),
-            capacity: Mutex::default(),
-            uncollected: Mutex::default(),
-            pending_announcement: Mutex::default(),
-            announcement_signal: Notify::new(),
-            sample_signal: Notify::new(),
-            seal_marker: Arc::default(),
-            change_signal: Notify::new(),
+            directory: directory.clone(),
+            transport: transport.clone(),
         });
-        runtime.spawn(Pool::Log, cluster.clone().watch_own_health());
-        runtime.spawn(Pool::Log, cluster.clone().watch_successors());
-        runtime.spawn(Pool::Log, cluster.clone().adjust_capacity());
-        runtime.spawn(Pool::Foreground, cluster.clone().sample_delays());
-        runtime.spawn(Pool::Foreground, cluster.clone().send_announcements());
-        runtime.spawn(Pool::Foreground, cluster.clone().join());
+        let announcer = Announcer::start(messenger.clone());
+        let health_monitor = HealthMonitor::start(store.clone(), log.clone(), directory.clone());
+        let capacity_monitor = CapacityMonitor::start(
+            &services,
+            messenger.clone(),
+            announcer.clone(),
+            health_monitor.clone(),
+        );
+        let sealer =
+            Arc::new(Sealer::new(services.sealing_store, messenger.clone(), announcer.clone()));
+        let watcher = Arc::new(Watcher {
+            runtime: runtime.clone(),
+            directory: directory.clone(),
+            messenger: messenger.clone(),
+            health_monitor: health_monitor.clone(),
+            capacity_monitor: capacity_monitor.clone(),
+            sealer: sealer.clone(),
+        });
+        runtime.spawn(Pool::Log, watcher.clone().watch_successors());
+        let cluster = Arc::new(Self {
+            runtime,
+            directory,
+            messenger,
+            announcer,
+            health_monitor,
+            capacity_monitor,
+            sealer,
+            watcher,
+        });
+        cluster.runtime.spawn(Pool::Foreground, cluster.clone().join_and_list_members());
         cluster
+    }
+
+    async fn join_and_list_members(self: Arc<Self>) {
+        // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
+        while self.health_monitor.read_heartbeat(self.own.incarnation).await.is_none() {
+            self.runtime.sleep(HEARTBEAT_POLL_INTERVAL).await;
+        }
+        self.health_monitor.probe_store().await;
+        while !self.contact_members().await {
+            self.runtime.sleep_with_jitter(JOIN_RETRY_DELAY).await;
+        }
+        self.announcer.advance_phase(Phase::Accepting);
+        tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
+        self.runtime.spawn(Pool::Foreground, self.announcer.clone().gossip());
+        loop {
+            self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
+            self.list_members().await;
+        }
+    }
+
+    /// Returns whether this node and a majority of the members reach each other.
+    async fn contact_members(&self) -> bool {
+        self.list_members().await;
+        let peers = self.get_peers();
+        let exchanges = peers.iter().map(|peer| self.announcer.exchange_announcements(peer));
+        if let Some(capacity) = join_all(exchanges).await.into_iter().find_map(Option::flatten) {
+            self.capacity_monitor
+                .update_capacity(|controller, _| controller.inherit_capacity(capacity));
+        }
+        let votes = self.watcher.poll_members(&self.own, false).await;
+        let has_majority = votes.is_majority(votes.reachable_count);
+        if !has_majority {
+            tracing::warn!(?votes, "this node cannot reach most of its peers, and takes no shards");
+        }
+        has_majority
     }
 
     /// Returns whether this node can do its work, and delays no request that it forwards.
     pub fn is_healthy(&self) -> bool {
-        self.health.lock().get_impairment().is_none() && !self.own.get_capacity().is_slow_entry
+        self.health_monitor.health.lock().get_impairment().is_none()
+            && !self.own.get_capacity().is_slow_entry
     }
 
-    pub fn get_view(&self) -> RwLockReadGuard<'_, View> {
-        self.view.read()
+    /// Stops accepting shards for good.
+    pub fn begin_drain(&self) {
+        self.announcer.advance_phase(Phase::Draining);
     }
 
-    pub fn get_member(&self, incarnation: IncarnationId) -> Option<Arc<Member>> {
-        self.get_view().get_member(incarnation).cloned()
+    /// Ends this incarnation and seals its log, which spares the peers the detection of a failure.
+    pub fn seal_own_log(&self) -> impl Future<Output = ()> + use<> {
+        self.sealer.seal_own_log()
     }
 
-    pub fn get_peers(&self) -> Vec<Arc<Member>> {
-        self.get_view().get_successors(self.own.incarnation).cloned().collect()
+    /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
+    pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
+        self.announcer.announce_shards(shards);
     }
 
-    /// Returns whether `route` is new.
-    pub fn record_route(&self, shard: ShardId, route: Route) -> bool {
-        let is_new =
-            self.view.write().record_route(shard, route, self.runtime.get_monotonic_time());
-        if is_new {
-            self.signal_change();
+    /// Brings this node's and `peer`'s view of each other up to date, unless `peer` does not answer.
+    pub async fn exchange_announcements(&self, peer: &Member) {
+        self.announcer.exchange_announcements(peer).await;
+    }
+
+    pub fn export_gauges(&self) {
+        let members: Vec<_> =
+            self.get_view().get_members().map(|member| member.get_capacity()).collect();
+        let limited_count = members.iter().filter(|capacity| capacity.is_limited()).count();
+        metrics::gauge!("flotilla_members").set(members.len() as f64);
+        metrics::gauge!("flotilla_limited_members").set(limited_count as f64);
+        self.health_monitor.export_gauges();
+        self.capacity_monitor.export_gauges();
+    }
+
+    /// Sends a request of the node. It has no timeout, but fails once `target` is sealed.
+    pub fn call<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        request: &impl Serialize,
+        body: Bytes,
+    ) -> impl Future<Output = Result<(R, Bytes), CallError>> {
+        self.messenger.call(target, request, body)
+    }
+
+    pub async fn receive<T: DeserializeOwned>(&self, message: &Message) -> Received<T> {
+        Received::Reply(match self.messenger.decode_request(message) {
+            Ok((AnyRequest::Node(request), sender)) => return Received::Request(request, sender),
+            // Boxed, so that these do not enlarge the task of each forwarded request.
+            Ok((AnyRequest::Control(request), sender)) => {
+                Box::pin(self.handle_control(sender, request)).await
+            }
+            Ok((AnyRequest::Relay { target, header }, _)) => {
+                let message = Message { header, body: message.body.clone() };
+                Box::pin(self.messenger.relay_message(target, message)).await
+            }
+            Err(refusal) => refusal,
+        })
+    }
+
+    async fn handle_control(&self, sender: IncarnationId, request: ControlRequest) -> Message {
+        match request {
+            ControlRequest::Ping => {
+                let (impairment, state) =
+                    (self.health_monitor.health.lock().get_impairment(), *self.own.state.lock());
+                return encode_reply(&PingReply { impairment, state }, Bytes::new());
+            }
+            ControlRequest::Vote { target, address } => {
+                return encode_reply(&self.watcher.cast_vote(target, &address).await, Bytes::new());
+            }
+            ControlRequest::Report => {
+                let report = self.capacity_monitor.create_peer_report().await;
+                return report
+                    .map(|report| encode_reply(&report, Bytes::new()))
+                    .unwrap_or_default();
+            }
+            ControlRequest::Exchange(announcement) => {
+                let former_capacity = (announcement.state.phase == Phase::Joining)
+                    .then(|| self.get_view().find_former_capacity(&announcement.address))
+                    .flatten();
+                self.record_announcement(sender, announcement);
+                let reply = (self.create_full_announcement(), former_capacity);
+                return encode_reply(&reply, Bytes::new());
+            }
+            ControlRequest::Announce { announcement, seals } => {
+                seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));
+                self.record_announcement(sender, announcement);
+            }
+            ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),
         }
-        is_new
-    }
-
-    pub fn record_seal(&self, incarnation: IncarnationId) {
-        if incarnation == self.own.incarnation {
-            return self.services.log.stop_as_fenced("its seal has been reported");
-        }
-        let now = self.runtime.get_monotonic_time();
-        let Some(shard_count) = self.view.write().record_seal(incarnation, now) else { return };
-        tracing::info!(%incarnation, shard_count, "a member is sealed");
-        if shard_count > 0 {
-            self.capacity.lock().ignore_delays(now + TAKEOVER_DURATION);
-        }
-        self.signal_change();
-    }
-
-    /// Wakes all callers of `wait_for_change`.
-    pub fn signal_change(&self) {
-        self.change_signal.notify_waiters();
-    }
-
-    /// Returns a future that completes `timeout` after its first poll, or at the first change of the
-    /// view after this call. Call it before reading the view.
-    pub fn wait_for_change(&self, timeout: Duration) -> impl Future<Output = ()> {
-        let change = self.change_signal.notified();
-        async move {
-            select(pin!(change), self.runtime.sleep(timeout)).await;
-        }
+        encode_reply(&(), Bytes::new())
     }
 }

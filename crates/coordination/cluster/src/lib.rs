@@ -3,19 +3,21 @@
 //! Everything here affects liveness only. A wrong suspicion or a stale route costs time, because the
 //! log's seal and the manifests' compare-and-swap decide who owns what.
 
+mod announcer;
+mod capacity_monitor;
 mod cluster;
-mod comparison;
 mod control;
-mod detection;
-mod gauges;
-mod heartbeat;
-mod membership;
+mod directory;
+mod health_monitor;
+mod messenger;
 mod protocol;
-mod relay;
-mod takeover;
+mod sealer;
 mod view;
+mod watcher;
 
-pub use cluster::{Cluster, ClusterServices};
+pub use cluster::{Cluster, ClusterServices, Received};
 pub use control::{Capacity, Impairment, Placement, ShardLoad, ShardRequest, Usage};
-pub use protocol::{CallError, Received, encode_reply};
+pub use directory::Directory;
+pub use messenger::CallError;
+pub use protocol::encode_reply;
 pub use view::{Member, MemberProfile, Route, View};

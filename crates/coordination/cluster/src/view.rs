@@ -13,8 +13,11 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::PeerReport;
-use crate::relay::Link;
+use crate::messenger::Link;
 use crate::{Capacity, Placement, Usage};
+
+/// Each node watches this many responsive members that follow it on the ring.
+pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
 
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

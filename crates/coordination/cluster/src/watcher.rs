@@ -3,23 +3,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use flotilla_format::IncarnationId;
-use flotilla_runtime::Pool;
+use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
+use crate::capacity_monitor::CapacityMonitor;
 use crate::control::{
-    CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Resource, Symptom, Votes,
+    CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Symptom, Votes,
 };
-use crate::protocol::{ControlRequest, PingReply};
-use crate::view::Phase;
-use crate::{CallError, Cluster, Impairment, Member};
+use crate::health_monitor::HealthMonitor;
+use crate::messenger::Messenger;
+use crate::protocol::ControlRequest;
+use crate::sealer::Sealer;
+use crate::view::{Phase, WATCHED_MEMBER_COUNT};
+use crate::{CallError, Directory, Impairment, Member};
 
-/// Each node watches this many responsive members that follow it on the ring.
-pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
 /// The most members that a node watches or polls. The ring order is random, so they are a sample.
 const MAX_SAMPLE_SIZE: usize = 48;
 
@@ -31,8 +32,17 @@ struct Watch {
     is_checking: AtomicBool,
 }
 
-impl Cluster {
-    pub(crate) async fn watch_successors(self: Arc<Self>) {
+pub(crate) struct Watcher {
+    pub runtime: Runtime,
+    pub directory: Arc<Directory>,
+    pub messenger: Arc<Messenger>,
+    pub health_monitor: Arc<HealthMonitor>,
+    pub capacity_monitor: Arc<CapacityMonitor>,
+    pub sealer: Arc<Sealer>,
+}
+
+impl Watcher {
+    pub async fn watch_successors(self: Arc<Self>) {
         let mut watches = Watches::new();
         loop {
             watches = self.select_watches(watches);
@@ -44,9 +54,9 @@ impl Cluster {
     /// Each member that is late widens the set, so that many simultaneous failures are found in a few
     /// steps.
     fn select_watches(&self, mut previous_watches: Watches) -> Watches {
-        let (now, view) = (self.runtime.get_monotonic_time(), self.get_view());
+        let (now, view) = (self.runtime.get_monotonic_time(), self.directory.get_view());
         let (mut watches, mut late_count) = (Watches::new(), 0);
-        for member in view.get_successors(self.own.incarnation) {
+        for member in view.get_successors(self.directory.own.incarnation) {
             let watch = previous_watches.remove(&member.incarnation).unwrap_or_else(|| {
                 let detector = FailureDetector::new(now).into();
                 Arc::new(Watch { member: member.clone(), detector, is_checking: false.into() })
@@ -64,9 +74,9 @@ impl Cluster {
             watch.is_checking.load(Ordering::Relaxed) && !view.is_sealed(*incarnation)
         }));
         if watches.values().any(|watch| view.is_voter(&watch.member)) {
-            self.health.lock().begin_operation(Impairment::Peers, now);
+            self.health_monitor.health.lock().begin_operation(Impairment::Peers, now);
         } else {
-            self.health.lock().end_operation(Impairment::Peers);
+            self.health_monitor.health.lock().end_operation(Impairment::Peers);
         }
         watches
     }
@@ -75,7 +85,9 @@ impl Cluster {
     async fn ping_watched_members(self: Arc<Self>, watches: Watches) {
         let send_time = self.runtime.get_monotonic_time();
         watches.values().for_each(|watch| self.start_due_check(watch));
-        let ping = async |watch: Arc<Watch>| (self.ping(&watch.member, MAX_TIMEOUT).await, watch);
+        let ping = async |watch: Arc<Watch>| {
+            (self.messenger.ping(&watch.member, MAX_TIMEOUT).await, watch)
+        };
         let mut pings: FuturesUnordered<_> = watches.into_values().map(ping).collect();
         let mut has_reply = false;
         while let Some((result, watch)) = pings.next().await {
@@ -83,23 +95,9 @@ impl Cluster {
             watch.detector.lock().record_ping(result, send_time, now);
             self.start_due_check(&watch);
             if matches!(result, PingResult::Reply(_)) && !std::mem::replace(&mut has_reply, true) {
-                self.health.lock().end_operation(Impairment::Peers);
-                let round_trip = now.saturating_sub(send_time);
-                self.capacity.lock().record_delay(Resource::Network, round_trip, now);
+                self.health_monitor.health.lock().end_operation(Impairment::Peers);
+                self.capacity_monitor.record_round_trip(now.saturating_sub(send_time), now);
             }
-        }
-    }
-
-    pub(crate) async fn ping(&self, member: &Member, timeout: Duration) -> PingResult {
-        let call = self.call_control(member, ControlRequest::Ping);
-        match self.runtime.run_with_timeout(timeout, call).await {
-            Some(Ok(PingReply { impairment, state })) => {
-                self.record_state(member, state);
-                PingResult::Reply(impairment)
-            }
-            Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
-            Some(Err(CallError::Refused)) => PingResult::Refused,
-            Some(Err(CallError::Unknown)) | None => PingResult::Unreachable,
         }
     }
 
@@ -109,14 +107,14 @@ impl Cluster {
         if watch.is_checking.swap(true, Ordering::Relaxed) {
             return;
         }
-        let (cluster, watch) = (self.clone(), watch.clone());
+        let (watcher, watch) = (self.clone(), watch.clone());
         self.runtime.spawn(Pool::Log, async move {
-            let check = cluster.check_member(&watch, symptom);
+            let check = watcher.check_member(&watch, symptom);
             match watch.member.sealed.run_until_cancelled(check).await.flatten() {
                 Some(confirmation) => {
                     let (silent_time, timeout) = {
                         let detector = watch.detector.lock();
-                        let now = cluster.runtime.get_monotonic_time();
+                        let now = watcher.runtime.get_monotonic_time();
                         (detector.get_silent_time(now), detector.get_timeout())
                     };
                     let address = &watch.member.address;
@@ -128,9 +126,9 @@ impl Cluster {
                         ?timeout,
                         "a member has failed"
                     );
-                    cluster.take_over(&watch.member).await;
+                    watcher.sealer.take_over(&watch.member).await;
                 }
-                None => cluster.runtime.sleep(PING_INTERVAL).await,
+                None => watcher.runtime.sleep(PING_INTERVAL).await,
             }
             watch.is_checking.store(false, Ordering::Relaxed);
         });
@@ -139,14 +137,14 @@ impl Cluster {
     /// Returns what has confirmed the member's failure, if anything has.
     async fn check_member(&self, watch: &Watch, symptom: Symptom) -> Option<String> {
         // Nobody waits for any other member, whose next incarnation would have the same symptom.
-        let is_needed = self.get_view().is_needed(&watch.member);
+        let is_needed = self.directory.get_view().is_needed(&watch.member);
         match symptom {
             Symptom::Gone => return Some("another incarnation answers".to_owned()),
             Symptom::Impaired(_) if !is_needed => return None,
             Symptom::Impaired(impairment) => return self.check_impairment(watch, impairment).await,
             Symptom::Refused | Symptom::Unreachable => {}
         }
-        if is_needed && self.own.get_phase() != Phase::Joining {
+        if is_needed && self.directory.own.get_phase() != Phase::Joining {
             let start_time = self.runtime.get_monotonic_time();
             let votes = self.poll_members(&watch.member, symptom == Symptom::Refused).await;
             let now = self.runtime.get_monotonic_time();
@@ -159,10 +157,10 @@ impl Cluster {
             }
         }
         let send_time = self.runtime.get_monotonic_time();
-        let read = self.read_heartbeat(watch.member.incarnation);
+        let read = self.health_monitor.read_heartbeat(watch.member.incarnation);
         let heartbeat = self.runtime.run_with_timeout(MAX_TIMEOUT, read).await?;
         let now = self.runtime.get_monotonic_time();
-        let stable_since = self.health.lock().get_stable_since(now);
+        let stable_since = self.health_monitor.health.lock().get_stable_since(now);
         let has_failed =
             watch.detector.lock().record_heartbeat(heartbeat, send_time, stable_since, now);
         has_failed.then(|| "its heartbeat stands still".to_owned())
@@ -171,7 +169,7 @@ impl Cluster {
     /// A takeover helps only if this node can do what the member cannot.
     async fn check_impairment(&self, watch: &Watch, impairment: Impairment) -> Option<String> {
         let start_time = self.runtime.get_monotonic_time();
-        self.runtime.run_with_timeout(MAX_TIMEOUT, self.probe_store()).await?;
+        self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.probe_store()).await?;
         let probe_time = self.runtime.get_elapsed_time(start_time);
         // The probe may have ended an outage, from which the member needs as long to recover.
         let recovery_time = match impairment {
@@ -180,9 +178,9 @@ impl Cluster {
         };
         self.runtime.sleep(recovery_time).await;
         let send_time = self.runtime.get_monotonic_time();
-        let result = self.ping(&watch.member, MAX_TIMEOUT).await;
+        let result = self.messenger.ping(&watch.member, MAX_TIMEOUT).await;
         let now = self.runtime.get_monotonic_time();
-        let stable_since = self.health.lock().get_stable_since(now);
+        let stable_since = self.health_monitor.health.lock().get_stable_since(now);
         let mut detector = watch.detector.lock();
         detector.record_ping(result, send_time, now);
         (detector.confirm_impairment(send_time, stable_since))
@@ -191,28 +189,28 @@ impl Cluster {
 
     /// Asks the members to ping `target`, which is a suspect or this node, until a majority agrees.
     /// With `wins_tie`, half of the voters suffice, whatever their addresses.
-    pub(crate) async fn poll_members(&self, target: &Member, wins_tie: bool) -> Votes {
-        let is_own = target.incarnation == self.own.incarnation;
+    pub async fn poll_members(&self, target: &Member, wins_tie: bool) -> Votes {
+        let is_own = target.incarnation == self.directory.own.incarnation;
         let witnesses: Vec<_> = {
-            let view = self.get_view();
-            let witnesses = view.get_successors(self.own.incarnation).filter(|member| {
+            let view = self.directory.get_view();
+            let witnesses = view.get_successors(self.directory.own.incarnation).filter(|member| {
                 member.incarnation != target.incarnation && (is_own || view.is_voter(member))
             });
             witnesses.take(MAX_SAMPLE_SIZE).cloned().collect()
         };
         let addresses = witnesses.iter().map(|witness| &witness.address);
-        let lowest_address = addresses.chain([&target.address, &self.own.address]).min();
+        let lowest_address = addresses.chain([&target.address, &self.directory.own.address]).min();
         let mut votes = Votes {
             voter_count: witnesses.len() + if is_own { 1 } else { 2 },
             reachable_count: usize::from(is_own),
             unreachable_count: usize::from(!is_own),
-            has_tie_breaker: wins_tie || lowest_address == Some(&self.own.address),
+            has_tie_breaker: wins_tie || lowest_address == Some(&self.directory.own.address),
         };
         let (target, address) = (target.incarnation, target.address.clone());
         let request = ControlRequest::Vote { target, address };
         let mut replies = FuturesUnordered::new();
         for witness in &witnesses {
-            let call = self.call_control::<bool>(witness, request.clone());
+            let call = self.messenger.call_control::<bool>(witness, request.clone());
             replies.push(async move { (call.await, witness) });
         }
         let count_votes = async {
@@ -234,8 +232,8 @@ impl Cluster {
     }
 
     /// The receiving side of `poll_members`. Returns whether this node reaches the target.
-    pub(crate) async fn cast_vote(&self, target: IncarnationId, address: &str) -> bool {
-        let Some(member) = self.view.write().add_member(target, address) else { return false };
-        matches!(self.ping(&member, CHECK_TIME).await, PingResult::Reply(_))
+    pub async fn cast_vote(&self, target: IncarnationId, address: &str) -> bool {
+        let Some(member) = self.directory.add_member(target, address) else { return false };
+        matches!(self.messenger.ping(&member, CHECK_TIME).await, PingResult::Reply(_))
     }
 }

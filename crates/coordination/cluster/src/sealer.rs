@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
-use flotilla_runtime::Pool;
-use flotilla_store::{ObjectError, Versioned};
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::{Either, select};
 use tokio_util::sync::CancellationToken;
 
+use crate::announcer::Announcer;
 use crate::control::{CHECK_TIME, PingResult};
+use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
-use crate::{Cluster, Member};
+use crate::{Directory, Member};
 
 /// How long a node leaves the sealing to the node that froze the log, which may have died since.
 const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
@@ -27,38 +29,62 @@ const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
 const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-impl Cluster {
-    pub(crate) async fn take_over(self: &Arc<Self>, member: &Member) {
-        let (cluster, target, sealed) = (self.clone(), member.incarnation, member.sealed.clone());
+pub(crate) struct Sealer {
+    runtime: Runtime,
+    /// Its runtime outlives the incarnation, which can therefore seal itself.
+    sealing_store: Store,
+    directory: Arc<Directory>,
+    messenger: Arc<Messenger>,
+    announcer: Arc<Announcer>,
+    /// Each seal in progress holds a reference.
+    seal_marker: Arc<()>,
+}
+
+impl Sealer {
+    pub fn new(sealing_store: Store, messenger: Arc<Messenger>, announcer: Arc<Announcer>) -> Self {
+        let (runtime, directory) = (messenger.runtime.clone(), messenger.directory.clone());
+        Self {
+            runtime,
+            sealing_store,
+            directory,
+            messenger,
+            announcer,
+            seal_marker: Arc::default(),
+        }
+    }
+
+    pub async fn take_over(self: &Arc<Self>, member: &Member) {
+        let (sealer, target, sealed) = (self.clone(), member.incarnation, member.sealed.clone());
         let takeover = async move {
-            if let Err(error) = cluster.seal_member(target, &sealed).await {
+            if let Err(error) = sealer.seal_member(target, &sealed).await {
                 tracing::error!(%target, %error, "cannot seal a failed member");
-                return cluster.runtime.sleep(RETRY_DELAY).await;
+                return sealer.runtime.sleep(RETRY_DELAY).await;
             }
-            cluster.record_seal(target);
-            cluster.announce_seal(target);
+            sealer.directory.record_seal(target);
+            sealer.announcer.announce_seal(target);
         };
         self.runtime.run_on(Pool::Background, takeover).await;
     }
 
-    /// Ends this incarnation and seals its log, which spares the peers the wait for its heartbeat.
     pub fn seal_own_log(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
-        let cluster = self.clone();
-        self.services.sealing_store.get_runtime().run_on(Pool::Background, async move {
-            cluster.runtime.cancel();
-            let (store, own) = (&cluster.services.sealing_store, cluster.own.incarnation);
+        let sealer = self.clone();
+        self.sealing_store.get_runtime().run_on(Pool::Background, async move {
+            sealer.runtime.cancel();
+            let (store, own) = (&sealer.sealing_store, sealer.directory.own.incarnation);
             if let Ok(FreezeOutcome::Frozen(record)) = freeze_log(store, own, own).await
                 && seal_log(store, own, own, record).await.is_ok()
             {
-                cluster.broadcast(ControlRequest::Sealed(own)).await;
+                sealer.announcer.broadcast(ControlRequest::Sealed(own)).await;
             }
         })
     }
 
     async fn wait_until_unresponsive(&self, incarnation: IncarnationId) {
-        let member = self.get_view().get_member(incarnation).cloned();
-        let Some(peer) = member.filter(|_| incarnation != self.own.incarnation) else { return };
-        while self.ping(&peer, CHECK_TIME).await == PingResult::Reply(None) {
+        let member = self.directory.get_member(incarnation);
+        let Some(peer) = member.filter(|_| incarnation != self.directory.own.incarnation) else {
+            return;
+        };
+        while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Reply(None) {
             self.runtime.sleep(SEALER_POLL_INTERVAL).await;
         }
     }
@@ -69,7 +95,7 @@ impl Cluster {
         target: IncarnationId,
         sealed: &CancellationToken,
     ) -> Result<(), ObjectError> {
-        let (store, own) = (&self.services.sealing_store, self.own.incarnation);
+        let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let start_time = self.runtime.get_monotonic_time();
         let record = sealed.run_until_cancelled(self.become_sealer(target)).await;
         let Some(record) = record.transpose()?.flatten() else { return Ok(()) };
@@ -88,9 +114,9 @@ impl Cluster {
         &self,
         target: IncarnationId,
     ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
-        let (store, own) = (&self.services.sealing_store, self.own.incarnation);
+        let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1
-            + u32::from(self.own.get_capacity().is_limited());
+            + u32::from(self.directory.own.get_capacity().is_limited());
         if seal_count > 0 {
             self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
         }
@@ -103,7 +129,7 @@ impl Cluster {
                 let lease = Duration::from_millis(record.value.read_lease_ms);
                 let timeout = SEALER_TIMEOUT + lease;
                 let wait_for_sealer = async {
-                    while self.read_member(target).await != Some(NodeStatus::Sealed) {
+                    while self.directory.read_member(target).await != Some(NodeStatus::Sealed) {
                         self.runtime.sleep(SEALER_POLL_INTERVAL).await;
                     }
                 };

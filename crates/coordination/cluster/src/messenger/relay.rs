@@ -11,9 +11,10 @@ use flotilla_peer::{Lane, Message};
 use flotilla_runtime::Pool;
 use tokio_util::sync::CancellationToken;
 
+use super::Messenger;
+use crate::Member;
 use crate::control::{CHECK_TIME, PingResult};
 use crate::protocol::{ControlRequest, PingReply};
-use crate::{Cluster, Member};
 
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// Frees a relayed call whose sender has long given up.
@@ -35,7 +36,7 @@ pub(crate) struct Path {
     pub failure: CancellationToken,
 }
 
-impl Cluster {
+impl Messenger {
     pub(crate) fn select_path(self: &Arc<Self>, target: &Member) -> Arc<Path> {
         let mut link = target.link.lock();
         link.has_new_calls = true;
@@ -47,7 +48,7 @@ impl Cluster {
 
     /// Runs for as long as there are calls to `target`.
     async fn watch_link(self: Arc<Self>, target: IncarnationId) {
-        let Some(target) = self.get_view().get_member(target).cloned() else { return };
+        let Some(target) = self.directory.get_member(target) else { return };
         while !target.sealed.is_cancelled() {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(LINK_CHECK_INTERVAL).await;
@@ -73,7 +74,7 @@ impl Cluster {
     }
 
     async fn replace_relay(&self, target: &Member) {
-        let mut peers = self.get_peers();
+        let mut peers = self.directory.get_peers();
         peers.retain(|peer| peer.incarnation != target.incarnation);
         let index = self.runtime.generate_random_u64() as usize % peers.len().max(1);
         let Some(relay) = peers.get(index) else { return };
@@ -93,10 +94,10 @@ impl Cluster {
 
     /// The relay's side. An empty reply tells the sender that the outcome is unknown.
     pub(crate) async fn relay_message(&self, target: IncarnationId, message: Message) -> Message {
-        let Some(target) = self.get_view().get_member(target).cloned() else {
+        let Some(target) = self.directory.get_member(target) else {
             return Message::default();
         };
-        let call = self.services.transport.call(&target.address, Lane::Data, message);
+        let call = self.transport.call(&target.address, Lane::Data, message);
         let call = self.runtime.run_with_timeout(RELAY_TIMEOUT, call);
         let reply = target.sealed.run_until_cancelled(call).await;
         reply.flatten().and_then(Result::ok).unwrap_or_default()

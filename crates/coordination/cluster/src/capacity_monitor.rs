@@ -4,24 +4,91 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_log::Log;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::Store;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, future};
+use metrics::gauge;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
-use crate::control::{CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource};
-use crate::detection::WATCHED_MEMBER_COUNT;
-use crate::heartbeat::PROBE_BYTES;
+use crate::announcer::Announcer;
+use crate::control::{
+    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, compute_limit,
+};
+use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
+use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
-use crate::{Capacity, Cluster, Impairment};
+use crate::view::WATCHED_MEMBER_COUNT;
+use crate::{Capacity, ClusterServices, Directory, Impairment};
 
+/// A takeover loads its successors for about this long, which says nothing about their capacity.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 const LINK_PROBE_DURATION: Duration = Duration::from_millis(400);
 
-impl Cluster {
+pub(crate) struct CapacityMonitor {
+    controller: Mutex<CapacityController>,
+    sample_signal: Notify,
+    min_shedding_load: u32,
+    runtime: Runtime,
+    store: Store,
+    log: Arc<Log>,
+    directory: Arc<Directory>,
+    messenger: Arc<Messenger>,
+    announcer: Arc<Announcer>,
+    health_monitor: Arc<HealthMonitor>,
+}
+
+impl CapacityMonitor {
+    pub fn start(
+        services: &ClusterServices,
+        messenger: Arc<Messenger>,
+        announcer: Arc<Announcer>,
+        health_monitor: Arc<HealthMonitor>,
+    ) -> Arc<Self> {
+        let monitor = Arc::new(Self {
+            controller: Mutex::default(),
+            sample_signal: Notify::new(),
+            min_shedding_load: services.min_shedding_load,
+            runtime: messenger.runtime.clone(),
+            store: services.control_store.clone(),
+            log: services.log.clone(),
+            directory: messenger.directory.clone(),
+            messenger,
+            announcer,
+            health_monitor,
+        });
+        monitor.runtime.spawn(Pool::Foreground, monitor.clone().sample_delays());
+        monitor.runtime.spawn(Pool::Log, monitor.clone().adjust_capacity());
+        monitor
+    }
+
+    pub fn export_gauges(&self) {
+        let reference = self.get_watched_delays().unwrap_or_default();
+        let controller = self.controller.lock();
+        let (capacity, delays) = (controller.get_capacity(), controller.get_delays());
+        gauge!("flotilla_weight").set(capacity.get_weight());
+        gauge!("flotilla_slow_entry").set(u8::from(capacity.is_slow_entry));
+        gauge!("flotilla_remaining_probes").set(controller.get_remaining_probe_count());
+        for resource in Resource::ALL {
+            let name = resource.get_name();
+            gauge!("flotilla_delay_seconds", "resource" => name).set(delays.get_delay(resource));
+            gauge!("flotilla_delay_limit_seconds", "resource" => name)
+                .set(compute_limit(&reference, resource));
+        }
+    }
+
+    pub fn record_round_trip(&self, round_trip: Duration, now: Duration) {
+        self.controller.lock().record_delay(Resource::Network, round_trip, now);
+    }
+
     /// Call it on `Pool::Foreground`, whose delay it measures.
-    pub(crate) async fn sample_delays(self: Arc<Self>) {
-        let (log, interval) = (&self.services.log, Resource::Processor.get_sample_interval());
+    async fn sample_delays(self: Arc<Self>) {
+        let (log, interval) = (&self.log, Resource::Processor.get_sample_interval());
         let (mut wake_time, mut durable_lsn) = (self.runtime.get_monotonic_time(), 0);
         loop {
             // A fixed interval could stay in phase with the period of a CPU quota.
@@ -32,28 +99,33 @@ impl Cluster {
             let now = self.runtime.get_monotonic_time();
             let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
             let log_latency = (log.get_last_lsn() > previous_lsn).then(|| log.get_latency());
+            let heartbeat_latency = self.health_monitor.heartbeat_latency.lock().take();
             let delays = {
-                let mut controller = self.capacity.lock();
+                let mut controller = self.controller.lock();
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
-                if let Some(latency) = log_latency {
+                if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);
+                }
+                if let Some(time) = self.directory.get_takeover_time() {
+                    controller.ignore_delays(time + TAKEOVER_DURATION);
                 }
                 controller.get_delays()
             };
-            let upload_rate = self.services.control_store.get_link_status().upload_rate;
-            self.own.update_state(|state| state.report = PeerReport { delays, upload_rate });
+            let upload_rate = self.store.get_link_status().upload_rate;
+            self.directory
+                .own
+                .update_state(|state| state.report = PeerReport { delays, upload_rate });
             self.sample_signal.notify_one();
         }
     }
 
-    /// Call it on `Pool::Log`.
-    pub(crate) async fn adjust_capacity(self: Arc<Self>) {
+    async fn adjust_capacity(self: Arc<Self>) {
         loop {
             self.sample_signal.notified().await;
-            if !self.own.is_accepting() {
+            if !self.directory.own.is_accepting() {
                 continue;
             }
-            if self.own.get_capacity().is_limited() {
+            if self.directory.own.get_capacity().is_limited() {
                 let peers = self.list_peer_capacities();
                 self.update_capacity(|controller, now| controller.update(&peers, now));
             }
@@ -61,7 +133,7 @@ impl Cluster {
                 if self.limit_capacity().await.is_none() {
                     self.runtime.sleep(COMPARISON_INTERVAL).await;
                 }
-            } else if self.capacity.lock().is_probe_due(self.runtime.get_monotonic_time()) {
+            } else if self.controller.lock().is_probe_due(self.runtime.get_monotonic_time()) {
                 let has_passed = self.probe_capacity().await == Some(true);
                 self.update_capacity(|controller, now| controller.record_probe(has_passed, now));
             }
@@ -69,32 +141,33 @@ impl Cluster {
     }
 
     /// Tells all members of a change, because takeovers and drains must avoid a slow node at once.
-    pub(crate) fn update_capacity<T>(
+    pub fn update_capacity<T>(
         &self,
         update: impl FnOnce(&mut CapacityController, Duration) -> T,
     ) -> T {
-        let mut controller = self.capacity.lock();
+        let mut controller = self.controller.lock();
         let output = update(&mut controller, self.runtime.get_monotonic_time());
         let capacity = controller.get_capacity();
         drop(controller);
-        if capacity != self.own.get_capacity() {
-            self.own.update_state(|state| state.capacity = capacity);
+        if capacity != self.directory.own.get_capacity() {
+            self.directory.own.update_state(|state| state.capacity = capacity);
             let weight = capacity.get_weight();
             tracing::info!(weight, ?capacity, "changed this node's share of the load");
-            self.announce_shards(Vec::new());
+            self.announcer.announce_shards(Vec::new());
         }
         output
     }
 
     fn list_peer_capacities(&self) -> Vec<Capacity> {
-        let peers = self.get_peers();
+        let peers = self.directory.get_peers();
         peers.iter().filter(|peer| peer.is_accepting()).map(|peer| peer.get_capacity()).collect()
     }
 
     /// Returns the lowest delays of the watched members, whose reports come with each ping.
-    pub(crate) fn get_watched_delays(&self) -> Option<Delays> {
-        let view = self.get_view();
-        let watched = view.get_successors(self.own.incarnation).take(WATCHED_MEMBER_COUNT);
+    fn get_watched_delays(&self) -> Option<Delays> {
+        let view = self.directory.get_view();
+        let watched =
+            view.get_successors(self.directory.own.incarnation).take(WATCHED_MEMBER_COUNT);
         let delays = watched.map(|member| member.state.lock().report.delays);
         delays.reduce(|left, right| {
             Delays::from_fn(|resource| left.get_delay(resource).min(right.get_delay(resource)))
@@ -104,16 +177,17 @@ impl Cluster {
     fn suspects_slowness(&self) -> bool {
         let now = self.runtime.get_monotonic_time();
         let Some(reference) = self.get_watched_delays() else { return false };
-        if self.capacity.lock().find_slowness(&reference, now).is_none() {
+        if self.controller.lock().find_slowness(&reference, now).is_none() {
             return false;
         }
         // A node whose writes have stopped cannot release a shard, and is replaced instead.
-        if self.health.lock().get_stalled_time(Impairment::Writes, now) >= CHECK_TIME {
+        if self.health_monitor.health.lock().get_stalled_time(Impairment::Writes, now) >= CHECK_TIME
+        {
             return false;
         }
-        let view = self.get_view();
+        let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
-        total_load >= u64::from(self.services.min_shedding_load) * view.get_members().count() as u64
+        total_load >= u64::from(self.min_shedding_load) * view.get_members().count() as u64
     }
 
     /// Returns `None` if the capacity is unchanged.
@@ -134,12 +208,13 @@ impl Cluster {
 
     /// Returns the median report of a sample of the healthy members, if most of them answer.
     async fn fetch_peer_report(&self) -> Option<PeerReport> {
-        let mut peers = self.get_peers();
+        let mut peers = self.directory.get_peers();
         peers.retain(|peer| peer.is_accepting() && !peer.get_capacity().is_limited());
         peers.sort_by_cached_key(|_| self.runtime.generate_random_u64());
         peers.truncate(COMPARED_PEER_COUNT);
-        let calls =
-            peers.iter().map(|peer| self.call_control::<PeerReport>(peer, ControlRequest::Report));
+        let calls = peers
+            .iter()
+            .map(|peer| self.messenger.call_control::<PeerReport>(peer, ControlRequest::Report));
         let mut replies =
             calls.collect::<FuturesUnordered<_>>().filter_map(|reply| future::ready(reply.ok()));
         let (start_time, min_count) = (self.runtime.get_monotonic_time(), peers.len().div_ceil(2));
@@ -151,10 +226,10 @@ impl Cluster {
     }
 
     /// The receiving side of `fetch_peer_report`. An idle node may not have noticed a slow store yet.
-    pub(crate) async fn create_peer_report(&self) -> Option<PeerReport> {
+    pub async fn create_peer_report(&self) -> Option<PeerReport> {
         let start_time = self.runtime.get_monotonic_time();
-        self.runtime.run_with_timeout(MAX_TIMEOUT, self.write_probe()).await?;
-        let mut report = self.own.state.lock().report;
+        self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.write_probe()).await?;
+        let mut report = self.directory.own.state.lock().report;
         let store_delay = &mut report.delays.0[Resource::Store as usize];
         *store_delay = self.runtime.get_elapsed_time(start_time).max(*store_delay);
         Some(report)
@@ -164,7 +239,7 @@ impl Cluster {
     async fn probe_capacity(&self) -> Option<bool> {
         let report = self.fetch_peer_report().await?;
         let (is_fast, delays) = {
-            let controller = self.capacity.lock();
+            let controller = self.controller.lock();
             let now = self.runtime.get_monotonic_time();
             (controller.is_fast(&report.delays, now), controller.get_delays())
         };
@@ -180,7 +255,7 @@ impl Cluster {
     /// Returns whether the link carries `rate` bytes a second with the requests in flight that this
     /// takes at `latency`.
     async fn probe_link(&self, rate: f64, latency: Duration) -> bool {
-        let store = &self.services.control_store;
+        let store = &self.store;
         let count_requests =
             |time: Duration| (rate * time.as_secs_f64()) as usize / PROBE_BYTES.len() + 1;
         let (request_count, concurrency) =
@@ -188,7 +263,7 @@ impl Cluster {
         let mut keys = Vec::new();
         // The additional requests make up for those that stall.
         let uploads = stream::iter(0..request_count + concurrency).map(|_| {
-            let key = self.generate_probe_key();
+            let key = self.health_monitor.generate_probe_key();
             keys.push(key.clone());
             async move { store.try_put(&key, PROBE_BYTES).await.is_ok() }
         });

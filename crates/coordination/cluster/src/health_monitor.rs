@@ -6,19 +6,49 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::keys::{format_blob_keys, format_heartbeat_key};
 use flotilla_format::{BlobRef, Heartbeat, IncarnationId, StoredFormat};
-use flotilla_runtime::Pool;
+use flotilla_log::Log;
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::Store;
 use futures::future::join;
+use parking_lot::Mutex;
 
-use crate::control::{Activity, HEALTH_INTERVAL, Resource};
-use crate::{Cluster, Impairment};
+use crate::control::{Activity, HEALTH_INTERVAL, Health};
+use crate::{Directory, Impairment};
 
 pub(crate) const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
 /// How often the node checks that it can read, and that a long blob upload is only slow.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-impl Cluster {
-    pub(crate) async fn watch_own_health(self: Arc<Self>) {
-        let log = &self.services.log;
+pub(crate) struct HealthMonitor {
+    pub health: Mutex<Health>,
+    /// That of the latest heartbeat, until it is taken.
+    pub heartbeat_latency: Mutex<Option<Duration>>,
+    runtime: Runtime,
+    store: Store,
+    log: Arc<Log>,
+    directory: Arc<Directory>,
+}
+
+impl HealthMonitor {
+    pub fn start(store: Store, log: Arc<Log>, directory: Arc<Directory>) -> Arc<Self> {
+        let (runtime, (health, heartbeat_latency)) =
+            (store.get_runtime().clone(), Default::default());
+        let monitor = Arc::new(Self { health, heartbeat_latency, runtime, store, log, directory });
+        monitor.runtime.spawn(Pool::Log, monitor.clone().watch_own_health());
+        monitor
+    }
+
+    pub fn export_gauges(&self) {
+        let (health, now) = (self.health.lock(), self.runtime.get_monotonic_time());
+        metrics::gauge!("flotilla_write_timeout_seconds").set(health.get_write_timeout());
+        for kind in Impairment::ALL {
+            metrics::gauge!("flotilla_stalled_seconds", "requests" => kind.get_name())
+                .set(health.get_stalled_time(kind, now));
+        }
+    }
+
+    async fn watch_own_health(self: Arc<Self>) {
+        let log = &self.log;
         let mut next_check_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
@@ -31,8 +61,8 @@ impl Cluster {
             }
             if now >= next_check_time {
                 next_check_time = now + CHECK_INTERVAL;
-                self.start_operation(Impairment::Reads, |cluster| async move {
-                    cluster.read_own_record().await;
+                self.start_operation(Impairment::Reads, |monitor| async move {
+                    monitor.read_own_record().await;
                 });
             }
             self.runtime.sleep(HEALTH_INTERVAL).await;
@@ -63,52 +93,53 @@ impl Cluster {
         operation: impl FnOnce(Arc<Self>) -> F,
     ) {
         if self.health.lock().begin_operation(kind, self.runtime.get_monotonic_time()) {
-            let (cluster, operation) = (self.clone(), operation(self.clone()));
+            let (monitor, operation) = (self.clone(), operation(self.clone()));
             self.runtime.spawn(Pool::Log, async move {
                 operation.await;
-                cluster.health.lock().end_operation(kind);
+                monitor.health.lock().end_operation(kind);
             });
         }
     }
 
     async fn write_heartbeat(self: Arc<Self>, counter: u64) {
         let (key, bytes) =
-            (format_heartbeat_key(self.own.incarnation), Heartbeat(counter).encode());
+            (format_heartbeat_key(self.directory.own.incarnation), Heartbeat(counter).encode());
         let send_time = self.runtime.get_monotonic_time();
-        if self.services.control_store.try_put(&key, bytes).await.is_ok() {
+        if self.store.try_put(&key, bytes).await.is_ok() {
             let now = self.runtime.get_monotonic_time();
             let latency = self.health.lock().record_heartbeat(send_time, now);
-            if let Some(latency) = latency {
-                self.capacity.lock().record_delay(Resource::Store, latency, now);
+            if latency.is_some() {
+                *self.heartbeat_latency.lock() = latency;
             }
         }
     }
 
     /// Returns `None` if the heartbeat is missing or unreadable.
-    pub(crate) async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
+    pub async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
         let key = format_heartbeat_key(incarnation);
-        Some(self.services.control_store.read_value(&key).await.ok()?.value)
+        Some(self.store.read_value(&key).await.ok()?.value)
     }
 
     /// Completes once this node has shown that it can read, and write a blob.
-    pub(crate) async fn probe_store(&self) {
+    pub async fn probe_store(&self) {
         join(self.read_own_record(), self.write_probe()).await;
     }
 
     /// Unlike `Log::confirm_read`, this is not satisfied by a log upload or a lease.
     async fn read_own_record(&self) {
-        self.read_member(self.own.incarnation).await;
+        self.directory.read_member(self.directory.own.incarnation).await;
     }
 
-    pub(crate) async fn write_probe(&self) {
-        let (store, key) = (&self.services.control_store, self.generate_probe_key());
+    pub async fn write_probe(&self) {
+        let (store, key) = (&self.store, self.generate_probe_key());
         store.put(&key, PROBE_BYTES).await;
         store.enqueue_deletion(vec![key]);
     }
 
     /// Returns the key of a blob that no record refers to. The log's sweep finds any that remains.
-    pub(crate) fn generate_probe_key(&self) -> String {
-        let (incarnation, id) = (self.own.incarnation, self.runtime.generate_random_u64());
+    pub fn generate_probe_key(&self) -> String {
+        let (incarnation, id) =
+            (self.directory.own.incarnation, self.runtime.generate_random_u64());
         format_blob_keys(BlobRef { incarnation, id, part_count: 1 }).collect()
     }
 }

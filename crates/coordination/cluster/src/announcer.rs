@@ -1,0 +1,126 @@
+//! Tells the members of this node's state and shards: at once by broadcast, and again by gossip.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_runtime::{Pool, Runtime};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::messenger::Messenger;
+use crate::protocol::ControlRequest;
+use crate::view::Phase;
+use crate::{Capacity, Directory, Member};
+
+const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Every interval, a node exchanges announcements with one member, which repairs lost broadcasts.
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after an announcement, for each member that it went to. Later changes share the next one.
+const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
+
+/// What the next announcement tells all members.
+#[derive(Default)]
+struct PendingAnnouncement {
+    shards: Vec<(ShardId, Epoch)>,
+    seals: Vec<IncarnationId>,
+}
+
+pub(crate) struct Announcer {
+    runtime: Runtime,
+    directory: Arc<Directory>,
+    messenger: Arc<Messenger>,
+    pending_announcement: Mutex<PendingAnnouncement>,
+    announcement_signal: Notify,
+}
+
+impl Announcer {
+    pub fn start(messenger: Arc<Messenger>) -> Arc<Self> {
+        let (runtime, directory) = (messenger.runtime.clone(), messenger.directory.clone());
+        let (pending_announcement, announcement_signal) = Default::default();
+        let announcer = Arc::new(Self {
+            runtime,
+            directory,
+            messenger,
+            pending_announcement,
+            announcement_signal,
+        });
+        announcer.runtime.spawn(Pool::Foreground, announcer.clone().send_announcements());
+        announcer
+    }
+
+    pub fn advance_phase(&self, next_phase: Phase) {
+        self.directory.own.update_state(|state| {
+            if state.phase < next_phase {
+                state.phase = next_phase;
+            }
+        });
+        self.announce_shards(Vec::new());
+    }
+
+    pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
+        self.directory.record_announcement(
+            self.directory.own.incarnation,
+            self.directory.create_announcement(shards.clone()),
+        );
+        self.directory.signal_change();
+        self.pending_announcement.lock().shards.extend(shards);
+        self.announcement_signal.notify_one();
+    }
+
+    pub fn announce_seal(&self, incarnation: IncarnationId) {
+        self.pending_announcement.lock().seals.push(incarnation);
+        self.announcement_signal.notify_one();
+    }
+
+    async fn send_announcements(self: Arc<Self>) {
+        loop {
+            self.announcement_signal.notified().await;
+            let PendingAnnouncement { shards, seals } =
+                std::mem::take(&mut *self.pending_announcement.lock());
+            let announcement = self.directory.create_announcement(shards);
+            let request = ControlRequest::Announce { announcement, seals };
+            let announcer = self.clone();
+            self.runtime.spawn(Pool::Foreground, async move { announcer.broadcast(request).await });
+            let member_count = self.directory.get_view().get_members().count() as u32;
+            self.runtime.sleep(ANNOUNCEMENT_INTERVAL_PER_MEMBER * member_count).await;
+        }
+    }
+
+    pub async fn broadcast(&self, request: ControlRequest) {
+        let peers = self.directory.get_peers();
+        let calls =
+            peers.iter().map(|peer| self.messenger.call_control::<()>(peer, request.clone()));
+        self.runtime.run_with_timeout(4 * EXCHANGE_TIMEOUT, join_all(calls)).await;
+    }
+
+    /// Brings this node's and `peer`'s view of each other up to date. Returns `None` if that fails, or
+    /// else what `peer` remembers of the capacity at this node's address.
+    pub async fn exchange_announcements(&self, peer: &Member) -> Option<Option<Capacity>> {
+        let call = self.messenger.call_control(
+            peer,
+            ControlRequest::Exchange(self.directory.create_full_announcement()),
+        );
+        let (announcement, former_capacity) =
+            self.runtime.run_with_timeout(EXCHANGE_TIMEOUT, call).await?.ok()?;
+        self.directory.record_announcement(peer.incarnation, announcement);
+        Some(former_capacity)
+    }
+
+    pub async fn gossip(self: Arc<Self>) {
+        let mut cursor = self.directory.own.incarnation;
+        loop {
+            self.runtime.sleep_with_jitter(GOSSIP_INTERVAL).await;
+            let is_peer =
+                |member: &&Arc<Member>| member.incarnation != self.directory.own.incarnation;
+            let peer = self.directory.get_view().get_successors(cursor).find(is_peer).cloned();
+            cursor = peer.as_ref().map_or(self.directory.own.incarnation, |peer| peer.incarnation);
+            if let Some(peer) = peer
+                && self.exchange_announcements(&peer).await.is_none()
+            {
+                self.directory.refresh_member(peer.incarnation).await;
+            }
+        }
+    }
+}

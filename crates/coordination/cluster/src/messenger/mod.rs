@@ -1,0 +1,139 @@
+//! Sends requests to other incarnations, and checks the sender and the target of those that arrive.
+
+mod relay;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_format::{IncarnationId, decode_extensible};
+use flotilla_peer::{Lane, Message, Transport, TransportError};
+use flotilla_runtime::Runtime;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::relay::Link;
+use crate::control::PingResult;
+use crate::protocol::{
+    AnyRequest, ControlRequest, PingReply, ReplyHeader, RequestHeader, encode_header,
+    encode_refusal,
+};
+use crate::{Directory, Member};
+
+#[derive(Debug)]
+pub enum CallError {
+    /// Another incarnation answers at the address. The request was not executed.
+    TargetIsGone,
+    /// No process listens at the address. The request was not executed.
+    Refused,
+    /// The request may have been executed, or may be executed later.
+    Unknown,
+}
+
+pub(crate) struct Messenger {
+    pub runtime: Runtime,
+    pub directory: Arc<Directory>,
+    pub transport: Arc<dyn Transport>,
+}
+
+impl Messenger {
+    pub async fn call<R: DeserializeOwned>(
+        self: &Arc<Self>,
+        target: &Member,
+        request: &impl Serialize,
+        body: Bytes,
+    ) -> Result<(R, Bytes), CallError> {
+        let path = self.select_path(target);
+        let call = self.send(target, path.relay, Lane::Data, AnyRequest::Node(request), body);
+        path.failure.run_until_cancelled(call).await.unwrap_or(Err(CallError::Unknown))
+    }
+
+    pub async fn call_control<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        request: ControlRequest,
+    ) -> Result<R, CallError> {
+        self.call_control_through(target, None, request).await
+    }
+
+    pub async fn call_control_through<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        relay: Option<IncarnationId>,
+        request: ControlRequest,
+    ) -> Result<R, CallError> {
+        let request = AnyRequest::<()>::Control(request);
+        Ok(self.send(target, relay, Lane::Control, request, Bytes::new()).await?.0)
+    }
+
+    async fn send<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        relay: Option<IncarnationId>,
+        lane: Lane,
+        request: AnyRequest<impl Serialize>,
+        body: Bytes,
+    ) -> Result<(R, Bytes), CallError> {
+        let sender = self.directory.own.incarnation;
+        let mut header =
+            encode_header(&RequestHeader { sender, target: target.incarnation, request });
+        let relay = relay.and_then(|relay| self.directory.get_member(relay));
+        if let Some(relay) = &relay {
+            let request = AnyRequest::<()>::Relay { target: target.incarnation, header };
+            header = encode_header(&RequestHeader { sender, target: relay.incarnation, request });
+        }
+        let next_hop = relay.as_deref().unwrap_or(target);
+        let call = self.transport.call(&next_hop.address, lane, Message { header, body });
+        let call = next_hop.sealed.run_until_cancelled(call);
+        let reply = match target.sealed.run_until_cancelled(call).await.flatten() {
+            Some(Ok(reply)) if !reply.header.is_empty() => reply,
+            Some(Err(TransportError::Refused)) => return Err(CallError::Refused),
+            _ => return Err(CallError::Unknown),
+        };
+        match decode_extensible(&reply.header) {
+            Ok(ReplyHeader::Accepted(header)) => {
+                next_hop.contact_times.lock().last_reply = self.runtime.get_monotonic_time();
+                Ok((header, reply.body))
+            }
+            Ok(ReplyHeader::TargetIsGone) => Err(CallError::TargetIsGone),
+            Ok(ReplyHeader::SenderIsSealed) => {
+                self.directory.record_seal(sender);
+                Err(CallError::Unknown)
+            }
+            Ok(ReplyHeader::Malformed) | Err(_) => {
+                tracing::error!(address = target.address, "a peer speaks another protocol version");
+                Err(CallError::Unknown)
+            }
+        }
+    }
+
+    pub async fn ping(&self, member: &Member, timeout: Duration) -> PingResult {
+        let call = self.call_control(member, ControlRequest::Ping);
+        match self.runtime.run_with_timeout(timeout, call).await {
+            Some(Ok(PingReply { impairment, state })) => {
+                self.directory.record_state(member, state);
+                PingResult::Reply(impairment)
+            }
+            Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
+            Some(Err(CallError::Refused)) => PingResult::Refused,
+            Some(Err(CallError::Unknown)) | None => PingResult::Unreachable,
+        }
+    }
+
+    /// Returns the request and its sender, or the reply that refuses it.
+    pub fn decode_request<T: DeserializeOwned>(
+        &self,
+        message: &Message,
+    ) -> Result<(AnyRequest<T>, IncarnationId), Message> {
+        let RequestHeader { sender, target, request } = decode_extensible(&message.header)
+            .map_err(|_| encode_refusal(ReplyHeader::Malformed))?;
+        if target != self.directory.own.incarnation || self.runtime.is_cancelled() {
+            return Err(encode_refusal(ReplyHeader::TargetIsGone));
+        }
+        // Otherwise a request that slept in a paused node could run after later ones.
+        if self.directory.get_view().is_sealed(sender) {
+            return Err(encode_refusal(ReplyHeader::SenderIsSealed));
+        }
+        Ok((request, sender))
+    }
+}
