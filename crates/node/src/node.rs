@@ -12,7 +12,7 @@ use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{Store, StoreBackends, TrafficClass};
 
 use crate::execution::Executor;
-use crate::ownership::Ownership;
+use crate::ownership::{Balancer, Ownership};
 use crate::routing::{Router, ShardClaims};
 use crate::{NodeConfig, NodeError, Reply, Request};
 
@@ -40,6 +40,7 @@ pub struct Node {
     pub(crate) shards: Arc<OwnedShards>,
     pub(crate) engine: Arc<Engine>,
     pub(crate) ownership: Ownership,
+    pub(crate) balancer: Arc<Balancer>,
     pub(crate) executor: Arc<Executor>,
     pub(crate) router: Arc<Router>,
     this: Weak<Self>,
@@ -87,12 +88,20 @@ impl Node {
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
+        let balancer = Balancer::start(
+            runtime.clone(),
+            cluster.clone(),
+            shards.clone(),
+            shard_count,
+            config.base_load,
+        );
         let node = Arc::new_cyclic(|this| Self {
             incarnation: context.incarnation,
             shard_count,
             cluster,
             shards,
             engine,
+            balancer,
             executor,
             router,
             runtime: runtime.clone(),
@@ -102,9 +111,7 @@ impl Node {
             this: this.clone(),
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
-        runtime.spawn(Pool::Background, node.clone().balance_shards());
-        runtime.spawn(Pool::Background, node.clone().measure_loads());
-        runtime.spawn(Pool::Foreground, node.clone().shed_shards());
+        runtime.spawn(Pool::Foreground, node.balancer.clone().shed_shards(node.clone()));
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         node
@@ -129,6 +136,14 @@ impl Node {
             && self.cluster.own.is_accepting()
             && self.cluster.is_healthy()
             && self.ownership.has_known_all_owners()
+    }
+
+    /// Moves all shards to other nodes. The node still forwards requests afterwards.
+    pub async fn drain(self: &Arc<Self>) {
+        self.cluster.begin_drain();
+        let node = self.clone();
+        let drain = async move { node.balancer.drain_shards(&node).await };
+        self.runtime.run_until_cancelled(self.runtime.run_on(Pool::Background, drain)).await;
     }
 
     /// Seals this incarnation and stops it. Call it after `drain`, once no request is in progress.

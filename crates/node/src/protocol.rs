@@ -110,7 +110,7 @@ async fn dispatch_request(
         }
         PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
         PeerRequest::RequestShards(request) => {
-            encode_reply(&node.give_shards(request).await, Bytes::new())
+            encode_reply(&node.balancer.give_shards(node, request).await, Bytes::new())
         }
         PeerRequest::ClaimShard(shard, grant) => {
             encode_reply(&node.claim_granted_shard(shard, grant).await, Bytes::new())

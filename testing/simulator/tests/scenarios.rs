@@ -144,6 +144,31 @@ fn dominant_database_causes_no_useless_moves() {
 }
 
 #[test]
+fn tail_recovers_from_a_link_at_a_quarter_of_the_demand() {
+    assert_seeds_pass(Scenario::QuarterLink, 1);
+}
+
+#[test]
+fn tail_recovers_from_a_link_at_three_quarters_of_the_demand() {
+    assert_seeds_pass(Scenario::ThreeQuarterLink, 1);
+}
+
+#[test]
+fn tail_stays_low_beside_a_flapping_link() {
+    assert_seeds_pass(Scenario::FlappingLink, 1);
+}
+
+#[test]
+fn tail_recovers_from_three_slow_nodes() {
+    assert_seeds_pass(Scenario::ThreeSlowNodes, 1);
+}
+
+#[test]
+fn owner_with_hanging_blob_uploads_is_replaced() {
+    assert_seeds_pass(Scenario::HangingBlobs, 5);
+}
+
+#[test]
 fn tail_recovers_from_a_delay_to_the_store() {
     assert_seeds_pass(Scenario::DistantNode, 1);
 }

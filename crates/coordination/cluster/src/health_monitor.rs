@@ -64,6 +64,11 @@ impl HealthMonitor {
                 self.start_operation(Impairment::Reads, |monitor| async move {
                     monitor.read_own_record().await;
                 });
+                if log.get_blob_upload_time() > CHECK_INTERVAL {
+                    self.start_operation(Impairment::Blobs, |monitor| async move {
+                        monitor.write_probe().await;
+                    });
+                }
             }
             self.runtime.sleep(HEALTH_INTERVAL).await;
         }

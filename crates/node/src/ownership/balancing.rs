@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_cluster::{Placement, ShardLoad, ShardRequest, Usage};
+use flotilla_cluster::{Cluster, Placement, ShardLoad, ShardRequest, Usage};
 use flotilla_format::{IncarnationId, ShardId};
+use flotilla_runtime::{Pool, Runtime};
+use flotilla_shard::OwnedShards;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use super::ShardMover;
 use super::loads::LoadMeter;
 use super::moves::MoveReason;
-use crate::Node;
 use crate::protocol::PeerRequest;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,22 +27,49 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A shard without an owner is about to change the members' figures, unless it has had none for this long.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub(super) struct Balancer {
+/// Decides which of this node's shards move, and to which members.
+pub(crate) struct Balancer {
+    pub(super) runtime: Runtime,
+    pub(super) cluster: Arc<Cluster>,
+    shards: Arc<OwnedShards>,
+    shard_count: u32,
+    base_load: u32,
     loads: Mutex<LoadMeter>,
     /// The shards that this node has selected for a receiver.
     leaving_shards: Mutex<BTreeSet<ShardId>>,
 }
 
-impl Node {
-    pub(crate) async fn measure_loads(self: Arc<Self>) {
+impl Balancer {
+    pub fn start(
+        runtime: Runtime,
+        cluster: Arc<Cluster>,
+        shards: Arc<OwnedShards>,
+        shard_count: u32,
+        base_load: u32,
+    ) -> Arc<Self> {
+        let (loads, leaving_shards) = Default::default();
+        let balancer = Arc::new(Self {
+            runtime,
+            cluster,
+            shards,
+            shard_count,
+            base_load,
+            loads,
+            leaving_shards,
+        });
+        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads());
+        balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
+        balancer
+    }
+
+    async fn measure_loads(self: Arc<Self>) {
         loop {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(ROUND_INTERVAL).await;
             let shards = self.shards.get_all();
             let counts = shards.iter().map(|shard| (shard.id, shard.take_request_count()));
             let interval = self.runtime.get_elapsed_time(start_time);
-            self.ownership.balancer.loads.lock().record_counts(counts, interval);
+            self.loads.lock().record_counts(counts, interval);
             self.publish_load();
         }
     }
@@ -52,14 +81,14 @@ impl Node {
     }
 
     pub(super) fn list_shard_loads(&self) -> Vec<ShardLoad> {
-        let (shards, loads) = (self.shards.get_all(), self.ownership.balancer.loads.lock());
+        let (shards, loads) = (self.shards.get_all(), self.loads.lock());
         shards.iter().map(|shard| (shard.id, loads.get_load(shard.id))).collect()
     }
 
     fn compute_usage(&self, shards: &[ShardLoad]) -> Usage {
         let loads = shards.iter().map(|(_, load)| *load);
         Usage {
-            member: self.incarnation,
+            member: self.cluster.own.incarnation,
             weight: self.cluster.own.get_capacity().get_weight(),
             shard_count: shards.len() as u32,
             load: loads.clone().sum(),
@@ -72,10 +101,14 @@ impl Node {
         let mut usages = self.cluster.get_view().list_usages();
         usages.retain(|usage| exact_usages.iter().all(|exact| exact.member != usage.member));
         usages.extend(exact_usages);
-        Placement::new(usages, self.shard_count, self.config.base_load)
+        self.create_placement_among(usages)
     }
 
-    pub(crate) async fn balance_shards(self: Arc<Self>) {
+    pub(super) fn create_placement_among(&self, usages: Vec<Usage>) -> Placement {
+        Placement::new(usages, self.shard_count, self.base_load)
+    }
+
+    async fn balance_shards(self: Arc<Self>) {
         loop {
             self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
             let own = self.compute_usage(&self.list_shard_loads());
@@ -113,7 +146,7 @@ impl Node {
         let call = self.cluster.call::<Vec<ShardLoad>>(&donor, &request, Bytes::new());
         let (shards, _) = self.runtime.run_with_timeout(REQUEST_TIMEOUT, call).await?.ok()?;
         for &(shard, load) in &shards {
-            self.ownership.balancer.loads.lock().set_load(shard, load);
+            self.loads.lock().set_load(shard, load);
         }
         self.publish_load();
         self.cluster.exchange_announcements(&donor).await;
@@ -121,17 +154,20 @@ impl Node {
     }
 
     /// The receiving side of `request_shards`. Returns the shards that have moved.
-    pub(crate) async fn give_shards(self: &Arc<Self>, request: ShardRequest) -> Vec<ShardLoad> {
+    pub async fn give_shards(
+        &self,
+        mover: &impl ShardMover,
+        request: ShardRequest,
+    ) -> Vec<ShardLoad> {
         let Some(receiver) = self.cluster.get_member(request.receiver.member) else {
             return Vec::new();
         };
         let mut shards = self.select_leaving_shards(&request);
-        let get_move = |(id, _): &ShardLoad| Some((self.shards.get(*id)?, Some(receiver.clone())));
-        let moves = shards.iter().filter_map(get_move).collect();
+        let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
         let moved_shards: BTreeSet<_> =
-            self.move_shards(moves, MoveReason::Balance).await.into_iter().collect();
+            mover.move_shards(moves, MoveReason::Balance).await.into_iter().collect();
         shards.retain(|(shard, _)| {
-            self.ownership.balancer.leaving_shards.lock().remove(shard);
+            self.leaving_shards.lock().remove(shard);
             moved_shards.contains(shard)
         });
         self.publish_load();
@@ -139,7 +175,7 @@ impl Node {
     }
 
     fn select_leaving_shards(&self, request: &ShardRequest) -> Vec<ShardLoad> {
-        let mut leaving_shards = self.ownership.balancer.leaving_shards.lock();
+        let mut leaving_shards = self.leaving_shards.lock();
         let mut shards = self.list_shard_loads();
         shards.retain(|(shard, _)| !leaving_shards.contains(shard));
         let own = self.compute_usage(&shards);

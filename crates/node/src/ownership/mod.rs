@@ -12,11 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use flotilla_cluster::Member;
 use flotilla_format::ShardId;
 use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
-use self::balancing::Balancer;
+pub(crate) use self::balancing::Balancer;
+use self::moves::MoveReason;
 pub(crate) use self::replicas::Preparation;
 use self::replicas::Replicas;
 use crate::{Node, NodeError};
@@ -35,7 +37,6 @@ pub(crate) struct Ownership {
     transitions: Mutex<BTreeSet<ShardId>>,
     /// The shards whose last claim failed, when, and why.
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
-    balancer: Balancer,
     replicas: Replicas,
     stop_permits: Permits<{ moves::MAX_CONCURRENT_STOPS }>,
     prefetch_permits: Permits<{ claims::MAX_CONCURRENT_PREFETCHES }>,
@@ -48,6 +49,35 @@ impl Ownership {
     /// Returns whether every shard has had a known owner, or a failed claim, since the node started.
     pub fn has_known_all_owners(&self) -> bool {
         self.has_known_all_owners.load(Ordering::Relaxed)
+    }
+}
+
+/// What `Balancer` needs of its node.
+pub(crate) trait ShardMover: Sync {
+    /// Returns the shards that are being claimed or released.
+    fn list_transitions(&self) -> BTreeSet<ShardId>;
+
+    /// See `Node::move_shards`.
+    fn move_shards(
+        &self,
+        moves: Vec<(ShardId, Option<Arc<Member>>)>,
+        reason: MoveReason,
+    ) -> impl Future<Output = Vec<ShardId>> + Send;
+}
+
+impl ShardMover for Arc<Node> {
+    fn list_transitions(&self) -> BTreeSet<ShardId> {
+        self.ownership.transitions.lock().clone()
+    }
+
+    async fn move_shards(
+        &self,
+        moves: Vec<(ShardId, Option<Arc<Member>>)>,
+        reason: MoveReason,
+    ) -> Vec<ShardId> {
+        let moves =
+            moves.into_iter().filter_map(|(id, target)| Some((self.shards.get(id)?, target)));
+        Node::move_shards(self, moves.collect(), reason).await
     }
 }
 

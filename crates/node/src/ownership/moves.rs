@@ -28,7 +28,7 @@ const STOP_ATTEMPT_TIME: Duration = Duration::from_millis(100);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum MoveReason {
+pub(crate) enum MoveReason {
     /// The move is given up if it would abort a transaction.
     Balance,
     Drain,
