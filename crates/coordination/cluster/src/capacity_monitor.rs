@@ -174,6 +174,13 @@ impl CapacityMonitor {
         })
     }
 
+    pub fn is_slowing_down(&self) -> bool {
+        let now = self.runtime.get_monotonic_time();
+        self.get_watched_delays()
+            .is_some_and(|reference| self.controller.lock().is_slowing_down(&reference, now))
+            && self.has_cluster_load()
+    }
+
     fn suspects_slowness(&self) -> bool {
         let now = self.runtime.get_monotonic_time();
         let Some(reference) = self.get_watched_delays() else { return false };
@@ -185,6 +192,10 @@ impl CapacityMonitor {
         {
             return false;
         }
+        self.has_cluster_load()
+    }
+
+    fn has_cluster_load(&self) -> bool {
         let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
         total_load >= u64::from(self.min_shedding_load) * view.get_members().count() as u64

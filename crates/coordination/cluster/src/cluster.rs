@@ -143,7 +143,7 @@ impl Cluster {
         let exchanges = peers.iter().map(|peer| self.announcer.exchange_announcements(peer));
         if let Some(capacity) = join_all(exchanges).await.into_iter().find_map(Option::flatten) {
             self.capacity_monitor
-                .update_capacity(|controller, _| controller.inherit_capacity(capacity));
+                .update_capacity(|controller, now| controller.inherit_capacity(capacity, now));
         }
         let votes = self.watcher.poll_members(&self.own, false).await;
         let has_majority = votes.is_majority(votes.reachable_count);
@@ -157,6 +157,13 @@ impl Cluster {
     pub fn is_healthy(&self) -> bool {
         self.health_monitor.health.lock().get_impairment().is_none()
             && !self.own.get_capacity().is_slow_entry
+    }
+
+    /// Returns whether this node takes a shard that another wants to move to it now.
+    pub fn is_receiving(&self) -> bool {
+        self.own.is_accepting()
+            && self.own.get_capacity().get_weight() > 0.0
+            && !self.capacity_monitor.is_slowing_down()
     }
 
     /// Stops accepting shards for good.

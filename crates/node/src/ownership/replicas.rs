@@ -60,7 +60,7 @@ impl Node {
         preparation: Preparation,
     ) -> Option<Sequence> {
         let Preparation { shard: id, extent, warming } = preparation;
-        if id.0 >= self.shard_count || !self.cluster.own.is_accepting() {
+        if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());

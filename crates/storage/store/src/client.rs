@@ -136,14 +136,6 @@ impl Store {
         self.get_log_conditions().typical_latency
     }
 
-    pub fn get_typical_write_latency(&self) -> Duration {
-        self.get_log_conditions().typical_latency
-    }
-
-    pub fn has_delayed_writes(&self) -> bool {
-        !self.get_log_conditions().has_spare_capacity
-    }
-
     pub fn has_overdue_operation(&self) -> bool {
         self.get_link_status().is_saturated
     }

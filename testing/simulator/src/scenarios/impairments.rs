@@ -50,7 +50,9 @@ pub async fn run_impaired_owner(hang: Hang) -> Result<(), Failure> {
                     (vec![cluster.hold_requests(index, Method::Put, "log/")], OperationKind::Write)
                 }
             };
-        let operation = cluster.run_operation(others, kind, 0);
+        // Every other payload compresses too well for a blob.
+        let operations =
+            join(cluster.run_operation(others, kind, 0), cluster.run_operation(others, kind, 0));
         let is_unready = wait_until(Duration::from_secs(6), || !owner.machine.is_ready()).await;
         require(is_unready, || format!("the owner is ready after 6 s of {hang:?}"))?;
         let has_no_shard = || {
@@ -59,7 +61,7 @@ pub async fn run_impaired_owner(hang: Hang) -> Result<(), Failure> {
         };
         let is_replaced = wait_until(Duration::from_secs(5), has_no_shard).await;
         require(is_replaced, || format!("the owner keeps its shards despite {hang:?}"))?;
-        require_success("the waiting operation", [operation.await])?;
+        require_success("a waiting operation", <[_; 2]>::from(operations.await))?;
         sleep(Duration::from_secs(10)).await;
         // A node that joins probes the store, but not its log.
         require(!owner.machine.is_ready() || matches!(hang, Hang::LogPuts), || {

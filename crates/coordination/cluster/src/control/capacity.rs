@@ -133,8 +133,9 @@ impl CapacityController {
     }
 
     /// Continues with the capacity of the previous incarnation, whose probes start again.
-    pub fn inherit_capacity(&mut self, capacity: Capacity) {
+    pub fn inherit_capacity(&mut self, capacity: Capacity, now: Duration) {
         self.capacity = Capacity { level: 0, ..capacity };
+        self.next_step_time = now + WINDOW_DURATION;
     }
 
     pub fn record_delay(&mut self, resource: Resource, delay: Duration, now: Duration) {
@@ -148,7 +149,7 @@ impl CapacityController {
 
     /// Returns what peers compare their delays with.
     pub fn get_delays(&self) -> Delays {
-        Delays::from_fn(|resource| self.windows[resource as usize].get_high_delay(Duration::MAX))
+        Delays::from_fn(|resource| self.windows[resource as usize].get_high_delay())
     }
 
     fn list_delays(&self, resource: Resource, now: Duration) -> impl Iterator<Item = Duration> {
@@ -171,6 +172,17 @@ impl CapacityController {
             let excess_delay = sum / count - reference.get_delay(resource);
             (resource.get_sample_interval() * count >= SLOW_DURATION)
                 .then_some(Slowness { resource, excess_delay })
+        })
+    }
+
+    /// Returns whether the newest samples of a resource are all slow. Such a node takes no shards, since
+    /// it may be about to shed them, as when several nodes slow down together.
+    pub fn is_slowing_down(&self, reference: &Delays, now: Duration) -> bool {
+        Resource::ALL.into_iter().any(|resource| {
+            let limit = compute_limit(reference, resource);
+            let slow_count =
+                self.list_delays(resource, now).take_while(|delay| *delay > limit).count();
+            resource.get_sample_interval() * slow_count as u32 >= SLOW_DURATION / 4
         })
     }
 
@@ -321,7 +333,7 @@ mod tests {
             let remains_limited = |&index: &usize| {
                 let mut peers: Vec<_> = (0..member_count).map(create_capacity).collect();
                 let mut controller = CapacityController::default();
-                controller.inherit_capacity(peers.remove(index));
+                controller.inherit_capacity(peers.remove(index), Duration::ZERO);
                 controller.update(&peers, Duration::ZERO);
                 controller.get_capacity().is_limited()
             };

@@ -61,10 +61,9 @@ impl DelayWindow {
         self.0.iter().rev().take_while(move |(time, _)| *time >= start_time).map(|sample| sample.1)
     }
 
-    /// Returns the 95th percentile of the delays that were recorded up to `end_time`.
-    pub fn get_high_delay(&self, end_time: Duration) -> Duration {
-        let samples = self.0.iter().take_while(|(time, _)| *time <= end_time);
-        let mut delays: Vec<_> = samples.map(|(_, delay)| *delay).collect();
+    /// Returns the 95th percentile.
+    pub fn get_high_delay(&self) -> Duration {
+        let mut delays: Vec<_> = self.list_delays(Duration::ZERO).collect();
         let Some(last_index) = delays.len().checked_sub(1) else { return Duration::ZERO };
         *delays.select_nth_unstable(last_index - last_index / 20).1
     }
@@ -75,17 +74,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn high_delay_ignores_rare_late_and_expired_samples() {
+    fn high_delay_ignores_rare_and_expired_samples() {
         let mut window = DelayWindow::default();
-        assert_eq!(window.get_high_delay(Duration::MAX), Duration::ZERO);
+        assert_eq!(window.get_high_delay(), Duration::ZERO);
         window.record_delay(Duration::from_secs(9), Duration::ZERO);
         for index in 1..=100 {
             let time = WINDOW_DURATION + Duration::from_millis(index);
             window.record_delay(Duration::from_millis(index), time);
         }
-        assert_eq!(window.get_high_delay(Duration::MAX), Duration::from_millis(96));
-        let end_time = WINDOW_DURATION + Duration::from_millis(10);
-        assert_eq!(window.get_high_delay(end_time), Duration::from_millis(10));
-        assert_eq!(window.list_delays(end_time).count(), 91);
+        assert_eq!(window.get_high_delay(), Duration::from_millis(96));
+        let start_time = WINDOW_DURATION + Duration::from_millis(10);
+        assert_eq!(window.list_delays(start_time).count(), 91);
     }
 }

@@ -91,7 +91,7 @@ impl FailureDetector {
     }
 
     pub fn get_timeout(&self) -> Duration {
-        compute_suspicion_delay(self.round_trips.get_high_delay(Duration::MAX)) + CHECK_TIME
+        compute_suspicion_delay(self.round_trips.get_high_delay()) + CHECK_TIME
     }
 
     pub fn get_silent_time(&self, now: Duration) -> Duration {

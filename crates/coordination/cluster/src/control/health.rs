@@ -38,6 +38,8 @@ impl Impairment {
 pub(crate) struct Activity {
     pub durable_lsn: u64,
     pub stalled_time: Duration,
+    /// That of the latest few uploads that have completed.
+    pub recent_latency: Duration,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ pub(crate) struct Health {
     last_attempt_time: Duration,
     /// When a heartbeat or a log upload last succeeded.
     last_write_time: Duration,
-    durable_lsn: u64,
+    log: Activity,
     update_time: Option<Duration>,
     /// When this node's store requests were last impaired, or its process was paused.
     stable_since: Duration,
@@ -97,12 +99,12 @@ impl Health {
     /// Returns how long all writes may stall. A cut must be found quickly, whereas the other
     /// impairments are rare, and are judged by fewer requests.
     pub fn get_write_timeout(&self) -> Duration {
-        compute_suspicion_delay(self.heartbeat_delays.get_high_delay(Duration::MAX))
+        compute_suspicion_delay(self.heartbeat_delays.get_high_delay().max(self.log.recent_latency))
     }
 
     /// Returns the counter of a heartbeat to send, if one is due.
     pub fn update(&mut self, log: Activity, now: Duration) -> Option<u64> {
-        if std::mem::replace(&mut self.durable_lsn, log.durable_lsn) < log.durable_lsn {
+        if std::mem::replace(&mut self.log, log).durable_lsn < log.durable_lsn {
             self.last_write_time = now.saturating_sub(log.stalled_time);
         }
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
@@ -165,6 +167,7 @@ mod tests {
         attempt_count: usize,
         counter: u64,
         log_stall_time: Option<Duration>,
+        log_latency: Duration,
     }
 
     impl Node {
@@ -178,7 +181,8 @@ mod tests {
             while self.now < start_time + Duration::from_secs(seconds) {
                 self.now += HEALTH_INTERVAL;
                 let stalled_time = self.now - self.log_stall_time.unwrap_or(self.now);
-                let log = Activity { durable_lsn: 0, stalled_time };
+                let log =
+                    Activity { durable_lsn: 0, stalled_time, recent_latency: self.log_latency };
                 if let Some(counter) = self.health.update(log, self.now) {
                     self.attempt_count += 1;
                     if is_stored(self.now) {
@@ -212,6 +216,14 @@ mod tests {
         node.run(1, |_| true);
         assert_eq!(node.health.get_impairment(), None);
         assert!(node.health.get_stable_since(node.now) >= Duration::from_secs(70));
+    }
+
+    #[test]
+    fn link_with_a_queue_may_stall_for_longer() {
+        let mut node = Node::default();
+        node.run(10, |_| true);
+        (node.log_stall_time, node.log_latency) = (Some(node.now), Duration::from_millis(200));
+        assert_eq!(node.run(5, |_| false), Some((Impairment::Writes, 2700)));
     }
 
     #[test]
