@@ -23,6 +23,8 @@ pub struct NodeConfig {
     pub snapshot_period: Duration,
     /// The limit on log records and changed pages that are not in snapshots.
     pub max_backlog_bytes: u64,
+    /// The limit on the responses that one database keeps for `Idempotency-Key`.
+    pub max_receipt_bytes: u64,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
@@ -43,6 +45,7 @@ impl NodeConfig {
             segment_period: Duration::from_secs(1),
             snapshot_period: Duration::from_secs(40),
             max_backlog_bytes: 768 << 20,
+            max_receipt_bytes: 4 << 30,
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),

@@ -17,11 +17,24 @@ impl From<NodeError> for Failure {
 }
 
 impl Failure {
+    /// For a failure after which an earlier attempt may have had an effect.
+    pub fn into_unknown_outcome(self) -> Self {
+        match self {
+            Self::Refused(error) if error.code != "OUTCOME_UNKNOWN" => {
+                report_unknown_outcome(&error.message).into()
+            }
+            failure => failure,
+        }
+    }
+
     pub fn from_shard_error(error: ShardError, name: &DatabaseName) -> Self {
         let (status, code, cause) = match error {
             ShardError::Stopped => return Self::Moved,
             ShardError::Overloaded { .. } => {
                 return NodeError::new(429, "OVERLOADED", error.to_string()).into();
+            }
+            ShardError::ReceiptLimit { .. } => {
+                return NodeError::new(429, "IDEMPOTENCY_LIMIT", error.to_string()).into();
             }
             ShardError::NotFound => (404, "DATABASE_NOT_FOUND", "does not exist"),
             ShardError::AlreadyExists => (400, "DATABASE_EXISTS", "already exists"),

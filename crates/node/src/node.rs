@@ -66,8 +66,8 @@ impl Node {
             disk_bytes: config.disk_cache_bytes,
         };
         let page_store = PageStore::new(store.clone(), services.cache_device, cache_config);
-        let NodeConfig { snapshot_period, max_backlog_bytes, .. } = config;
-        let shard_config = ShardConfig { snapshot_period, max_backlog_bytes };
+        let NodeConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes, .. } = config;
+        let shard_config = ShardConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes };
         let sealing_store = store.with_runtime(services.runtime);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {

@@ -48,3 +48,8 @@ fn revoked_token_commits_no_waiting_write() {
 fn replaced_owner_answers_no_read_of_an_open_transaction() {
     assert_seeds_pass(Scenario::RevocationAfterTakeover, 10);
 }
+
+#[test]
+fn responses_for_keys_stay_out_of_manifests_and_survive_a_change_of_owner() {
+    assert_seeds_pass(Scenario::ReceiptFiles, 6);
+}

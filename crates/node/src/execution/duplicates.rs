@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, Receipt, ReceiptKey};
-use flotilla_shard::{CLIENT_RECEIPT_RETENTION, DatabaseView, MAX_CLIENT_RECEIPT_BYTES};
+use flotilla_shard::{DatabaseView, ReceiptError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::attempts::KeyLock;
@@ -65,27 +65,31 @@ impl Execution {
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(422, "IDEMPOTENCY_KEY_REUSED", message).into())
             }
-            Check::First(_)
-                if self.shard.get_client_receipt_bytes(database_id) > MAX_CLIENT_RECEIPT_BYTES =>
-            {
-                let message = format!(
-                    "the responses kept for Idempotency-Key exceed {MAX_CLIENT_RECEIPT_BYTES} bytes; each expires after {CLIENT_RECEIPT_RETENTION:?}"
-                );
-                Err(NodeError::new(429, "IDEMPOTENCY_LIMIT", message).into())
-            }
             _ => Ok(check),
         }
     }
 
     /// Opens the database for a repeated attempt with the client's `key`. The receipt of an earlier
     /// attempt is out of reach if the database was deleted or the token was revoked since.
-    pub(super) async fn reopen_database(&self, key: &str) -> Result<DatabaseView, Failure> {
-        match self.open_database().await {
-            Err(Failure::Refused(error)) => Err(report_unknown_outcome(&error.message).into()),
-            Ok(_) if self.shard.has_receipt_of_deleted_database(key) => {
-                Err(report_unknown_outcome("the database may have been replaced").into())
+    pub(super) async fn reopen_database(&mut self, key: &str) -> Result<DatabaseView, Failure> {
+        let database = self.open_database().await.map_err(Failure::into_unknown_outcome)?;
+        let search =
+            self.wait_unless_abandoned(self.shard.has_receipt_of_deleted_database(key)).await?;
+        if self.check_lookup(search).await? {
+            return Err(report_unknown_outcome("the database may have been replaced").into());
+        }
+        Ok(database)
+    }
+
+    /// Without its receipt, the outcome of an earlier attempt is unknown.
+    async fn check_lookup<T>(&mut self, result: Result<T, ReceiptError>) -> Result<T, Failure> {
+        match result {
+            Ok(output) => Ok(output),
+            Err(ReceiptError::File(error)) if self.shard.is_serving() => {
+                let failure = Box::pin(self.report_page_failure(error.to_string())).await;
+                Err(failure.into_unknown_outcome())
             }
-            result => result,
+            Err(_) => Err(Failure::Moved),
         }
     }
 
@@ -105,7 +109,8 @@ impl Execution {
                 return Err(report_unknown_outcome("an earlier attempt is still running").into());
             }
         };
-        if let Some(receipt) = self.check(self.shard.find_receipt(&key)).await? {
+        let lookup = self.wait_unless_abandoned(self.shard.find_receipt(&key)).await?;
+        if let Some(receipt) = self.check_lookup(lookup).await? {
             return Ok(Check::Repeated(receipt));
         }
         let unix_time_ms = executor.context.get_unix_time_ms();
@@ -122,7 +127,8 @@ impl Execution {
         body: &Bytes,
     ) -> Result<(), Failure> {
         let receipt = Receipt { response: Bytes::copy_from_slice(body), ..receipt };
-        self.check(self.shard.log_receipt(&self.request.database, id, receipt)).await?;
+        self.check(self.shard.log_receipt(self.request.database.clone(), id, receipt).await)
+            .await?;
         self.wait_until_shard_is_durable().await
     }
 

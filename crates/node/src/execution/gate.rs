@@ -84,7 +84,7 @@ impl Execution {
         if now >= *next_log_time {
             *next_log_time = now + STORAGE_LOG_INTERVAL;
             drop(next_log_time);
-            tracing::error!(database = %self.request.database, cause, "cannot read a page");
+            tracing::error!(database = %self.request.database, cause, "cannot read a stored object");
         }
         report_storage_failure(cause).into()
     }

@@ -23,12 +23,13 @@ impl Execution {
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
-        let database = match &self.request.idempotency_key {
+        let idempotency_key = self.request.idempotency_key.take();
+        let database = match &idempotency_key {
             Some(key) if repetition.is_some() => self.reopen_database(key).await?,
             _ => self.open_database().await?,
         };
         let database_id = database.metadata.id;
-        let client_lock = match self.request.idempotency_key.take() {
+        let client_lock = match idempotency_key {
             Some(key) => match self.check_client_key(executor, database_id, key).await? {
                 Check::First(lock) => Some(lock),
                 Check::Repeated(receipt) => return self.repeat_reply(receipt).await,
@@ -63,11 +64,17 @@ impl Execution {
         let result = executor.engine.execute(Arc::new(volume), request, committer).await;
         drop(load_guard);
         let end_time = executor.runtime.get_monotonic_time();
+        let ticket = match commit_receiver.try_recv() {
+            Ok(Err(error @ ShardError::ReceiptLimit { .. })) => {
+                return self.check(Err(error)).await;
+            }
+            result => result.ok().and_then(Result::ok),
+        };
         let outcome = match result {
             Ok(outcome) => outcome,
             Err(error) => return Err(self.convert_error(error).await),
         };
-        let Ok(ticket) = commit_receiver.try_recv() else {
+        let Some(ticket) = ticket else {
             if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
@@ -116,7 +123,10 @@ impl Execution {
         }
     }
 
-    fn create_committer(&mut self, id: DatabaseId) -> (Committer, oneshot::Receiver<CommitTicket>) {
+    fn create_committer(
+        &mut self,
+        id: DatabaseId,
+    ) -> (Committer, oneshot::Receiver<Result<CommitTicket, ShardError>>) {
         let (shard, name, receipt) =
             (self.shard.clone(), self.request.database.clone(), self.receipt.take());
         let credential = self.request.credential.clone();
@@ -129,8 +139,9 @@ impl Execution {
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
             let result =
                 shard.commit(&name, id, commit, |database| credential.is_still_valid_for(database));
-            drop(sender.send(result.map_err(convert_commit_error)?));
-            Ok(base_transaction_id + 1)
+            let error = result.as_ref().err().copied().map(convert_commit_error);
+            drop(sender.send(result));
+            error.map_or(Ok(base_transaction_id + 1), Err)
         };
         (Box::new(committer), receiver)
     }

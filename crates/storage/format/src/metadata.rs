@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId, Receipt,
-    SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
+    ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
 /// The `cluster` object, which is rewritten only to raise its format version.
@@ -114,9 +114,11 @@ pub struct Manifest {
     /// The logs of earlier owners with records after `checkpoint`, from oldest to newest.
     pub inherited: Vec<InheritedLog>,
     pub databases: Vec<DatabaseEntry>,
-    /// The size of every pack that `databases` refer to.
+    /// The size of every pack that `databases` and `receipt_files` refer to.
     pub pack_sizes: Vec<(PackId, u32)>,
+    /// Those of forwarded requests in progress. Format version 1 has those of clients here too.
     pub receipts: Vec<Receipt>,
+    pub receipt_files: Vec<ReceiptFileRef>,
 }
 
 impl Manifest {

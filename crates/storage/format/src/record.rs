@@ -69,25 +69,35 @@ pub enum ReceiptKey {
 /// A record has no envelope of its own: the batch, section or blob part that contains it has one.
 impl Record {
     pub fn encode(&self) -> Bytes {
-        let serialized = serialize_after(&[], self);
-        let prefix = (serialized.len() as u32 | VERSION_2_FLAG).to_le_bytes();
-        compress_block(&prefix, &serialized, Bytes::copy_from_slice)
+        encode_compressed(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let create_error = || create_corruption_error("the length of a record is invalid");
-        let (prefix, compressed) = bytes.split_first_chunk().ok_or_else(create_error)?;
-        let prefix = u32::from_le_bytes(*prefix);
-        let length = (prefix & !VERSION_2_FLAG) as usize;
-        if length > compressed.len() * MAX_EXPANSION {
-            return Err(create_error());
-        }
-        let mut serialized = vec![0; length];
-        let length = lz4_flex::block::decompress_into(compressed, &mut serialized)
-            .map_err(create_corruption_error)?;
-        match prefix & VERSION_2_FLAG {
-            0 => decode_extensible::<v1::Record>(&serialized[..length]).map(Self::from),
-            _ => decode_extensible(&serialized[..length]),
+        match decompress_value(bytes)? {
+            (false, serialized) => decode_extensible::<v1::Record>(&serialized).map(Self::from),
+            (true, serialized) => decode_extensible(&serialized),
         }
     }
+}
+
+pub(crate) fn encode_compressed(value: &impl Serialize) -> Bytes {
+    let serialized = serialize_after(&[], value);
+    let prefix = (serialized.len() as u32 | VERSION_2_FLAG).to_le_bytes();
+    compress_block(&prefix, &serialized, Bytes::copy_from_slice)
+}
+
+/// Returns whether `bytes` has `VERSION_2_FLAG`, and the serialized value.
+pub(crate) fn decompress_value(bytes: &[u8]) -> Result<(bool, Vec<u8>), FormatError> {
+    let create_error = || create_corruption_error("the length of a compressed value is invalid");
+    let (prefix, compressed) = bytes.split_first_chunk().ok_or_else(create_error)?;
+    let prefix = u32::from_le_bytes(*prefix);
+    let length = (prefix & !VERSION_2_FLAG) as usize;
+    if length > compressed.len() * MAX_EXPANSION {
+        return Err(create_error());
+    }
+    let mut serialized = vec![0; length];
+    let length = lz4_flex::block::decompress_into(compressed, &mut serialized)
+        .map_err(create_corruption_error)?;
+    serialized.truncate(length);
+    Ok((prefix & VERSION_2_FLAG != 0, serialized))
 }

@@ -42,6 +42,7 @@ impl From<Manifest> for crate::Manifest {
             databases: manifest.databases,
             pack_sizes: manifest.pack_sizes,
             receipts: manifest.receipts,
+            receipt_files: Vec::new(),
         }
     }
 }

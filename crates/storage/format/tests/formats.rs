@@ -115,6 +115,7 @@ fn create_manifest() -> Manifest {
         }],
         pack_sizes: vec![(PACK, 999)],
         receipts: create_receipts(),
+        receipt_files: Vec::new(),
     }
 }
 
@@ -150,6 +151,24 @@ fn check_golden_file<T: StoredFormat + PartialEq>(name: &str, version: u16, valu
     assert!(version < FORMAT_VERSION || value.encode() == golden, "{name} encodes to other bytes");
 }
 
+fn check_golden_receipt_file(version: u16) -> ReceiptFileRef {
+    let mut receipts = create_receipts();
+    receipts.sort_by_key(|receipt| receipt.key.compute_fingerprint());
+    let mut builder = ReceiptFileBuilder::default();
+    receipts
+        .iter()
+        .for_each(|receipt| builder.add_receipt(receipt.key.compute_fingerprint(), receipt));
+    let (bytes, _, file) = builder.finish(PACK);
+    let golden = read_golden_file("receipts", version, &bytes);
+    let (block, index) = golden.split_at(file.index_offset as usize);
+    let index = ReceiptIndex::decode_for_file(index, &file).unwrap();
+    for receipt in &receipts {
+        assert_eq!(index.find_blocks(receipt.key.compute_fingerprint()).count(), 1);
+    }
+    assert_eq!(ReceiptBlock::decode_receipts(block), Ok(receipts));
+    ReceiptFileRef { database: Some((DATABASE, 2048)), age_ms: 5000, ..file }
+}
+
 fn check_golden_files(version: u16) {
     check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
     check_golden_file("heartbeat", version, Heartbeat(42));
@@ -168,6 +187,9 @@ fn check_golden_files(version: u16) {
     assert_eq!(read_layer(&layer, &golden), Ok(create_sample_pages()));
     let mut manifest = create_manifest();
     manifest.databases[0].layers = vec![layer];
+    if version >= 2 {
+        manifest.receipt_files.push(check_golden_receipt_file(version));
+    }
     check_golden_file("manifest", version, manifest);
     for (index, mut record) in create_records().into_iter().enumerate() {
         if let Change::Create { layers, .. } = &mut record.change {

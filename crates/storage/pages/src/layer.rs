@@ -18,8 +18,8 @@ struct Pack {
     reference_count: AtomicUsize,
 }
 
-/// Held by each open layer of the pack, and by its writer until the upload has ended.
-pub(crate) struct PackReference(Arc<Pack>);
+/// Held by each open layer or receipt file of the pack, and by its writer until the upload has ended.
+pub struct PackReference(Arc<Pack>);
 
 impl Pack {
     fn new(shard: ShardId, id: PackId, size: u32) -> Arc<Self> {
@@ -114,7 +114,7 @@ impl PackSet {
     }
 
     /// The reference is counted under the lock of `remove_unused_packs`.
-    pub(crate) fn open_pack(&self, id: PackId, size: u32) -> PackReference {
+    pub fn open_pack(&self, id: PackId, size: u32) -> PackReference {
         let create_entry =
             || PackEntry { pack: Pack::new(self.shard, id, size), min_checkpoint: 0 };
         PackReference::new(&self.entries.lock().entry(id).or_insert_with(create_entry).pack)

@@ -18,7 +18,7 @@ mod version;
 
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, NoCacheDevice};
-pub use layer::{Layer, Layers, PackSet};
+pub use layer::{Layer, Layers, PackReference, PackSet};
 pub use merge::LayerUpdate;
 pub use pack_writer::PackWriter;
 pub use prefetch::LoadGuard;

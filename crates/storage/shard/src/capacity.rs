@@ -50,7 +50,7 @@ impl Shard {
     }
 
     /// The demand is queued under the shard's lock, so that a release or a deletion cancels it.
-    fn request_admission(
+    pub(crate) fn request_admission(
         &self,
         name: &DatabaseName,
         id: DatabaseId,

@@ -65,6 +65,9 @@ impl Shard {
         drop(reservation);
 
         let mut state = self.lock_if_serving()?;
+        if let Some(receipt) = &record.receipt {
+            self.check_receipt_limit(&state, name, receipt)?;
+        }
         let database = state.get_database(name, database_id)?;
         if !is_authorized(&database.metadata) {
             return Err(ShardError::Unauthorized);

@@ -36,8 +36,7 @@ impl ShardContents {
                 Version::new(id, transaction_id, entry.page_size, entry.page_count, layers);
             (entry.name.clone(), Database::new(entry.metadata, version, budget.create_account()))
         });
-        let mut receipts = Receipts::default();
-        manifest.receipts.iter().for_each(|receipt| receipts.insert(receipt.clone()));
+        let receipts = Receipts::load(packs, manifest);
         let databases = databases.collect();
         Self {
             sequence: manifest.checkpoint,

@@ -9,13 +9,13 @@ use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
 
-use crate::receipts::SenderProgress;
-use crate::retention::RetentionClock;
+use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
     pub snapshot_period: Duration,
     pub max_backlog_bytes: u64,
+    pub max_receipt_bytes: u64,
 }
 
 /// What all shards of an incarnation share.
@@ -31,6 +31,7 @@ pub struct ShardContext {
     pub(crate) log_readers: LogReaders,
     pub senders: SenderProgress,
     pub(crate) retention_clock: Arc<RetentionClock>,
+    pub(crate) receipt_limits: ReceiptLimits,
     pub(crate) config: ShardConfig,
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
@@ -56,6 +57,7 @@ impl ShardContext {
             log_readers: LogReaders::new(store.clone()),
             store,
             senders: SenderProgress::default(),
+            receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             budget,
             new_record_bytes: AtomicU64::new(0),

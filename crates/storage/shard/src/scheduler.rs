@@ -118,16 +118,19 @@ impl OwnedShards {
     fn inspect_shards(&self) -> Vec<ShardStatus> {
         // Read first: a record that is appended during the scan has a higher LSN.
         let mut checkpointed_lsn = self.context.log.get_last_lsn();
+        let mut receipt_count = 0;
         let inspect_shard = |shard: &Arc<Shard>| {
             let state = shard.state.lock();
             if let Some(lsn) = state.positions.first_unsnapshotted_lsn {
                 checkpointed_lsn = checkpointed_lsn.min(lsn - 1);
             }
+            receipt_count += state.contents.receipts.get_stored_count();
             let backlog_bytes = state.contents.backlog.get_bytes();
             ShardStatus { id: shard.id, backlog_bytes, age: Duration::ZERO, is_running: false }
         };
         let shards = self.shards.read().values().map(inspect_shard).collect();
         self.context.log.set_checkpointed_lsn(checkpointed_lsn);
+        self.context.receipt_limits.set_stored_count(receipt_count);
         shards
     }
 

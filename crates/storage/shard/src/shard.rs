@@ -7,7 +7,7 @@ use std::time::Duration;
 use flotilla_budget::Kind;
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
-    Receipt, ReceiptKey, Record, Sequence, ShardId,
+    Receipt, Record, Sequence, ShardId,
 };
 use flotilla_pages::{PackSet, PackWriter, Version};
 use parking_lot::{Mutex, MutexGuard};
@@ -31,6 +31,11 @@ pub enum ShardError {
     AlreadyExists,
     #[error("the request's token is revoked")]
     Unauthorized,
+    #[error(
+        "the responses kept for Idempotency-Key would count as {charged_bytes} bytes, above the present \
+         limit of {max_bytes}; each counts as at least 1 KiB, and expires after about 7 minutes"
+    )]
+    ReceiptLimit { charged_bytes: u64, max_bytes: u64 },
     /// Nothing was changed.
     #[error(
         "the node's write budget has no capacity for a commit of {commit_bytes} bytes; the database \
@@ -182,28 +187,6 @@ impl Shard {
         self.context.log.wait_until_durable(last_lsn).await;
     }
 
-    /// The record that holds the result may not be durable yet.
-    pub fn find_receipt(&self, key: &ReceiptKey) -> Result<Option<Receipt>, ShardError> {
-        Ok(self.lock_if_serving()?.contents.receipts.get(key).cloned())
-    }
-
-    /// Returns whether a database that no longer exists had a request with the client's `key`.
-    pub fn has_receipt_of_deleted_database(&self, key: &str) -> bool {
-        let contents = &self.state.lock().contents;
-        let exists = |id| contents.databases.values().any(|database| database.metadata.id == id);
-        !contents.receipts.find_databases_with_key(key).all(exists)
-    }
-
-    /// Call it once the sender of a forwarded request no longer waits for its response.
-    pub fn discard_large_response(&self, key: &ReceiptKey) {
-        let response = self.state.lock().contents.receipts.take_large_response(key);
-        drop(response);
-    }
-
-    pub fn get_client_receipt_bytes(&self, id: DatabaseId) -> u64 {
-        self.state.lock().contents.receipts.get_client_bytes(id)
-    }
-
     /// Returns a writer for the layers of an import.
     pub fn create_pack_writer(&self) -> PackWriter<'_> {
         let fairness_key = self.context.runtime.generate_random_u64();
@@ -264,7 +247,7 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn log_change(
+    fn log_change(
         &self,
         state: &mut ShardState,
         name: &DatabaseName,
@@ -273,14 +256,13 @@ impl Shard {
         receipt: Option<Receipt>,
     ) {
         let unix_time_ms = self.context.get_unix_time_ms();
-        let changes_metadata = !matches!(change, Change::Unchanged);
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
         (state.contents.apply_record(&self.packs, record, bytes.len(), Kind::Records))
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;
         let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));
-        if changes_metadata && let Ok(database) = state.get_database(name, database_id) {
+        if let Ok(database) = state.get_database(name, database_id) {
             database.metadata_lsn = lsn;
         }
     }

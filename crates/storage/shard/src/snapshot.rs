@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
-    DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Receipt, Sequence,
+    DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Sequence,
 };
 use flotilla_pages::{LayerUpdate, Layers, PackWriter, PageError, Version};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
+use futures::future::join;
 
 use crate::Shard;
+use crate::contents::ShardContents;
+use crate::receipts::ReceiptCut;
 
 /// A pack of which less than one part in this many is live is rewritten.
 const SPARSE_PACK_FACTOR: u32 = 2;
@@ -46,7 +49,7 @@ struct Cut {
     sequence: Sequence,
     last_lsn: Lsn,
     databases: Vec<DatabaseCut>,
-    receipts: Vec<Receipt>,
+    receipts: ReceiptCut,
 }
 
 struct DatabaseCut {
@@ -65,7 +68,7 @@ impl Shard {
         if !self.is_serving() {
             return Ok(());
         }
-        self.remove_expired_receipts().await;
+        self.remove_finished_receipts().await;
         self.write_snapshot(&mut stored).await?;
         let mut keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
@@ -79,9 +82,9 @@ impl Shard {
         Ok(())
     }
 
-    async fn remove_expired_receipts(&self) {
+    async fn remove_finished_receipts(&self) {
         let senders = &self.context.senders;
-        let stale_senders = self.state.lock().contents.receipts.remove_expired(&self.context);
+        let stale_senders = self.state.lock().contents.receipts.remove_finished(&self.context);
         for sender in stale_senders {
             senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
@@ -91,23 +94,27 @@ impl Shard {
         &self,
         stored: &mut StoredSnapshot,
     ) -> Result<(), PageError> {
-        if self.state.lock().contents.sequence == stored.checkpoint {
+        let context = &self.context;
+        let has_changes = |contents: &ShardContents| {
+            contents.receipts.needs_snapshot(context) || contents.sequence != stored.checkpoint
+        };
+        if !has_changes(&self.state.lock().contents) {
             return Ok(());
         }
-        let context = &self.context;
-        let cut = self.take_cut();
+        let mut cut = self.take_cut();
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await?;
-        writer.finish().await;
+        join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             version: stored.version + 1,
             writer: Some(context.incarnation),
             owner: Some(context.incarnation),
             epoch: self.epoch,
             ..describe_cut(&cut, &layers)
         };
+        self.describe_receipts(&cut.receipts, &mut manifest);
         let key = format_manifest_key(self.id);
         if is_mutated(Mutation::IgnoreManifestEpoch) {
             stored.object_version = context.store.read_value::<Manifest>(&key).await?.version;
@@ -134,7 +141,6 @@ impl Shard {
         let mut state = self.state.lock();
         state.positions.first_lsn_after_cut = None;
         let contents = &mut state.contents;
-        contents.receipts.remove_expired(&self.context);
         let databases = contents.databases.iter().map(|(name, database)| DatabaseCut {
             name: name.clone(),
             metadata: database.metadata,
@@ -145,7 +151,7 @@ impl Shard {
         Cut {
             databases: databases.collect(),
             sequence: contents.sequence,
-            receipts: contents.receipts.copy_all(),
+            receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,
         }
     }
@@ -167,6 +173,7 @@ impl Shard {
         }
         let mut state = self.state.lock();
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
+        state.contents.receipts.apply_cut(&cut.receipts);
         let records = state.contents.backlog.remove_records(cut.sequence);
         drop(state);
         drop(records);
@@ -239,7 +246,6 @@ fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
         checkpoint: cut.sequence,
         databases: databases.collect(),
         pack_sizes: pack_sizes.into_iter().collect(),
-        receipts: cut.receipts.clone(),
         ..Manifest::default()
     }
 }

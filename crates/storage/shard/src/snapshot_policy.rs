@@ -121,8 +121,11 @@ impl SnapshotPolicy {
 mod tests {
     use super::*;
 
-    const CONFIG: ShardConfig =
-        ShardConfig { snapshot_period: Duration::from_secs(40), max_backlog_bytes: 1600 };
+    const CONFIG: ShardConfig = ShardConfig {
+        snapshot_period: Duration::from_secs(40),
+        max_backlog_bytes: 1600,
+        max_receipt_bytes: 0,
+    };
 
     fn create_shards(backlogs_and_ages: &[(u64, u64)]) -> Vec<ShardStatus> {
         let create_status = |(index, &(backlog_bytes, age_seconds))| ShardStatus {

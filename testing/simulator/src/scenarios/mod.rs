@@ -49,6 +49,8 @@ pub enum Scenario {
     DeletionBeforeRepeat,
     /// Responses for `Idempotency-Key` reach their size limit, and then expire.
     KeyExpiry,
+    /// Many responses for `Idempotency-Key` pass through snapshots and a change of owner.
+    ReceiptFiles,
     /// Writes with keys are repeated through a store outage that is longer than a key's retention.
     LongOutage,
     /// The first attempt at a write with a key arrives after a repetition has failed.
@@ -149,6 +151,7 @@ impl Scenario {
             Self::LostReply => forwarding::run_lost_reply().await,
             Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
             Self::KeyExpiry => idempotency::run_key_expiry().await,
+            Self::ReceiptFiles => idempotency::run_receipt_files().await,
             Self::LongOutage => retries::run_long_outage().await,
             Self::DelayedAttempt => retries::run_delayed_attempt().await,
             Self::RefusedRepetition => retries::run_refused_repetition().await,

@@ -13,7 +13,7 @@ use super::script::{require_success, run_script, wait_for_match};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Phase};
-use crate::executor::{random, sleep, start_task};
+use crate::executor::{get_time, random, sleep, start_task};
 use crate::failure::{Failure, require};
 
 const KEYED_KINDS: [OperationKind; 3] = [
@@ -30,7 +30,7 @@ fn create_lost_response() -> Response {
     Response::Unknown { message: "NO_RESPONSE: the connection broke".to_owned() }
 }
 
-/// The outage begins at any point of the writes, and clients repeat them every 45 s.
+/// The outage begins during the writes, or after responses to them were lost. Clients repeat every 45 s.
 pub async fn run_long_outage() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(random::generate_integer(1..3), 2, 4);
     config.node.snapshot_period = Duration::from_secs(random::choose_item(&[2, 40]));
@@ -38,11 +38,25 @@ pub async fn run_long_outage() -> Result<(), Failure> {
     config.workload.keyed_retry_interval = Duration::from_secs(45);
     run_script(config, async |cluster| {
         cluster.client_timeout.set(Duration::from_secs(2));
-        let start_write = |index: usize| {
-            cluster.run_operation(Target::Any, random::choose_item(&KEYED_KINDS), index % 4)
-        };
-        let writes = join_all((0..12).map(start_write));
-        sleep(random::generate_log_uniform_duration(1..64)).await;
+        let start_time = get_time();
+        let client = Rc::new(cluster.create_custom_client(async move |cluster, request| {
+            let is_lost = has_key(&request) && get_time() < start_time + Duration::from_secs(1);
+            let response = cluster.send_checked_request(Target::Any, request).await;
+            if is_lost && random::generate_bool(0.5) { create_lost_response() } else { response }
+        }));
+        let writes = join_all((0..12).map(|index| {
+            let (cluster, client) = (cluster.clone(), client.clone());
+            let kind = random::choose_item(&KEYED_KINDS);
+            start_task(
+                async move { cluster.workload.run_operation_on(&*client, kind, index % 4).await },
+            )
+        }));
+        sleep(random::generate_log_uniform_duration(if random::generate_bool(0.5) {
+            1..64
+        } else {
+            4096..8192
+        }))
+        .await;
         let phase = random::choose_item(&[Phase::Request, Phase::Response]);
         let outage = cluster.intercept_store(phase, Effect::Hold, |_| true);
         sleep(Duration::from_secs(random::generate_integer(400..500) as u64)).await;

@@ -14,12 +14,9 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_runtime::{Pool, Runtime};
 
 const TICK: Duration = Duration::from_secs(5);
-/// The documented time for which a client can repeat a request.
-pub const CLIENT_RECEIPT_RETENTION: Duration = Duration::from_secs(300);
-/// A receipt is durable two ticks after it is logged, and a repetition that is sent in time may wait
-/// for the default request timeout before it reaches the owner.
-pub(crate) const MAX_RECEIPT_AGE: Duration =
-    Duration::from_secs(CLIENT_RECEIPT_RETENTION.as_secs() + 2 * TICK.as_secs() + 60);
+/// The documented 5 minutes, a tick that may have begun before the receipt, and the default request
+/// timeout, for which a repetition that is sent in time may wait before it reaches the owner.
+pub(super) const MAX_RECEIPT_AGE: Duration = Duration::from_secs(300 + TICK.as_secs() + 60);
 
 #[derive(Default)]
 pub(crate) struct RetentionClock {
