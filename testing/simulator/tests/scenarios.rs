@@ -59,6 +59,11 @@ fn stalled_listings_and_deletions_block_no_segment_and_no_takeover() {
 }
 
 #[test]
+fn moves_abort_no_interactive_transaction() {
+    assert_seeds_pass(Scenario::MovesBetweenTransactions, 5);
+}
+
+#[test]
 fn h1_large_commit_delays_no_other_database() {
     assert_seeds_pass(Scenario::LargeCommit, 2);
 }

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
+    continues_transaction,
 };
 use flotilla_format::{DatabaseId, Receipt};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -22,6 +23,9 @@ impl Execution {
         executor: &Executor,
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
+        let shard = self.shard.clone();
+        let _running =
+            shard.activity.begin_request(|| continues_transaction(&self.request.body)).await;
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
         let idempotency_key = self.request.idempotency_key.take();
         let database = match &idempotency_key {

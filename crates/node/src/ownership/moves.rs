@@ -1,6 +1,7 @@
 //! The giving side of a planned move. The receiver replays the shard while this node serves it. This node
 //! then stops the shard, and sends a grant with which the receiver claims it. It uploads nothing else.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +24,10 @@ const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A snapshot that ends during a move only makes the receiver replay again, so the wait for one is short.
 const SNAPSHOT_TIMEOUT_DIVISOR: u32 = 8;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this time without a moment between transactions, the receiver catches up again.
-const STOP_ATTEMPT_TIME: Duration = Duration::from_millis(100);
+/// New requests wait for this many log latencies, in which most interactive transactions end.
+const SUSPENSION_LOG_LATENCIES: u32 = 10;
+const SUSPENSION_TIME_RANGE: Range<Duration> =
+    Duration::from_millis(50)..Duration::from_millis(200);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,28 +88,37 @@ impl Node {
             let snapshot = async move { shard.write_last_snapshot().await };
             runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, snapshot)).await;
         }
-        let suspension = shard.suspend_snapshots();
-        let suspension =
-            runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, suspension).await;
+        let snapshot_lock = shard.suspend_snapshots();
+        let snapshot_lock =
+            runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, snapshot_lock).await;
         let warming = Warming { blocks: self.list_hot_blocks(&shard), timeout };
         let mut sequence = self.prepare_target(&shard, target, 0, Some(warming)).await?;
 
         let deadline = runtime.get_monotonic_time() + timeout;
-        let (_permit, stop_time) = loop {
+        let Range { start, end } = SUSPENSION_TIME_RANGE;
+        let suspension_time = (self.context.log.get_latency() * SUSPENSION_LOG_LATENCIES)
+            .clamp(start, end)
+            .min(timeout);
+        let mut retry_delay = suspension_time;
+        let (_permit, pause_start_time) = loop {
             // On a slow link, waiting for a turn would cost a log upload each time.
             let permit = match reason {
                 MoveReason::Shed => None,
                 _ => Some(self.ownership.stop_permits.0.acquire().await),
             };
             sequence = self.prepare_target(&shard, target, sequence, None).await?;
-            let is_last_attempt = runtime.get_monotonic_time() + STOP_ATTEMPT_TIME >= deadline;
-            if self.stop_between_transactions(&shard).await
-                || is_last_attempt && reason != MoveReason::Balance && shard.stop_if(|_| true)
-            {
-                break (permit, runtime.get_monotonic_time());
+            let start_time = runtime.get_monotonic_time();
+            retry_delay *= 2;
+            let is_last_attempt = start_time + suspension_time + retry_delay >= deadline;
+            let may_abort = is_last_attempt && reason != MoveReason::Balance;
+            let end_time = if may_abort { deadline } else { start_time + suspension_time };
+            if self.stop_between_transactions(&shard, end_time, may_abort).await {
+                break (permit, start_time);
             } else if is_last_attempt {
                 return None;
             }
+            drop(permit);
+            runtime.sleep(retry_delay).await;
         };
         let grant = shard.create_grant(sequence).await;
         shard.retain_records();
@@ -116,8 +128,8 @@ impl Node {
         self.cluster.record_route(shard.id, route);
         metrics::counter!("flotilla_shard_moves_total").increment(1);
         metrics::histogram!("flotilla_shard_move_pause_seconds")
-            .record(runtime.get_elapsed_time(stop_time));
-        drop(suspension);
+            .record(runtime.get_elapsed_time(pause_start_time));
+        drop(snapshot_lock);
         // Freeing its pages takes time.
         runtime.spawn(Pool::Background, async move { drop(shard) });
         Some(())
@@ -149,19 +161,30 @@ impl Node {
         self.runtime.run_with_timeout(timeout, call).await?.ok()?.0
     }
 
-    /// Returns whether it has stopped the shard.
-    async fn stop_between_transactions(&self, shard: &Shard) -> bool {
-        let deadline = self.runtime.get_monotonic_time() + STOP_ATTEMPT_TIME;
+    /// Suspends new requests until all transactions have ended, or until `deadline`. Returns whether it has
+    /// stopped the shard.
+    async fn stop_between_transactions(
+        &self,
+        shard: &Shard,
+        deadline: Duration,
+        may_abort: bool,
+    ) -> bool {
+        let _suspension = shard.activity.suspend_requests();
         while self.runtime.get_monotonic_time() < deadline {
-            let volumes = list_volumes(shard);
-            let is_idle =
-                || !volumes.iter().any(|volume| self.engine.has_open_transaction(*volume));
-            if shard.stop_if(|has_unlogged_commit| !has_unlogged_commit && is_idle()) {
-                return true;
+            if !shard.activity.has_running_request() {
+                let volumes = list_volumes(shard);
+                // In this order, since a transaction ends while its last request still runs.
+                let is_idle = || {
+                    !volumes.iter().any(|volume| self.engine.has_open_transaction(*volume))
+                        && !shard.activity.has_running_request()
+                };
+                if shard.stop_if(is_idle) {
+                    return true;
+                }
             }
             self.runtime.sleep(IDLE_POLL_INTERVAL).await;
         }
-        false
+        shard.stop_if(|| may_abort)
     }
 
     /// Returns a route that is newer than this node's, since the shard must never be loaded again in its

@@ -25,6 +25,6 @@ pub use config::EngineConfig;
 pub use engine::Engine;
 pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
 pub use plan::is_stream_close;
-pub use refusal::build_aborting_response;
+pub use refusal::{build_aborting_response, continues_transaction};
 pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
 pub use volume::{Committer, Volume, VolumeId};

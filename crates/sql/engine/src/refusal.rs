@@ -59,6 +59,13 @@ pub fn build_aborting_response(
     Some(writer.finish(Some(&baton)))
 }
 
+/// Returns whether the baton of the request `body` is inside a transaction.
+pub fn continues_transaction(body: &[u8]) -> bool {
+    BodySummary::parse(body)
+        .baton
+        .is_some_and(|baton| mark_transaction_as_aborted(&baton).is_some())
+}
+
 /// The transaction of such a request loses no statement, and has none left to autocommit. Its client
 /// must be able to leave the transaction even if every request is refused.
 fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {

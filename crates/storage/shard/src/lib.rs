@@ -1,5 +1,6 @@
 //! The shards that one incarnation owns: commits, snapshots, claims and garbage collection.
 
+mod activity;
 mod backlog;
 mod capacity;
 mod claim;
@@ -18,6 +19,7 @@ mod shard;
 mod snapshot;
 mod snapshot_policy;
 
+pub use activity::Activity;
 pub use claim::{ClaimOutcome, claim_shard, prepare_shard};
 pub use collection::collect_sealed_log;
 pub use commit::{Commit, CommitTicket};

@@ -45,13 +45,11 @@ impl Shard {
         self.context.log.locate_records(self.id, known_sequence, appended_sequence)
     }
 
-    /// Stops the shard for good in this epoch if `may_stop`, which gets whether a commit would be
-    /// withdrawn. No request passes the shard's lock between the two.
-    pub fn stop_if(&self, may_stop: impl FnOnce(bool) -> bool) -> bool {
+    /// Stops the shard for good in this epoch if `may_stop`. No response passes the output gate between
+    /// the two, since it needs the shard's lock.
+    pub fn stop_if(&self, may_stop: impl FnOnce() -> bool) -> bool {
         let mut state = self.state.lock();
-        if !may_stop(
-            state.contents.databases.values().any(|database| !database.unlogged.is_empty()),
-        ) {
+        if !may_stop() {
             return false;
         }
         state.is_serving = is_mutated(Mutation::ServeDuringRelease);

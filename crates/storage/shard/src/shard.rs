@@ -18,7 +18,7 @@ use crate::contents::ShardContents;
 use crate::database::Database;
 use crate::pins::Pins;
 use crate::snapshot::StoredSnapshot;
-use crate::{DatabaseView, ShardContext};
+use crate::{Activity, DatabaseView, ShardContext};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ShardError {
@@ -74,6 +74,7 @@ pub struct Shard {
     pub epoch: Epoch,
     /// The monotonic time at which this node loaded the shard.
     pub claim_time: Duration,
+    pub activity: Activity,
     pub(crate) context: Arc<ShardContext>,
     pub(crate) packs: PackSet,
     /// Records enter the log under this lock, so their sequence numbers and LSNs have one order.
@@ -117,6 +118,7 @@ impl Shard {
             id,
             epoch,
             claim_time: context.runtime.get_monotonic_time(),
+            activity: Activity::default(),
             context,
             packs,
             state: Mutex::new(state),

@@ -1,9 +1,11 @@
 //! Planned moves, which leave a shard's records in the giver's log.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use flotilla_checker::OperationKind;
+use futures::future::{try_join, try_join_all};
 
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
@@ -151,6 +153,34 @@ pub async fn run_stalled_listings() -> Result<(), Failure> {
         let writes = cluster.write_all_databases(Target::AnyExcept(owner.index));
         let (result, duration) = measure_duration(writes).await;
         result.and(require_duration("the takeover", duration, Duration::from_secs(2)))
+    })
+    .await
+}
+
+/// Interactive transactions overlap on every shard while a node joins and while the other one drains.
+pub async fn run_moves_between_transactions() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 4, 40), async |cluster| {
+        cluster.machines[1].shut_down().await;
+        let is_finished = &Cell::new(false);
+        let run_transactions = async |database| {
+            while !is_finished.get() {
+                let kind = random::choose_item(&[
+                    OperationKind::Interactive,
+                    OperationKind::InteractiveRead,
+                ]);
+                let outcome = cluster.run_operation(Target::Only(0), kind, database).await;
+                require_success("a transaction", [outcome])?;
+            }
+            Ok::<_, Failure>(())
+        };
+        let move_shards = async {
+            cluster.machines[1].start();
+            wait_for_condition("a move for balance", || count_shards(cluster, 1) > 0).await?;
+            drain_machine(&cluster.machines[0]).await;
+            is_finished.set(true);
+            Ok(())
+        };
+        try_join(try_join_all((0..40).map(run_transactions)), move_shards).await.map(drop)
     })
     .await
 }

@@ -79,6 +79,8 @@ pub enum Scenario {
     DelayedClaim,
     /// Listings and deletions never complete.
     StalledListings,
+    /// Shards move while interactive transactions overlap.
+    MovesBetweenTransactions,
     /// The store is unreachable for 30 s.
     StoreOutage,
     /// One node owns all of a few busy databases.
@@ -166,6 +168,7 @@ impl Scenario {
             Self::ChainedMoves => hand_over::run_chained_moves().await,
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
+            Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,
