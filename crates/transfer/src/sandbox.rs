@@ -14,8 +14,10 @@ use crate::TransferError;
 use crate::quota::get_vfs_name;
 
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
-/// The sorter takes as much again, and both fit in `BASE_HEAP_BYTES`.
-const CACHE_KIB: i32 = 12 << 10;
+/// Fits in `BASE_HEAP_BYTES`. The integrity check probes indexes at random, so it gains from a large one.
+const READ_CACHE_KIB: i32 = 26 << 10;
+/// Smaller, because the sorter takes as much again.
+const WRITE_CACHE_KIB: i32 = 12 << 10;
 /// The part of SQLite's heap that each job gets whatever the others use.
 pub(crate) const BASE_HEAP_BYTES: usize = 32 << 20;
 /// The part that the jobs share. It holds the copies that restoring the largest value needs.
@@ -104,6 +106,7 @@ fn configure_connection(connection: &Connection) -> Result<(), TransferError> {
     connection.pragma_update(None, "cell_size_check", true)?;
     connection.pragma_update(None, "locking_mode", "exclusive")?;
     connection.pragma_update(None, "temp_store", "file")?;
-    connection.pragma_update(None, "cache_size", -CACHE_KIB)?;
+    let cache_kib = if connection.is_readonly("main")? { READ_CACHE_KIB } else { WRITE_CACHE_KIB };
+    connection.pragma_update(None, "cache_size", -cache_kib)?;
     Ok(())
 }
