@@ -9,7 +9,7 @@ mod header;
 use std::fs;
 use std::sync::LazyLock;
 
-use flotilla_transfer::{LocalInput, TransferError, Supervisor, write_dump};
+use flotilla_transfer::{LocalInput, Supervisor, TransferError, write_dump};
 
 static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let file = tempfile::NamedTempFile::new().unwrap();
