@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_runtime::Pool;
-use flotilla_shard::Shard;
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 
@@ -117,20 +116,28 @@ impl Node {
     async fn list_own_shards(&self, query: &ListQuery) -> Listing {
         let (log, owner) = (&self.context.log, &self.config.peer_address);
         let ticket = log.begin_read();
-        let list_shard = |shard: Arc<Shard>| {
-            let databases = shard.list_databases().into_iter();
-            let infos = databases
-                .filter(|(name, _)| Some(name) > query.after.as_ref())
-                .map(|(name, view)| describe_database(name, owner, &view))
-                .collect();
-            shard.is_serving().then_some((shard.id, infos))
-        };
-        let shards = self.shards.get_all().into_iter().filter_map(list_shard).collect();
-        let mut listing = Listing { shards, last_name: None };
+        let shards = self.shards.get_all();
         // Names hash evenly to shards, so a member has a proportional share of any range of names.
-        let share_count = query.get_max_count() * listing.shards.len() / self.shard_count as usize;
-        listing.truncate_databases(2 * share_count + SURPLUS_DATABASE_COUNT);
+        let share_count = query.get_max_count() * shards.len() / self.shard_count as usize;
+        let max_count = 2 * share_count + SURPLUS_DATABASE_COUNT;
+
+        // Merges the shards in the order of names, with the next database of each in `heads`.
+        let read_next = |index: usize, after: Option<&DatabaseName>| {
+            let (name, view) = shards[index].find_next_database(after)?;
+            Some((name, (index, view)))
+        };
+        let mut heads: BTreeMap<_, _> =
+            (0..shards.len()).filter_map(|index| read_next(index, query.after.as_ref())).collect();
+        let (mut databases, mut last_name) = (vec![Vec::new(); shards.len()], None);
+        for count in 1..=max_count {
+            let Some((name, (index, view))) = heads.pop_first() else { break };
+            heads.extend(read_next(index, Some(&name)));
+            last_name = (count == max_count && !heads.is_empty()).then(|| name.clone());
+            databases[index].push(describe_database(name, owner, &view));
+        }
+        let serving_shards = shards.iter().zip(databases).filter(|(shard, _)| shard.is_serving());
+        let shards = serving_shards.map(|(shard, databases)| (shard.id, databases)).collect();
         join(log.wait_until_durable(log.get_last_lsn()), log.confirm_read(ticket)).await;
-        listing
+        Listing { shards, last_name }
     }
 }

@@ -1,5 +1,6 @@
 //! One owned shard: access to its databases, and changes to their metadata.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -158,6 +159,17 @@ impl Shard {
         let state = self.state.lock();
         let databases = state.contents.databases.iter();
         databases.map(|(name, database)| (name.clone(), database.get_view())).collect()
+    }
+
+    /// Returns the database with the least name above `after`, as of the last logged record.
+    pub fn find_next_database(
+        &self,
+        after: Option<&DatabaseName>,
+    ) -> Option<(DatabaseName, DatabaseView)> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let state = self.state.lock();
+        let (name, database) = state.contents.databases.range::<DatabaseName, _>(range).next()?;
+        Some((name.clone(), database.get_view()))
     }
 
     pub fn get_latest_version(
