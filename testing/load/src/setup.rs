@@ -12,6 +12,7 @@ use serde::Deserialize;
 
 use crate::client::Client;
 use crate::client::hrana::{encode_sql, encode_statements};
+use crate::client::resource_retries::execute_until_resources_suffice;
 use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES};
 use crate::data::dataset::{Database, GroupSpec, derive_database_seed};
 use crate::data::further_tables::FurtherTables;
@@ -118,14 +119,15 @@ async fn fill_database(
     let further_statements = further_tables.list_creation_statements(&database.name);
     let statements: Vec<_> =
         CREATE_SCHEMA.into_iter().chain(further_statements.iter().map(String::as_str)).collect();
-    client.execute_with_retries(database, encode_sql(&statements), false).await?;
+    execute_until_resources_suffice(client, database, encode_sql(&statements), false, &mut 0)
+        .await?;
     let first_rows = stream::iter((0..row_count).step_by(ROWS_PER_COMMIT as usize)).map(Ok);
     let insert_rows = |first_row: u32| async move {
         let insert_count = ROWS_PER_COMMIT.min(row_count - first_row);
         let commit = database.ledger.lock().begin_commit(insert_count, &[]);
         let body =
             encode_statements(&build_statements(database.seed, &commit, &STANDARD_PAYLOAD_BYTES).0);
-        client.execute_with_retries(database, body, false).await?;
+        execute_until_resources_suffice(client, database, body, false, &mut 0).await?;
         database.ledger.lock().finish_commit(commit, Effect::Applied);
         Ok(())
     };

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::client::hrana::{StatementResult, encode_sql};
-use crate::client::{Client, Failure};
+use crate::client::Client;
+use crate::client::hrana::encode_sql;
+use crate::client::resource_retries::execute_until_resources_suffice;
 use crate::data::dataset::{Database, Dataset};
 use crate::data::schema::{decode_row, encode_select};
 use crate::progress::Progress;
@@ -18,10 +18,6 @@ use crate::report::{Report, Verification};
 
 const DATABASE_CONCURRENCY: usize = 96;
 const ROWS_PER_QUERY: u32 = 256;
-/// The failures of a query that had to share its node's memory or cores with too many others.
-const RESOURCE_FAILURE_KINDS: [&str; 2] = ["200 SQLITE_NOMEM", "200 STATEMENT_TIMEOUT"];
-/// The last ones outlast the 20 s in which a node restricts a database that has passed a limit.
-const RETRY_DELAYS_S: [u64; 7] = [1, 3, 9, 21, 21, 42, 84];
 
 /// A database that cannot be read counts as a violation.
 pub async fn verify_dataset(client: &Arc<Client>, dataset: &Arc<Dataset>, report: &mut Report) {
@@ -63,41 +59,15 @@ pub async fn verify_dataset(client: &Arc<Client>, dataset: &Arc<Dataset>, report
     report.verification = Some(total);
 }
 
-async fn run_query(
-    client: &Client,
-    database: &Database,
-    body: Bytes,
-    repeat_count: &mut u64,
-) -> Result<Vec<StatementResult>, Failure> {
-    let delays = RETRY_DELAYS_S.map(Duration::from_secs);
-    retry_resource_failures(&delays, repeat_count, || {
-        client.execute_with_retries(database, body.clone(), true)
-    })
-    .await
-}
-
-async fn retry_resource_failures<T, F: Future<Output = Result<T, Failure>>>(
-    delays: &[Duration],
-    repeat_count: &mut u64,
-    mut run_attempt: impl FnMut() -> F,
-) -> Result<T, Failure> {
-    for delay in delays {
-        match run_attempt().await {
-            Err(failure) if RESOURCE_FAILURE_KINDS.contains(&failure.kind.as_str()) => {}
-            result => return result,
-        }
-        *repeat_count += 1;
-        tokio::time::sleep(delay.mul_f64(1.0 + rand::random::<f64>() / 2.0)).await;
-    }
-    run_attempt().await
-}
-
 async fn verify_database(client: &Client, database: &Database) -> Result<Verification> {
     let mut rows = BTreeMap::new();
     let (mut next_row, mut repeat_count) = (0, 0);
     loop {
         let body = encode_select(next_row, ROWS_PER_QUERY);
-        let page = run_query(client, database, body, &mut repeat_count).await?.swap_remove(0).rows;
+        let page = execute_until_resources_suffice(client, database, body, true, &mut repeat_count)
+            .await?
+            .swap_remove(0)
+            .rows;
         let is_last_page = page.len() < ROWS_PER_QUERY as usize;
         for values in page {
             let (row, observed) = decode_row(database.seed, values)?;
@@ -115,7 +85,14 @@ async fn verify_database(client: &Client, database: &Database) -> Result<Verific
     let sql = "SELECT (SELECT group_concat(integrity_check) FROM pragma_integrity_check), \
         (SELECT count(*) FROM events), \
         (SELECT group_concat(name) FROM sqlite_schema WHERE type = 'index')";
-    let results = run_query(client, database, encode_sql(&[sql]), &mut repeat_count).await?;
+    let results = execute_until_resources_suffice(
+        client,
+        database,
+        encode_sql(&[sql]),
+        true,
+        &mut repeat_count,
+    )
+    .await?;
     let Some([integrity, event_count, index_names]) = results[0].rows.first().map(Vec::as_slice)
     else {
         anyhow::bail!("the integrity query did not return a row of 3 columns");
@@ -152,25 +129,4 @@ async fn verify_creations(client: &Client, dataset: &Dataset) -> Result<u64> {
         );
     }
     Ok(names.len() as u64)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::client::Outcome;
-
-    /// Returns whether a query succeeds within three attempts if `failure_count` attempts fail.
-    async fn run_with_failures(kind: &str, failure_count: usize) -> bool {
-        let mut failures = (0..failure_count).map(|_| Failure::new(Outcome::Refused, kind, ""));
-        let run_attempt = || std::future::ready(failures.next().map_or(Ok(()), Err));
-        retry_resource_failures(&[Duration::ZERO; 2], &mut 0, run_attempt).await.is_ok()
-    }
-
-    #[tokio::test]
-    async fn only_a_temporary_lack_of_resources_is_no_violation() {
-        assert!(run_with_failures("200 SQLITE_NOMEM", 2).await);
-        assert!(run_with_failures("200 STATEMENT_TIMEOUT", 2).await);
-        assert!(!run_with_failures("200 SQLITE_NOMEM", 3).await);
-        assert!(!run_with_failures("200 SQLITE_CORRUPT", 1).await);
-    }
 }

@@ -3,6 +3,7 @@
 pub mod balancer;
 pub mod hrana;
 pub mod pool;
+pub mod resource_retries;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
