@@ -16,5 +16,6 @@ mod moves;
 mod random;
 mod sql;
 mod store_errors;
+mod store_link;
 mod tenants;
 mod write_budget;

@@ -21,8 +21,10 @@ const MAX_BATCH_BYTES: usize = 512 << 10;
 /// The slot window while the link has a queue. Each upload is a TCP connection, and more of them would
 /// only lengthen the queue, in which heartbeats and manifests wait too.
 const CONGESTED_SLOT_WINDOW: u64 = 8;
-/// A longer upload has met an outage.
-const MAX_RECENT_LATENCY: Duration = Duration::from_secs(2);
+/// A queue can grow faster than completed uploads report. It does not prolong a single stall, because the
+/// next punctual upload shows that there is no queue.
+const MIN_CONGESTED_OVERDUE_DELAY: Duration = Duration::from_millis(250);
+const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
 const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(2);
 /// The number of batches over which `Batcher::delay` follows the load.
 const DELAY_AVERAGING_COUNT: u32 = 32;
@@ -34,8 +36,16 @@ struct PendingEntry {
     append_time: Duration,
     send_count: u32,
     overdue_count: u32,
-    overdue_time: Duration,
+    /// When it was first sent, or last repeated as overdue.
+    timer_start_time: Duration,
     is_stored: bool,
+}
+
+impl PendingEntry {
+    /// It backs off, so that repeats do not add to the load of a store that is slow.
+    fn get_overdue_time(&self, overdue_delay: Duration) -> Duration {
+        self.timer_start_time + overdue_delay * (1 << self.overdue_count.saturating_sub(1).min(3))
+    }
 }
 
 pub struct Batch {
@@ -96,11 +106,12 @@ impl Batcher {
     /// Returns the time after which an upload is considered stalled. Without spare capacity the cause may be a
     /// queue, which repeats would lengthen.
     pub fn get_overdue_delay(&self) -> Duration {
-        let LogConditions { typical_latency, recent_latency, has_spare_capacity, .. } =
+        let LogConditions { typical_latency, recent_latency, has_queue, has_spare_capacity } =
             self.conditions;
-        let delay = match has_spare_capacity {
-            true => typical_latency * 9 / 8,
-            false => typical_latency.max(recent_latency.min(MAX_RECENT_LATENCY)) * 3 / 2,
+        let delay = match (has_queue, has_spare_capacity) {
+            (true, _) => (2 * recent_latency).clamp(MIN_CONGESTED_OVERDUE_DELAY, MAX_OVERDUE_DELAY),
+            (false, false) => typical_latency * 3 / 2,
+            (false, true) => typical_latency * 9 / 8,
         };
         delay.max(MIN_OVERDUE_DELAY)
     }
@@ -124,7 +135,12 @@ impl Batcher {
         self.sent.front().map(|pending| pending.append_time).or(unsent_time)
     }
 
-    pub fn is_window_closed(&self) -> bool {
+    /// Returns whether a successful upload can make the next step earlier.
+    pub fn is_waiting_for_link(&self) -> bool {
+        self.conditions.has_queue || self.is_window_closed()
+    }
+
+    fn is_window_closed(&self) -> bool {
         let window = if self.conditions.has_queue { CONGESTED_SLOT_WINDOW } else { SLOT_WINDOW };
         self.next_slot >= self.window_start + window
     }
@@ -149,7 +165,8 @@ impl Batcher {
             add_to_last_send(self.interval / 2).max(self.first_unsent_time + self.delay)
         } else {
             let unstored = self.sent.iter().filter(|pending| !pending.is_stored);
-            match unstored.map(|pending| pending.overdue_time).min() {
+            let overdue_delay = self.get_overdue_delay();
+            match unstored.map(|pending| pending.get_overdue_time(overdue_delay)).min() {
                 Some(overdue_time) => overdue_time.max(add_to_last_send(self.interval)),
                 None => return Step::WaitForEntry,
             }
@@ -171,7 +188,8 @@ impl Batcher {
         let mut entries = Vec::new();
         let mut size = 0;
         for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
-            let is_overdue = pending.overdue_time <= now && size < MAX_BATCH_BYTES;
+            let is_overdue =
+                pending.get_overdue_time(overdue_delay) <= now && size < MAX_BATCH_BYTES;
             let is_eager = self.conditions.has_spare_capacity
                 && pending.send_count <= self.eager_repeat_count
                 && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
@@ -179,8 +197,7 @@ impl Batcher {
                 continue;
             }
             if is_overdue {
-                // Back off, so that repeats do not add to the load of a store that is slow.
-                pending.overdue_time = now + overdue_delay * (1 << pending.overdue_count.min(3));
+                pending.timer_start_time = now;
                 pending.overdue_count += 1;
             }
             if is_mutated(Mutation::AdvanceFirstSlotEarly) {
@@ -202,7 +219,7 @@ impl Batcher {
                 append_time: self.first_unsent_time,
                 send_count: 1,
                 overdue_count: 0,
-                overdue_time: now + overdue_delay,
+                timer_start_time: now,
                 is_stored: false,
             });
         }

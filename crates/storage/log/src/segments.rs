@@ -20,6 +20,10 @@ use crate::Log;
 
 /// Segments of this size are uploaded and read in parallel.
 const SEGMENT_BYTES: usize = 4 << 20;
+/// A segment is written once one of these is reached.
+const MAX_DEFERRED_PERIOD_COUNT: u32 = 7;
+const MIN_SEGMENT_SLOT_COUNT: u64 = 16;
+const MIN_SEGMENT_BYTES: u64 = 256 << 10;
 
 /// Segments that were published together.
 struct SegmentGroup {
@@ -90,7 +94,7 @@ impl Log {
 
     pub(crate) async fn maintain_segments(self: Arc<Self>, mut record: Versioned<NodeRecord>) {
         let store = self.log_store.with_class(TrafficClass::Checkpoint);
-        let mut groups = Vec::new();
+        let (mut groups, mut deferred_count) = (Vec::new(), 0);
         let mut timer = self.runtime.sleep(self.config.segment_period);
         loop {
             let is_behind = self.unsegmented_bytes.load(Ordering::Relaxed)
@@ -102,10 +106,29 @@ impl Log {
             // The period includes the uploads, since a sealer must read all that is newer.
             timer = self.runtime.sleep(self.config.segment_period);
             self.delete_segmented_slots(&store, &record.value);
+            if deferred_count < MAX_DEFERRED_PERIOD_COUNT
+                && !self.is_publication_due(&record.value, &groups)
+            {
+                deferred_count += 1;
+                continue;
+            }
+            deferred_count = 0;
             if !self.publish_segments(&store, &mut record, &mut groups).await {
                 return self.stop_as_fenced("the node record was changed");
             }
         }
+    }
+
+    /// A segment and the node record cost two writes, which a few small slots are not worth: a sealer reads
+    /// those in one round trip.
+    fn is_publication_due(&self, record: &NodeRecord, groups: &[SegmentGroup]) -> bool {
+        let slot_count = self.state.lock().batcher.get_first_pending_slot() - record.first_slot;
+        let unsegmented_lsns = record.segmented_lsn + 1..=self.get_durable_lsn();
+        let min_bytes = MIN_SEGMENT_BYTES.min(self.get_early_segment_bytes());
+        slot_count >= MIN_SEGMENT_SLOT_COUNT
+            || self.unsegmented_bytes.load(Ordering::Relaxed) >= min_bytes
+            || self.is_checkpointed(&unsegmented_lsns)
+            || groups.iter().any(|group| self.is_checkpointed(&group.lsns))
     }
 
     /// It runs a period after `record` was stored, so that a reader finds the slots of a recent record.

@@ -99,7 +99,7 @@ impl Log {
     /// Returns the overdue delay.
     fn record_upload(&self, upload: &Upload) -> Duration {
         let mut state = self.state.lock();
-        let was_window_closed = state.batcher.is_window_closed();
+        let was_waiting = state.batcher.is_waiting_for_link();
         state.locations.record_upload(upload.slot, &upload.lsns);
         let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
         if !durable_entries.is_empty() {
@@ -116,7 +116,7 @@ impl Log {
             waiter.send(()).unwrap_or_default();
         }
         self.confirmations.record_success(upload.ticket);
-        if was_window_closed {
+        if was_waiting {
             self.upload_signal.notify_one();
         }
         overdue_delay

@@ -132,12 +132,9 @@ impl Store {
         self.shared.link.get_download_window() as usize
     }
 
+    /// Returns a time that 90% of log uploads and heartbeats stay within.
     pub fn get_typical_latency(&self) -> Duration {
         self.get_log_conditions().typical_latency
-    }
-
-    pub fn has_overdue_operation(&self) -> bool {
-        self.get_link_status().is_saturated
     }
 
     /// Sends one PUT at once, without repeats. Its latency is the signal of the link scheduler, so use it

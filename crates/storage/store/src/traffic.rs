@@ -55,7 +55,7 @@ impl TrafficClass {
 /// What the node has measured of its link to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LinkStatus {
-    /// The upload rate in bytes per second that the link delivered when it last had a queue. `None` if
+    /// The upload rate in bytes per second at which two or more probes have met a queue. `None` if
     /// no limit is known.
     pub upload_capacity: Option<u64>,
     /// The upload rate of all classes over about 5 s, in bytes per second.

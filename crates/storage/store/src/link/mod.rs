@@ -31,7 +31,6 @@ const MAX_UPLOAD_WINDOW_BYTES: u64 = 192 << 20;
 const CHUNK_TIME: Duration = Duration::from_micros(200);
 const MIN_CHUNK_BYTES: f64 = 2048.0;
 const MAX_CHUNK_BYTES: f64 = 65536.0;
-const PACING_INTERVAL: Duration = Duration::from_millis(1);
 /// A request is expected to transfer its bytes at 50 MB/s or more.
 const TRANSFER_NANOSECONDS_PER_BYTE: u64 = 20;
 /// A download that has met an outage counts as delayed by this much.
@@ -113,7 +112,9 @@ impl Link {
     ) -> Result<T, StoreError> {
         let send_time = self.runtime.get_monotonic_time();
         let sent_bytes = self.state.lock().upload.start_write(size, send_time);
-        let output = write.await?;
+        let output = write
+            .await
+            .inspect_err(|_| self.state.lock().upload.detector.record_failure(send_time))?;
         let end_time = self.runtime.get_monotonic_time();
         let mut state = self.state.lock();
         state.upload.record_write(WriteSample { send_time, end_time, size, sent_bytes });
@@ -174,7 +175,7 @@ impl Link {
     async fn wait_for_chunk(&self, class: TrafficClass, remaining_bytes: usize) -> usize {
         let _guard = self.chunk_lock.lock().await;
         loop {
-            {
+            let delay = {
                 let (mut state, now) = (self.state.lock(), self.runtime.get_monotonic_time());
                 let unit = state.upload.get_rate_limit(now) * CHUNK_TIME.as_secs_f64();
                 let size = unit.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) as u64 * class.get_weight();
@@ -183,8 +184,10 @@ impl Link {
                 {
                     return size as usize;
                 }
-            }
-            self.runtime.sleep(PACING_INTERVAL).await;
+                state.upload.get_chunk_delay(now)
+            };
+            // A timer of a millisecond would send the chunks in bursts, behind which the log waits.
+            self.runtime.sleep_precisely(delay).await;
         }
     }
 

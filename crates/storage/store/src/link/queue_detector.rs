@@ -95,6 +95,13 @@ impl QueueDetector {
         }
     }
 
+    /// A refused write says nothing about a queue.
+    pub fn record_failure(&mut self, send_time: Duration) {
+        if let Some(index) = self.later_writes.iter().position(|write| write.0 == send_time) {
+            self.later_writes.remove(index);
+        }
+    }
+
     /// Counts the writes in flight too, because a long queue also delays their responses.
     /// `last_bulk_time` is when bulk traffic last used the link.
     pub fn detect_queue(&mut self, now: Duration, last_bulk_time: Duration) {

@@ -17,18 +17,21 @@ const MAX_CHUNK_INTERVAL: Duration = Duration::from_millis(16);
 /// A lower measurement is the result of an outage or of an idle node.
 const MIN_CAPACITY: f64 = 1e6;
 /// The share of the measured capacity that is used between probes.
-const UTILIZATION: f64 = 0.9;
-/// In a probe the limit doubles in this many round trips. Detecting a queue takes about three.
-const DOUBLING_ROUND_TRIPS: u32 = 30;
-/// A measurement is discarded once the link has carried this multiple of it without a queue.
-const REFUTATION_FACTOR: f64 = 3.0;
+const UTILIZATION: f64 = 0.85;
+/// In a probe the limit doubles in this many round trips. Detecting a queue takes about three. A fast probe
+/// is less likely to meet an unrelated delay, and a slow one builds a shorter queue, so it follows
+/// the longer intervals.
+const FAST_DOUBLING_ROUND_TRIPS: u32 = 10;
+const SLOW_DOUBLING_ROUND_TRIPS: u32 = 30;
+/// A measurement is refuted once the link has carried this multiple of it without a queue.
+const REFUTATION_FACTOR: f64 = 2.5;
 /// The time between probes is multiplied by 3 with each one that confirms the capacity.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(8);
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(60);
 /// Repeats of log entries are sent only while the recent rate is below this share of the limit.
 const MAX_REPEAT_UTILIZATION: f64 = 0.67;
-/// Unused capacity accumulates for this time, which covers the timer's resolution.
+/// Unused capacity accumulates for this time, which covers a late wake-up.
 const MAX_BURST_TIME: Duration = Duration::from_millis(2);
 /// A log that exceeds the limit delays later chunks by at most this time.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(100);
@@ -47,8 +50,12 @@ struct Capacity {
 }
 
 impl Capacity {
+    fn is_refuted(&self) -> bool {
+        self.rate_limit > REFUTATION_FACTOR * self.rate
+    }
+
     fn is_confirmed(&self) -> bool {
-        self.probe_interval > MIN_PROBE_INTERVAL
+        self.probe_interval > 2 * MIN_PROBE_INTERVAL
     }
 }
 
@@ -93,7 +100,11 @@ impl UploadControl {
     /// Returns the limit for all classes together, in bytes per second.
     pub fn get_rate_limit(&self, now: Duration) -> f64 {
         let capacity_limit = self.capacity.map_or(f64::MAX, |capacity| capacity.rate_limit);
-        capacity_limit.min(BASE_RATE + 2.0 * self.recent_rate.get_rate(now))
+        capacity_limit.min(self.get_burst_limit(now))
+    }
+
+    fn get_burst_limit(&self, now: Duration) -> f64 {
+        BASE_RATE + 2.0 * self.recent_rate.get_rate(now)
     }
 
     /// Returns whether the link has capacity for bytes that only reduce the tail latency.
@@ -105,7 +116,7 @@ impl UploadControl {
     /// `backlog_age` is the time for which checkpoint uploads have been in progress without a gap.
     pub fn get_status(&self, now: Duration, backlog_age: Duration) -> LinkStatus {
         let has_old_queue = self.detector.get_queue_age(now) > Some(SATURATED_QUEUE_AGE);
-        let capacity = self.capacity.filter(|capacity| capacity.is_confirmed() || has_old_queue);
+        let capacity = self.capacity.filter(Capacity::is_confirmed);
         LinkStatus {
             upload_capacity: capacity.map(|capacity| capacity.rate as u64),
             upload_rate: self.reported_rate.get_rate(now) as u64,
@@ -148,6 +159,12 @@ impl UploadControl {
         Some(size)
     }
 
+    /// Returns when to call `try_send_chunk` again.
+    pub fn get_chunk_delay(&self, now: Duration) -> Duration {
+        let pause = if self.detector.is_bulk_paused(now) { MAX_BURST_TIME } else { Duration::ZERO };
+        self.idle_time.saturating_sub(now).clamp(pause, MAX_CHUNK_INTERVAL)
+    }
+
     pub fn export_gauges(&self, now: Duration) {
         use metrics::gauge;
         let (rate, probe_interval) = self
@@ -173,17 +190,26 @@ impl UploadControl {
     fn raise_rate_limit(&mut self, now: Duration) {
         let previous_time = std::mem::replace(&mut self.last_punctual_time, now);
         let is_limited = self.last_wait_time > previous_time || !self.has_spare_capacity(now);
+        let burst_limit = self.get_burst_limit(now);
         let Some(capacity) = &mut self.capacity else { return };
         let age = now.saturating_sub(capacity.measurement_time);
         if is_limited && !self.detector.is_bulk_paused(now) {
-            let doubling_time = DOUBLING_ROUND_TRIPS * self.detector.get_threshold();
+            let round_trip_count = match capacity.probe_interval > MAX_PROBE_INTERVAL / 4 {
+                true => SLOW_DOUBLING_ROUND_TRIPS,
+                false => FAST_DOUBLING_ROUND_TRIPS,
+            };
+            let doubling_time = round_trip_count * self.detector.get_threshold();
             let duration = now.saturating_sub(previous_time).min(doubling_time);
             capacity.rate_limit *= duration.div_duration_f64(doubling_time).exp2();
             if age < capacity.probe_interval {
                 capacity.rate_limit = capacity.rate_limit.min(UTILIZATION * capacity.rate);
             }
         }
-        if capacity.rate_limit > REFUTATION_FACTOR * capacity.rate || age > MEASUREMENT_LIFETIME {
+        if capacity.is_refuted() {
+            capacity.probe_interval = Duration::ZERO;
+        }
+        if capacity.is_refuted() && capacity.rate_limit > burst_limit || age > MEASUREMENT_LIFETIME
+        {
             self.capacity = None;
         }
     }
@@ -193,15 +219,17 @@ impl UploadControl {
         let new =
             Capacity { rate, rate_limit, measurement_time: now, probe_interval: Duration::ZERO };
         self.capacity = Some(match self.capacity {
-            Some(old) if !(0.6..1.5).contains(&(rate / old.rate)) => new,
-            // The delay began below the known capacity, so it neither confirms nor refutes it.
-            Some(old) if old.rate_limit < old.rate => Capacity { rate_limit, ..old },
-            Some(old) if old.rate_limit < 2.0 * old.rate => {
+            Some(old) if old.is_refuted() || !(0.6..1.5).contains(&(rate / old.rate)) => new,
+            // The delay began below the known capacity, so such delays may have confirmed it too.
+            Some(old) if old.rate_limit < old.rate => {
+                Capacity { rate_limit, probe_interval: old.probe_interval / 2, ..old }
+            }
+            Some(old) => {
                 let interval =
                     (3 * old.probe_interval).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
                 Capacity { probe_interval: interval, ..new }
             }
-            _ => new,
+            None => new,
         });
     }
 }

@@ -158,7 +158,7 @@ fn link_below_the_demand_is_measured_and_has_no_standing_queue() {
     for (link_rate, max_queueing_ms) in [(7e6, 12.0), (10e6, 2.0), (21e6, 2.0)] {
         check_conditions(Conditions { link_rate, ..STANDARD }, |report| {
             report.queueing_p99_ms < max_queueing_ms
-                && report.bulk_rate > 0.75 * link_rate - STANDARD.log_rate
+                && report.bulk_rate > 0.7 * link_rate - STANDARD.log_rate
                 && report.repeat_share < 0.02
                 && report.saturated_share > 0.95
                 && report
@@ -188,9 +188,9 @@ fn slower_store_is_no_slow_link() {
 
 #[test]
 fn delays_with_another_cause_do_not_collapse_the_rate() {
-    let conditions = Conditions { disturbance_frequency: 1.0, bulk_rate: 300e6, ..STANDARD };
+    let conditions = Conditions { disturbance_frequency: 3.0, bulk_rate: 300e6, ..STANDARD };
     check_conditions(conditions, |report| {
-        report.bulk_rate > 280e6 && report.saturated_share < 0.05
+        report.bulk_rate > 280e6 && report.saturated_share < 0.03
     });
 }
 
