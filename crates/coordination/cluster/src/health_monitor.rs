@@ -111,7 +111,9 @@ impl HealthMonitor {
         let (key, bytes) =
             (format_heartbeat_key(self.directory.own.incarnation), Heartbeat(counter).encode());
         let send_time = self.runtime.get_monotonic_time();
-        if self.store.try_put(&key, bytes).await.is_ok() {
+        let write = || self.store.try_put(&key, bytes.clone());
+        // A store that refuses 60% of the writes would refuse all 12 within the write timeout once in 500.
+        if write().await.is_ok() || write().await.is_ok() {
             let now = self.runtime.get_monotonic_time();
             let latency = self.health.lock().record_heartbeat(send_time, now);
             if latency.is_some() {
