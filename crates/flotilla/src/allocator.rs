@@ -1,12 +1,13 @@
 //! The process's memory allocator.
 
+use flotilla_system::ThreadCache;
 use mimalloc::MiMalloc;
 use mimalloc::sys::{
     mi_option_arena_purge_immediate_size, mi_option_purge_delay, mi_option_set_default,
 };
 
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: ThreadCache<MiMalloc> = ThreadCache(MiMalloc);
 
 /// Snapshots free memory that commits need again within a snapshot period.
 const PURGE_DELAY_MS: i64 = 60_000;

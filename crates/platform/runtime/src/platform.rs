@@ -29,6 +29,11 @@ pub trait Platform: Send + Sync + 'static {
     /// A job that has run for long may be suspended here, so that short jobs always find a free core.
     fn yield_blocking(&self);
 
+    /// Returns the total time for which `yield_blocking` has suspended the calling job.
+    fn get_job_waiting_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the mean time for which the latest foreground tasks and blocking jobs waited for a thread.
     /// It is under a millisecond unless the processor is saturated or taken by other processes.
     fn get_scheduling_delay(&self) -> Duration {

@@ -5,10 +5,12 @@ mod descriptors;
 mod foreground;
 mod platform;
 mod priority;
+mod thread_cache;
 mod tokio_runtime;
 
 pub use descriptors::reserve_descriptors;
 pub use platform::SystemPlatform;
+pub use thread_cache::{ThreadCache, disable_thread_cache, enable_thread_cache};
 
 /// Makes a panic on any thread end the process. A node whose task has died may hold inconsistent
 /// state and still answer pings, whereas the shards of a dead node are taken over.

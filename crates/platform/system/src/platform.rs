@@ -11,6 +11,7 @@ use tokio::runtime::{Builder, Handle};
 use crate::clock::{PreciseTimer, read_clock};
 use crate::foreground::{self, ForegroundPool};
 use crate::priority::{SchedulingClass, set_scheduling_class};
+use crate::thread_cache::{disable_thread_cache, enable_thread_cache};
 use crate::tokio_runtime::TokioRuntime;
 
 /// The threads of each `Pool`. Those of `Pool::Foreground` also run the blocking jobs.
@@ -71,6 +72,10 @@ impl Platform for SystemPlatform {
         foreground::yield_job();
     }
 
+    fn get_job_waiting_time(&self) -> Duration {
+        foreground::get_job_waiting_time()
+    }
+
     fn get_scheduling_delay(&self) -> Duration {
         self.foreground.get_scheduling_delay()
     }
@@ -107,6 +112,10 @@ fn start_pool(name: &str, thread_count: usize, class: SchedulingClass) -> io::Re
             .worker_threads(thread_count)
             // Wake-ups from other pools continue work that has begun, so they precede new work.
             .global_queue_interval(1)
-            .on_thread_start(move || set_scheduling_class(class)),
+            .on_thread_start(move || {
+                set_scheduling_class(class);
+                enable_thread_cache();
+            })
+            .on_thread_stop(disable_thread_cache),
     )
 }

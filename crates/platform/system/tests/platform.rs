@@ -209,6 +209,31 @@ fn endless_jobs_all_advance_and_let_other_jobs_finish() {
 }
 
 #[test]
+fn waiting_time_counts_the_wait_for_time_slices_of_each_job() {
+    run_test(async |runtime| {
+        let finished_count = Arc::new(AtomicUsize::new(0));
+        let jobs = [(); 2].map(|()| {
+            let (inner, finished_count) = (runtime.clone(), finished_count.clone());
+            runtime.run_blocking(move || {
+                while inner.get_job_waiting_time() < Duration::from_millis(8) {
+                    inner.yield_blocking();
+                }
+                finished_count.fetch_add(1, SeqCst);
+                while finished_count.load(SeqCst) < 2 {
+                    inner.yield_blocking();
+                }
+            })
+        });
+        join_all(jobs).await;
+        let inner = runtime.clone();
+        assert_eq!(
+            runtime.run_blocking(move || inner.get_job_waiting_time()).await,
+            Duration::ZERO
+        );
+    });
+}
+
+#[test]
 fn long_job_that_waits_for_a_suspended_job_does_not_deadlock() {
     run_test(async |runtime| {
         let mutex = Arc::new(Mutex::new(()));

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 
 use run_queue::Work;
 use scheduler::Scheduler;
-pub use worker::{block_on, yield_job};
+pub use worker::{block_on, get_job_waiting_time, yield_job};
 
 pub struct ForegroundPool(Arc<Scheduler>);
 

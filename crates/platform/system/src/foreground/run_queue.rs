@@ -36,6 +36,11 @@ impl RunQueue {
         !self.tasks.is_empty() || (allows_jobs && !self.jobs.is_empty())
     }
 
+    /// Returns when the entry that has waited longest was pushed.
+    pub fn get_oldest_time(&self) -> Option<Instant> {
+        self.tasks.front().into_iter().chain(self.jobs.front()).map(|(_, time)| *time).min()
+    }
+
     pub fn pop_work(&mut self, allows_jobs: bool, now: Instant) -> Option<Work> {
         let has_job = allows_jobs && !self.jobs.is_empty();
         let selects_job =

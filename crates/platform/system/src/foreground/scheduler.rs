@@ -17,6 +17,9 @@ use crate::tokio_runtime::TokioRuntime;
 /// A wake-up costs more than most tasks, so running threads get this long to finish the queue and to return
 /// to the I/O driver before a further thread is woken. Busy threads also poll for I/O at this interval.
 const WAKE_UP_INTERVAL: Duration = Duration::from_micros(500);
+/// A request's job follows its task on the same thread, and its task follows the job, unless the queue or the
+/// sockets have waited for this long. Their data is then still in that core's caches.
+const MAX_BYPASSED_DELAY: Duration = Duration::from_millis(2);
 /// A job that neither ends, blocks nor yields for this long loses its slot.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
@@ -39,6 +42,8 @@ struct Slot {
     thread_id: ThreadId,
     /// When the job started or resumed. `None` for a task.
     job_start_time: Option<Instant>,
+    /// What the thread runs next, ahead of the queue.
+    next_work: Option<Work>,
 }
 
 struct State {
@@ -65,8 +70,35 @@ impl State {
         self.queue.has_work(self.job_count < MAX_JOB_COUNT)
     }
 
-    fn remove_slot(&mut self, thread_id: ThreadId) {
-        self.slots.retain(|slot| slot.thread_id != thread_id);
+    fn find_slot(&self, thread_id: ThreadId) -> Option<usize> {
+        self.slots.iter().position(|slot| slot.thread_id == thread_id)
+    }
+
+    /// Returns the slot's `next_work`.
+    fn remove_slot(&mut self, thread_id: ThreadId) -> Option<Work> {
+        self.slots.swap_remove(self.find_slot(thread_id)?).next_work
+    }
+
+    /// Makes `work` the calling thread's `next_work`, if it continues a request and may bypass the queue.
+    /// Returns the work that must be queued.
+    fn defer_work(&mut self, work: Work, now: Instant) -> Option<Work> {
+        let Some(index) = self.find_slot(get_thread_id()) else { return Some(work) };
+        let is_continuation = match work {
+            Work::Task(_) => self.slots[index].job_start_time.is_some(),
+            Work::Job(_) => {
+                self.slots[index].job_start_time.is_none() && self.job_count < MAX_JOB_COUNT
+            }
+        };
+        let poll_time = self.poller.is_none().then_some(self.last_poll_time);
+        let mut wait_times = self.queue.get_oldest_time().into_iter().chain(poll_time);
+        match is_continuation && wait_times.all(|time| now < time + MAX_BYPASSED_DELAY) {
+            true => self.slots[index].next_work.replace(work),
+            false => Some(work),
+        }
+    }
+
+    fn push_work(&mut self, work: Option<Work>, now: Instant) {
+        work.into_iter().for_each(|work| self.queue.push_work(work, now));
     }
 }
 
@@ -100,6 +132,7 @@ impl Scheduler {
     pub fn submit_work(self: &Arc<Self>, work: Work) {
         let now = Instant::now();
         let mut state = self.state.lock();
+        let Some(work) = state.defer_work(work, now) else { return };
         state.queue.push_work(work, now);
         if state.poller != Some(get_thread_id()) {
             self.wake_thread_if_needed(state, now);
@@ -111,9 +144,11 @@ impl Scheduler {
 
     /// Called by a job that blocks or has become long.
     pub fn release_slot(self: &Arc<Self>) {
+        let now = Instant::now();
         let mut state = self.state.lock();
-        state.remove_slot(get_thread_id());
-        self.wake_thread_if_needed(state, Instant::now());
+        let next_work = state.remove_slot(get_thread_id());
+        state.push_work(next_work, now);
+        self.wake_thread_if_needed(state, now);
     }
 
     /// Takes a slot even if none is free, because a job that resumes may hold a write lock.
@@ -125,7 +160,12 @@ impl Scheduler {
 
     /// Called by a job that keeps its slot, so that the queue and the sockets do not wait for its end.
     pub fn check_backlog(self: &Arc<Self>) {
-        self.wake_thread_if_needed(self.state.lock(), Instant::now());
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        let index = state.find_slot(get_thread_id());
+        let next_work = index.and_then(|index| state.slots[index].next_work.take());
+        state.push_work(next_work, now);
+        self.wake_thread_if_needed(state, now);
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
@@ -137,17 +177,22 @@ impl Scheduler {
         let thread_id = get_thread_id();
         let mut state = self.state.lock();
         state.is_wake_up_pending = false;
-        let mut has_polled = false;
+        let (mut has_polled, mut next_work) = (false, None);
         while !state.is_stopped {
             let now = Instant::now();
             let has_free_slot = state.slots.len() < self.slot_count;
             let allows_jobs = state.job_count < MAX_JOB_COUNT;
             let is_poll_due = !has_polled && now >= state.last_poll_time + WAKE_UP_INTERVAL;
-            has_polled =
-                has_free_slot && state.poller.is_none() && (is_poll_due || !state.has_work());
+            has_polled = next_work.is_none()
+                && has_free_slot
+                && state.poller.is_none()
+                && (is_poll_due || !state.has_work());
             if has_polled {
                 self.poll_driver(&mut state);
-            } else if has_free_slot && let Some(work) = state.queue.pop_work(allows_jobs, now) {
+            } else if let Some(work) = next_work
+                .take()
+                .or_else(|| has_free_slot.then(|| state.queue.pop_work(allows_jobs, now))?)
+            {
                 let is_job = matches!(work, Work::Job(_));
                 state.job_count += usize::from(is_job);
                 self.add_slot(&mut state, is_job, now);
@@ -155,13 +200,15 @@ impl Scheduler {
                 run_work(work);
                 state = self.state.lock();
                 state.job_count -= usize::from(is_job);
-                state.remove_slot(thread_id);
+                next_work = state.remove_slot(thread_id);
             } else if !self.wait_for_wake_up(&mut state) {
                 break;
             }
         }
         state.thread_count -= 1;
         metrics::gauge!("flotilla_sql_threads").set(state.thread_count as f64);
+        // Dropping `next_work` can submit work.
+        drop(state);
     }
 
     pub fn stop(&self) {
@@ -180,9 +227,12 @@ impl Scheduler {
         loop {
             let now = Instant::now();
             let mut state = self.state.lock();
-            state
-                .slots
-                .retain(|slot| slot.job_start_time.is_none_or(|time| now < time + SLOT_TIMEOUT));
+            let is_overdue =
+                |slot: &Slot| slot.job_start_time.is_some_and(|time| now >= time + SLOT_TIMEOUT);
+            while let Some(index) = state.slots.iter().position(is_overdue) {
+                let next_work = state.slots.swap_remove(index).next_work;
+                state.push_work(next_work, now);
+            }
             self.wake_thread_if_needed(state, now);
             let mut state = self.state.lock();
             if state.is_stopped {
@@ -199,9 +249,11 @@ impl Scheduler {
     }
 
     fn add_slot(&self, state: &mut State, is_job: bool, now: Instant) {
-        state
-            .slots
-            .push(Slot { thread_id: get_thread_id(), job_start_time: is_job.then_some(now) });
+        state.slots.push(Slot {
+            thread_id: get_thread_id(),
+            job_start_time: is_job.then_some(now),
+            next_work: None,
+        });
         state.last_start_time = now;
         if std::mem::take(&mut state.is_supervisor_idle) {
             self.supervisor_signal.notify_one();

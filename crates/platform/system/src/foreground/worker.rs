@@ -15,6 +15,7 @@ use super::scheduler::Scheduler;
 use super::time_slices::TIME_SLICE;
 use crate::clock::read_clock;
 use crate::priority::{SchedulingClass, set_scheduling_class, yield_core};
+use crate::thread_cache::{disable_thread_cache, enable_thread_cache};
 
 /// SQLite recurses over expressions, compound queries and triggers. Unused stack is not resident.
 const STACK_BYTES: usize = 16 << 20;
@@ -61,6 +62,10 @@ pub fn yield_job() {
     }
 }
 
+pub fn get_job_waiting_time() -> Duration {
+    WORKER.with(|cell| cell.get()?.job.get()).unwrap_or_default().waiting_time
+}
+
 fn call_in_job(function: fn(&Worker, JobState) -> JobState) {
     WORKER.with(|cell| {
         if let Some(worker) = cell.get() {
@@ -74,6 +79,8 @@ struct JobState {
     /// The thread's CPU time at the job's first yield. Most jobs never yield, and skip the system call.
     initial_cpu_time: Option<Duration>,
     is_long: bool,
+    /// The total wait for time slices.
+    waiting_time: Duration,
     /// Set while the job has a time slice.
     slice_deadline: Option<Instant>,
 }
@@ -89,11 +96,13 @@ impl Worker {
         let handle = &self.scheduler.driver.handle;
         let _context = handle.enter();
         set_scheduling_class(SchedulingClass::Interactive);
+        enable_thread_cache();
         self.scheduler.serve_queue(|work| match work {
             // Tokio gives this poll a budget, so that a task whose socket is always ready yields.
             Work::Task(runnable) => drop(handle.block_on(async { runnable.run() })),
             Work::Job(job) => self.run_job(job),
         });
+        disable_thread_cache();
     }
 
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
@@ -106,12 +115,15 @@ impl Worker {
     }
 
     fn suspend_job(&self, job: JobState) -> JobState {
+        // Thousands of jobs can be blocked, and each has a thread.
+        disable_thread_cache();
         self.scheduler.release_slot();
         self.end_time_slice(job)
     }
 
     /// A long job waits for a time slice at its next yield instead.
     fn resume_job(&self, job: JobState) -> JobState {
+        enable_thread_cache();
         if !job.is_long {
             self.scheduler.resume_job();
         }
@@ -134,7 +146,9 @@ impl Worker {
             set_scheduling_class(SchedulingClass::Batch);
             metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
         }
+        let start_time = Instant::now();
         self.scheduler.time_slices.acquire_permit(used_cpu_time);
+        job.waiting_time += start_time.elapsed();
         JobState { slice_deadline: Some(Instant::now() + TIME_SLICE), ..job }
     }
 
