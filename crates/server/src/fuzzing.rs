@@ -38,7 +38,7 @@ pub fn translate_message(message: &[u8]) -> Option<Vec<u8>> {
     };
     let (message, stored_sql) = (message.to_vec(), Vec::new());
     let work = SqlWork { message, source, is_cursor: false, stored_sql, reservation: None };
-    Some(work.encode_pipeline(None, true))
+    Some(work.encode_body(None, true))
 }
 
 /// Uses `text` as a token, which must be refused, and as the claims of a verified one.

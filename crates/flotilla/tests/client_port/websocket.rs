@@ -184,3 +184,25 @@ async fn protocol_violations_close_the_socket() {
         assert_eq!(socket.receive_close_code().await, expected_code);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cursors_use_stored_sql_and_report_failed_steps() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    for value in ["1", "2"] {
+        let sql = format!("SELECT {value}");
+        socket.call(json!({"type": "store_sql", "sql_id": 3, "sql": sql})).await.unwrap();
+        let batch = json!({"steps": [{"stmt": {"sql_id": 3}}, {"stmt": {"sql_id": 4}}]});
+        let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 4, "batch": batch});
+        socket.call(open).await.unwrap();
+        let fetch = json!({"type": "fetch_cursor", "cursor_id": 4, "max_count": 9});
+        let entries = &socket.call(fetch).await.unwrap()["entries"];
+        let types: Vec<_> =
+            entries.as_array().unwrap().iter().map(|entry| &entry["type"]).collect();
+        assert_eq!(types, ["step_begin", "row", "step_end", "step_error"]);
+        assert_eq!(entries[1]["row"][0]["value"], value);
+        assert_eq!(entries[3]["error"]["code"], "SQL_NOT_FOUND");
+        socket.call(json!({"type": "close_cursor", "cursor_id": 4})).await.unwrap();
+        socket.call(json!({"type": "close_sql", "sql_id": 3})).await.unwrap();
+    }
+}

@@ -1,7 +1,10 @@
-//! Translates one WebSocket request into a pipeline, and the pipeline's response back.
+//! Translates one WebSocket request into the body of an HTTP request, and the response back.
 //!
 //! Stored SQL belongs to the socket, but the owner knows only streams. So each pipeline stores the
 //! texts that its request refers to, and closes them again.
+
+use std::fmt;
+use std::io::Write;
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -24,32 +27,55 @@ impl SqlWork {
         self.stored_sql.iter().map(|(_, sql)| sql.len()).sum()
     }
 
-    pub fn encode_pipeline(&self, baton: Option<&RawValue>, closes_stream: bool) -> Vec<u8> {
+    /// Returns the body of a cursor request if `is_cursor`, and otherwise of a pipeline.
+    pub fn encode_body(&self, baton: Option<&RawValue>, closes_stream: bool) -> Vec<u8> {
         let capacity = self.message.len() + self.get_stored_bytes() + 100 * self.stored_sql.len();
         let mut body = Vec::with_capacity(capacity + 256);
         let baton = baton.map_or("null", RawValue::get);
-        body.extend(format!(r#"{{"baton":{baton},"requests":["#).bytes());
+        let list_name = if self.is_cursor { "stored_sql" } else { "requests" };
+        append_text(&mut body, format_args!(r#"{{"baton":{baton},"{list_name}":["#));
         for (sql_id, sql) in &self.stored_sql {
-            body.extend(format!(r#"{{"type":"store_sql","sql_id":{sql_id},"sql":"#).bytes());
+            append_text(
+                &mut body,
+                format_args!(r#"{{"type":"store_sql","sql_id":{sql_id},"sql":"#),
+            );
             body.extend_from_slice(sql);
             body.extend(b"},");
         }
-        body.extend(format!(r#"{{"type":"{}""#, self.source.request_type).bytes());
-        for (name, range) in &self.source.fields {
-            body.extend(format!(r#","{name}":"#).bytes());
-            body.extend_from_slice(&self.message[range.clone()]);
+        if self.is_cursor {
+            body.pop_if(|byte| *byte == b',');
+            body.push(b']');
+            self.append_fields(&mut body);
+            return body;
         }
-        body.push(b'}');
+        append_text(&mut body, format_args!(r#"{{"type":"{}""#, self.source.request_type));
+        self.append_fields(&mut body);
         if closes_stream {
             body.extend(br#",{"type":"close"}"#);
         } else {
             for (sql_id, _) in &self.stored_sql {
-                body.extend(format!(r#",{{"type":"close_sql","sql_id":{sql_id}}}"#).bytes());
+                append_text(
+                    &mut body,
+                    format_args!(r#",{{"type":"close_sql","sql_id":{sql_id}}}"#),
+                );
             }
         }
         body.extend(b"]}");
         body
     }
+
+    /// Ends the open object with the fields of the request.
+    fn append_fields(&self, body: &mut Vec<u8>) {
+        for (name, range) in &self.source.fields {
+            append_text(body, format_args!(r#","{name}":"#));
+            body.extend_from_slice(&self.message[range.clone()]);
+        }
+        body.push(b'}');
+    }
+}
+
+fn append_text(body: &mut Vec<u8>, text: fmt::Arguments) {
+    body.write_fmt(text).expect("a Vec accepts any write");
 }
 
 pub fn encode_close_pipeline(baton: &RawValue) -> Bytes {
@@ -58,7 +84,7 @@ pub fn encode_close_pipeline(baton: &RawValue) -> Bytes {
 
 pub struct PipelineOutcome {
     pub baton: Option<Box<RawValue>>,
-    /// A Hrana response or error.
+    /// A Hrana response or the lines of a cursor's entries, or an error.
     pub result: Result<Bytes, ErrorJson>,
 }
 
@@ -84,6 +110,28 @@ pub fn decode_pipeline(body: &Bytes, index: usize) -> Option<PipelineOutcome> {
     let result = match results.get(index)? {
         ResultFields { error: Some(error), .. } => Err(ErrorJson(slice_value(error))),
         ResultFields { response, .. } => Ok(slice_value((*response)?)),
+    };
+    Some(PipelineOutcome { baton, result })
+}
+
+/// Parses only the header and the first entry. Returns `None` if `body` is not a cursor response.
+pub fn decode_cursor(body: &Bytes) -> Option<PipelineOutcome> {
+    #[derive(Deserialize)]
+    struct Fields<'a> {
+        baton: Option<Box<RawValue>>,
+        r#type: Option<&'a str>,
+        #[serde(borrow)]
+        error: Option<&'a RawValue>,
+    }
+
+    let mut values = serde_json::Deserializer::from_slice(body).into_iter::<Fields>();
+    let baton = values.next()?.ok()?.baton;
+    let entries_start = values.byte_offset() + 1;
+    let result = match values.next().transpose().ok()? {
+        Some(Fields { r#type: Some("error"), error, .. }) => {
+            Err(ErrorJson(body.slice_ref(error?.get().as_bytes())))
+        }
+        _ => Ok(body.slice_ref(body.get(entries_start..)?)),
     };
     Some(PipelineOutcome { baton, result })
 }

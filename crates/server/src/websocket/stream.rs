@@ -13,7 +13,9 @@ use super::SocketContext;
 use super::cursor::Cursor;
 use super::messages::{ErrorJson, JsonText, RequestResult};
 use super::outbox::Responder;
-use super::pipeline::{PipelineOutcome, SqlWork, decode_pipeline, encode_close_pipeline};
+use super::pipeline::{
+    PipelineOutcome, SqlWork, decode_cursor, decode_pipeline, encode_close_pipeline,
+};
 use crate::budget::{Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::exporter::Interface;
@@ -100,6 +102,8 @@ impl Stream {
             return Err(failure.clone());
         }
         let is_cursor = work.is_cursor;
+        // A cursor request cannot close its stream.
+        let closes_stream = closes_stream && !is_cursor;
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
@@ -140,35 +144,40 @@ impl Stream {
         };
         let baton = self.baton.as_ref().map(|(baton, _)| baton.clone());
         let byte_count = work.message.len() + stored_bytes;
+        let is_cursor = work.is_cursor;
         let encode = move || {
-            let body = work.encode_pipeline(baton.as_deref(), closes_stream);
+            let body = work.encode_body(baton.as_deref(), closes_stream);
             attach_reservation(body, (work.reservation, sql_reservation))
         };
         let body = state.process_bytes(byte_count, encode).await;
-        let body = self.execute_pipeline(credential.clone(), body).await?;
-        let byte_count = body.len();
-        let outcome = state.process_bytes(byte_count, move || decode_pipeline(&body, result_index));
+        let operation = if is_cursor { Operation::Cursor } else { Operation::Pipeline };
+        let body = self.execute_request(credential.clone(), operation, body).await?;
+        let outcome = match is_cursor {
+            true => decode_cursor(&body),
+            false => {
+                state.process_bytes(body.len(), move || decode_pipeline(&body, result_index)).await
+            }
+        };
         let PipelineOutcome { baton, result } =
-            outcome.await.ok_or_else(ApiError::from_unexpected_reply)?;
+            outcome.ok_or_else(ApiError::from_unexpected_reply)?;
         self.baton = baton.map(|baton| (baton, credential));
         Ok(result)
     }
 
-    async fn execute_pipeline(
+    async fn execute_request(
         &self,
         credential: Credential,
+        operation: Operation,
         body: Bytes,
     ) -> Result<Bytes, ApiError> {
-        let (database, operation) = (self.context.database.clone(), Operation::Pipeline);
+        let database = self.context.database.clone();
         let request = Request { database, credential, idempotency_key: None, operation, body };
         self.context.state.execute_sql(request).await
     }
 
-    async fn open_cursor(&self, batch_response: Bytes) -> Result<Cursor, ApiError> {
+    async fn open_cursor(&self, lines: Bytes) -> Result<Cursor, ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
-        let byte_count = batch_response.len();
-        let cursor = state.process_bytes(byte_count, move || Cursor::from_batch(&batch_response));
-        let mut cursor = cursor.await.ok_or_else(ApiError::from_unexpected_reply)?;
+        let mut cursor = state.process_bytes(lines.len(), move || Cursor::from_lines(&lines)).await;
         cursor.entries = state.budget.hold_response(database, cursor.entries)?;
         Ok(cursor)
     }
@@ -181,7 +190,14 @@ impl Stream {
     async fn close_on_owner(&mut self) {
         if let Some((baton, credential)) = self.baton.take() {
             // If this fails, the owner's transaction timeout ends the stream.
-            drop(self.execute_pipeline(credential, encode_close_pipeline(&baton)).await);
+            drop(
+                self.execute_request(
+                    credential,
+                    Operation::Pipeline,
+                    encode_close_pipeline(&baton),
+                )
+                .await,
+            );
         }
     }
 }

@@ -8,7 +8,7 @@ use tungstenite::protocol::frame::{Frame, FrameSocket};
 use super::cursor::Cursor;
 use super::frames::Received;
 use super::messages::{ClientMessage, JsonText, SocketRequest, encode_response, parse_message};
-use super::pipeline::SqlWork;
+use super::pipeline::{SqlWork, decode_cursor};
 use super::*;
 use crate::body::RequestBuffer;
 
@@ -99,22 +99,24 @@ proptest! {
             {"type": "batch", "batch": request["batch"]},
             {"type": "close_sql", "sql_id": sql_id},
         ]);
-        let pipeline: Value = serde_json::from_slice(&work.encode_pipeline(None, false))?;
+        let pipeline: Value = serde_json::from_slice(&work.encode_body(None, false))?;
         prop_assert_eq!(pipeline, json!({"baton": null, "requests": expected_requests}));
+        let cursor: Value = serde_json::from_slice(&SqlWork { is_cursor: true, ..work }.encode_body(None, false))?;
+        prop_assert_eq!(cursor, json!({"baton": null, "stored_sql": [expected_requests[0]], "batch": request["batch"]}));
     }
 
     #[test]
     fn cursor_returns_every_entry_once(row_count in 0..20usize, max_count in 1..8u32) {
         let rows: Vec<Value> = (0..row_count).map(|index| json!([{"value": format!("{index},\n")}])).collect();
-        let result = json!({"cols": [], "rows": rows, "affected_row_count": 3, "last_insert_rowid": "9"});
         let error = json!({"message": "failed", "code": "SQLITE_ERROR"});
-        let batch = json!({"step_results": [result, null, null], "step_errors": [null, null, error]});
-        let mut cursor = Cursor::from_batch(json!({"result": batch}).to_string().as_bytes()).unwrap();
-
         let mut expected = vec![json!({"type": "step_begin", "step": 0, "cols": []})];
         expected.extend(rows.iter().map(|row| json!({"type": "row", "row": row})));
         expected.push(json!({"type": "step_end", "affected_row_count": 3, "last_insert_rowid": "9"}));
         expected.push(json!({"type": "step_error", "step": 2, "error": error}));
+        let lines: String = expected.iter().map(|entry| format!("{entry}\n")).collect();
+        let outcome = decode_cursor(&format!("{{\"baton\":\"a\"}}\n{lines}").into()).unwrap();
+        prop_assert_eq!(outcome.baton.unwrap().get().to_owned(), "\"a\"");
+        let mut cursor = Cursor::from_lines(&outcome.result.ok().unwrap());
         for chunk in expected.chunks(max_count as usize).chain([&[][..]]) {
             let is_done = chunk.is_empty() || chunk.last() == expected.last();
             let message = parse_text(encode_response(5, Ok(cursor.fetch_entries(max_count))));

@@ -5,6 +5,9 @@ use serde::Deserialize;
 use crate::Value;
 use crate::surrogates::decode_json;
 
+/// More than a WebSocket can store. It bounds the requests that a cursor's `stored_sql` adds.
+const MAX_STORED_TEXT_COUNT: usize = 256;
+
 /// The body of a pipeline request, or of a cursor request as a pipeline of one batch.
 #[derive(Debug, Deserialize)]
 pub struct Pipeline {
@@ -18,8 +21,17 @@ impl Pipeline {
     }
 
     pub fn decode_cursor(body: &[u8]) -> serde_json::Result<Self> {
-        let CursorFields { baton, batch } = decode_json(body)?;
-        Ok(Self { baton, requests: vec![StreamRequest::Batch(batch.steps)] })
+        let CursorFields { baton, batch, stored_sql } = decode_json(body)?;
+        let (mut requests, mut close_requests) = (Vec::new(), Vec::new());
+        for StoredText { sql_id, sql } in
+            stored_sql.into_iter().flatten().take(MAX_STORED_TEXT_COUNT)
+        {
+            requests.push(StreamRequest::StoreSql { sql_id, sql });
+            close_requests.push(StreamRequest::CloseSql { sql_id });
+        }
+        requests.push(StreamRequest::Batch(batch.steps));
+        requests.append(&mut close_requests);
+        Ok(Self { baton, requests })
     }
 }
 
@@ -112,6 +124,14 @@ impl Condition {
 struct CursorFields {
     baton: Option<String>,
     batch: Batch,
+    /// Not part of Hrana: the texts of a WebSocket that the batch refers to, which last for this request.
+    stored_sql: Option<Vec<StoredText>>,
+}
+
+#[derive(Deserialize)]
+struct StoredText {
+    sql_id: i32,
+    sql: Box<str>,
 }
 
 #[derive(Deserialize)]

@@ -73,8 +73,10 @@ impl ResponseWriter {
 
     /// Writes the result of a request whose response has only a type, such as `close`.
     pub fn write_empty_result(&mut self, request_type: &str) {
-        self.begin_response(request_type);
-        self.write("}},");
+        if !self.is_cursor {
+            self.begin_response(request_type);
+            self.write("}},");
+        }
     }
 
     pub fn write_autocommit(&mut self, is_autocommit: bool) {
