@@ -1,7 +1,7 @@
 //! The node's idle connections, with their parsed schemas and compiled statements. Databases with equal
 //! schemas share them (journal/schema-sharing.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,10 @@ use crate::database::Database;
 
 /// This fraction of the capacity is the limit on one connection, and what the pool keeps under any load.
 const CAPACITY_DIVISOR: usize = 8;
+
+/// A connection that has changed its schema serves the next statement of a migration, and is redundant
+/// afterwards if the new schema is shared. Only this many of the most recent ones are kept.
+const MAX_MIGRATING_CONNECTION_COUNT: usize = 64;
 
 /// Identifies one `Database` value, since a volume can be closed and used again.
 pub(crate) type PoolKey = u64;
@@ -47,6 +51,8 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     sequences_by_scope: BTreeSet<(Scope, u64)>,
     next_sequence: u64,
+    /// Of the entries whose last request changed the schema. Some have been removed since.
+    migrating_sequences: VecDeque<u64>,
     schemas: LinkedHashMap<PoolKey, CachedSchema>,
 }
 
@@ -122,6 +128,7 @@ impl ConnectionPool {
             return;
         }
         let scope = connection.get_schema_digest().map_or(Scope::Database(key), Scope::Schema);
+        let is_migrating = connection.has_changed_schema();
         let share_bytes = self.capacity_bytes / CAPACITY_DIVISOR;
         if connection.detach(&self.account).is_err() || connection.get_memory_bytes() > share_bytes
         {
@@ -132,7 +139,13 @@ impl ConnectionPool {
         state.next_sequence += 1;
         state.sequences_by_scope.insert((scope, sequence));
         state.entries.insert(sequence, Entry { scope, connection, insertion_time });
+        state.migrating_sequences.extend(is_migrating.then_some(sequence));
+        let is_full = state.migrating_sequences.len() > MAX_MIGRATING_CONNECTION_COUNT;
+        let oldest_sequence = state.migrating_sequences.pop_front_if(|_| is_full);
+        let redundant_connection =
+            oldest_sequence.and_then(|sequence| state.remove_entry(sequence));
         drop(state);
+        drop(redundant_connection);
         // Without the share, queued requests that fill the base pool would each have to parse their schema.
         while self.budget.get_base_bytes() > self.capacity_bytes
             && self.account.get_used_bytes() > share_bytes

@@ -146,7 +146,7 @@ impl Engine {
         arrival_time: Duration,
     ) -> Result<(Plan, Reservation), SqlError> {
         let SqlRequest { endpoint, body, .. } = request;
-        let mut reservation = database.account.create_reservation();
+        let mut reservation = database.account.create_queue_reservation();
         if body.len() <= MAX_INLINE_BODY_BYTES {
             return Ok((Plan::decode(endpoint, &body)?, reservation));
         }

@@ -18,6 +18,7 @@ typedef struct {
 struct {
   int (*fillRandom)(void *buffer, int size);
   int (*getDataVersion)(int connectionVersion);
+  void (*beginCompilation)(void);
 } flotillaHooks;
 
 /* A unit of work is about a nanosecond or less, such as the comparison of one byte. */

@@ -167,6 +167,15 @@ pub const PATCHES: &[Patch] = &[
         "unsigned char *zBuf = pBuf;",
         "$0 if( N>0 && pBuf && flotillaHooks.fillRandom(pBuf, N) ) return;",
     ),
+    // With a parameter as a LIMIT, or one that is 0 or 1 in a comparison, each execution would compile its
+    // statement again, for a slightly better estimate. libSQL's SQLite 3.45 does not either.
+    patch(
+        "int sqlite3ExprIsInteger(const Expr *p, int *pValue, Parse *pParse, int bRSI){",
+        "p->op==TK_VARIABLE && pParse!=0",
+        "0",
+    ),
+    // Only the compiler reads the root pages of the parsed schema, so their relocation can wait for it.
+    patch_unique("db->pParse = &sParse;", "$0 flotillaHooks.beginCompilation();"),
     // The count of rows read.
     patch("\nnext_tail:", "pC->nullRow = 0;", "$0 FLOTILLA_COUNT_ROW(pC, 1);"),
     patch("\nseek_not_found:", "if( res ){", "FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], !res); $0"),

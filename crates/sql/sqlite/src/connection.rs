@@ -46,6 +46,8 @@ pub struct Connection {
     pub(crate) context: Arc<Context>,
     /// What SQLite had parsed after the last `attach`, if other databases may share that.
     pub(crate) shareable_schema: Option<Arc<Schema>>,
+    /// That of the schema that `attach` got.
+    initial_schema_cookie: u32,
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
 }
@@ -79,6 +81,7 @@ impl Connection {
             handle,
             context,
             shareable_schema: None,
+            initial_schema_cookie: schema_cookie,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
         })
@@ -99,13 +102,21 @@ impl Connection {
         self.set_snapshot(Some(snapshot));
         let digest = self.get_schema_digest();
         let previous_schema = self.shareable_schema.take();
+        self.initial_schema_cookie = schema.cookie;
         if let Some(previous_schema) =
             previous_schema.filter(|_| digest.is_some() && digest == schema.get_digest())
         {
             if !Arc::ptr_eq(&previous_schema, schema) {
                 self.statements.get_mut().set_capacity(SHARED_STATEMENT_CACHE_CAPACITY);
                 // SAFETY: The handle is open and idle. It has a digest, so its schema has not changed.
-                unsafe { relocation::relocate_schema(self.get_handle(), &previous_schema, schema) };
+                unsafe {
+                    relocation::schedule_relocation(
+                        &self.context,
+                        self.get_handle(),
+                        previous_schema,
+                        schema.clone(),
+                    )
+                };
             }
             self.context.file.borrow_mut().schema_cookie = Some(schema.cookie);
             self.is_schema_verified.set(true);
@@ -133,14 +144,18 @@ impl Connection {
         Ok(self.context.meter.set_account(account)?)
     }
 
+    /// Returns whether the connection has committed or seen another schema since `attach`.
+    pub fn has_changed_schema(&self) -> bool {
+        self.context.file.borrow().schema_cookie != Some(self.initial_schema_cookie)
+    }
+
     /// Returns the digest of the databases that may use the connection next, or `None` if only its own may.
     pub fn get_schema_digest(&self) -> Option<SchemaDigest> {
         let schema = self.shareable_schema.as_ref()?;
-        let is_unchanged = self.context.file.borrow().schema_cookie == Some(schema.cookie);
         // SAFETY: The handle is open.
         let has_added_collations =
             unsafe { extension::flotilla_has_added_collations(self.get_handle()) } != 0;
-        schema.get_digest().filter(|_| is_unchanged && !has_added_collations)
+        schema.get_digest().filter(|_| !self.has_changed_schema() && !has_added_collations)
     }
 
     pub fn get_snapshot(&self) -> Option<Arc<dyn Snapshot>> {
@@ -175,7 +190,7 @@ impl Connection {
     /// Sets the monotonic time at which statements fail with `Error::Timeout`.
     pub fn set_deadline(&self, deadline: Duration) {
         self.context.deadline.set(deadline);
-        self.context.with_state(|state| state.value_work = 0);
+        self.context.reset_work();
     }
 
     pub fn is_autocommit(&self) -> bool {

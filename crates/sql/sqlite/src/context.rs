@@ -12,10 +12,13 @@ use crate::authorizer::Authorizer;
 use crate::extension::State;
 use crate::meter::Meter;
 use crate::page_file::PageFile;
+use crate::relocation::PendingRelocation;
 use crate::{Error, MemoryAccount, VolumeError, scope};
 
 /// SQLite's default charge for an opcode keeps the checks within milliseconds for smaller values.
 const MIN_LARGE_VALUE_BYTES: usize = 16 * 1024;
+/// About 2,000 opcodes.
+const INITIAL_WORK_BUDGET: i64 = 128 * 1024;
 const WORK_PER_CALLBACK: usize = 256;
 const CALLBACK_WORK_PER_PROGRESS_CHECK: usize = 256 * 1024;
 
@@ -26,6 +29,7 @@ pub(crate) struct Context {
     pub authorizer: RefCell<Authorizer>,
     /// Part of the SQLite handle. Null until that is open.
     pub state: Cell<*mut State>,
+    pub pending_relocation: Cell<Option<PendingRelocation>>,
     /// The monotonic time at which statements are interrupted.
     pub deadline: Cell<Duration>,
     /// The statement that is inside `sqlite3_step`, or null.
@@ -49,6 +53,7 @@ impl Context {
             meter,
             authorizer: RefCell::default(),
             state: Cell::new(ptr::null_mut()),
+            pending_relocation: Cell::new(None),
             deadline: Cell::new(Duration::MAX),
             running_statement: Cell::new(ptr::null_mut()),
             has_call_committed: Cell::new(false),
@@ -71,6 +76,12 @@ impl Context {
 
     pub fn check_volume(&self) -> Result<(), VolumeError> {
         self.volume_error.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Starts the count of a request, so that a short one makes no progress check.
+    pub fn reset_work(&self) {
+        self.callback_work.set(0);
+        self.with_state(|state| (state.work_budget, state.value_work) = (INITIAL_WORK_BUDGET, 0));
     }
 
     /// Makes progress checks more frequent, since each opcode may now process a value of `size_bytes`.

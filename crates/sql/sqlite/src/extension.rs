@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rusqlite::ffi;
 
+use crate::relocation::PendingRelocation;
 use crate::scope;
 
 /// Our fields of a SQLite connection.
@@ -25,6 +26,7 @@ pub(crate) struct State {
 struct Hooks {
     fill_random: unsafe extern "C" fn(*mut c_void, c_int) -> c_int,
     get_data_version: extern "C" fn(c_int) -> c_int,
+    begin_compilation: extern "C" fn(),
 }
 
 unsafe extern "C" {
@@ -45,7 +47,7 @@ unsafe extern "C" {
 /// No other thread exists.
 pub(crate) unsafe fn install_hooks() {
     // SAFETY: Nothing reads the variable concurrently.
-    unsafe { HOOKS = Hooks { fill_random, get_data_version } };
+    unsafe { HOOKS = Hooks { fill_random, get_data_version, begin_compilation } };
 }
 
 /// Returns 0 outside a `Connection`, where SQLite then uses its own generator.
@@ -71,6 +73,10 @@ unsafe extern "C" fn fill_random(buffer: *mut c_void, size: c_int) -> c_int {
         }
     });
     is_filled.is_some().into()
+}
+
+extern "C" fn begin_compilation() {
+    scope::with_context(|context| context.pending_relocation.take().map(PendingRelocation::apply));
 }
 
 /// Returns the answer to `PRAGMA data_version`. Outside a `Connection` it is `connection_version`.

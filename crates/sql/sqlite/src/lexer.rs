@@ -122,6 +122,14 @@ pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> {
     let mut lexer = Lexer::new(sql);
     std::iter::from_fn(move || {
         let first = lexer.find(|token| !token.is(";"))?;
+        // Most texts are one statement that ends with a token, and need no further scan.
+        let rest = &sql[first.start..];
+        if rest.ends_with(|character: char| character.is_ascii_graphic())
+            && memchr::memchr3(b';', b'-', b'/', rest.as_bytes()).is_none()
+        {
+            lexer.offset = sql.len();
+            return Some(rest);
+        }
         let (mut scanner, mut last) = (StatementScanner::default(), first);
         scanner.accept_token(first.text.as_bytes());
         for token in lexer.by_ref() {

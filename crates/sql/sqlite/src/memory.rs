@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use parking_lot::Mutex;
 
 const MIB: usize = 1 << 20;
+/// This fraction of the base pool is kept for running statements.
+const EXECUTION_HEADROOM_DIVISOR: usize = 8;
 
 /// A database's first `base_bytes_per_database` come from the base pool and the rest from the burst
 /// pool, so databases that exhaust the burst pool leave the base pool to ordinary requests.
@@ -105,7 +107,13 @@ pub struct MemoryAccount {
 
 impl MemoryAccount {
     pub fn create_reservation(self: &Arc<Self>) -> Reservation {
-        Reservation { account: self.clone(), size_bytes: 0 }
+        Reservation { account: self.clone(), size_bytes: 0, is_for_queue: false }
+    }
+
+    /// Returns a reservation for a request that has yet to run. It cannot take the last part of the base pool,
+    /// so a long queue refuses new requests before it fails running statements.
+    pub fn create_queue_reservation(self: &Arc<Self>) -> Reservation {
+        Reservation { account: self.clone(), size_bytes: 0, is_for_queue: true }
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -133,7 +141,12 @@ impl MemoryAccount {
         (base_bytes, used_bytes - base_bytes)
     }
 
-    fn acquire(&self, size_bytes: usize, is_enforced: bool) -> Result<(), MemoryLimitError> {
+    fn acquire(
+        &self,
+        size_bytes: usize,
+        is_enforced: bool,
+        is_for_queue: bool,
+    ) -> Result<(), MemoryLimitError> {
         let budget = &self.budget;
         let limits = &budget.limits;
         let mut used_bytes = self.used_bytes.lock();
@@ -149,8 +162,11 @@ impl MemoryAccount {
                 |used: usize| Some(used + increase).filter(|&sum| !is_enforced || sum <= limit);
             increase == 0 || pool.try_update(Relaxed, Relaxed, add).is_ok()
         };
-        if !try_add(&budget.base_bytes, new_base - old_base, limits.base_pool_bytes) {
-            return Err(MemoryLimitError::Node { pool_bytes: limits.base_pool_bytes });
+        let headroom_bytes =
+            if is_for_queue { limits.base_pool_bytes / EXECUTION_HEADROOM_DIVISOR } else { 0 };
+        let base_limit = limits.base_pool_bytes - headroom_bytes;
+        if !try_add(&budget.base_bytes, new_base - old_base, base_limit) {
+            return Err(MemoryLimitError::Node { pool_bytes: base_limit });
         }
         if !try_add(&budget.burst_bytes, new_burst - old_burst, burst_limit) {
             budget.base_bytes.fetch_sub(new_base - old_base, Relaxed);
@@ -180,6 +196,7 @@ impl MemoryAccount {
 pub struct Reservation {
     account: Arc<MemoryAccount>,
     size_bytes: usize,
+    is_for_queue: bool,
 }
 
 impl Reservation {
@@ -209,7 +226,8 @@ impl Reservation {
         is_enforced: bool,
     ) -> Result<(), MemoryLimitError> {
         if size_bytes > self.size_bytes {
-            let result = self.account.acquire(size_bytes - self.size_bytes, is_enforced);
+            let result =
+                self.account.acquire(size_bytes - self.size_bytes, is_enforced, self.is_for_queue);
             result.inspect_err(|_| self.account.record_violation())?;
             self.size_bytes = size_bytes;
         }
@@ -221,5 +239,22 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.shrink(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queued_requests_leave_memory_to_running_statements() {
+        let budget = MemoryBudget::new(MemoryLimits::default());
+        let reserve_for_queue = || {
+            let mut reservation = budget.create_account().create_queue_reservation();
+            reservation.resize(MIB).ok().map(|()| reservation)
+        };
+        let queue: Vec<_> = std::iter::from_fn(reserve_for_queue).collect();
+        assert_eq!(queue.len(), 448);
+        budget.create_account().create_reservation().resize(2 * MIB).unwrap();
     }
 }

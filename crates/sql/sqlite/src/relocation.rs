@@ -1,12 +1,15 @@
 //! Moves a parsed schema and its compiled statements to another database with the same `SchemaDigest`. They
 //! are then what SQLite would have built from that database.
 
+use std::cell::LazyCell;
 use std::ffi::c_void;
 use std::ptr;
+use std::sync::Arc;
 
 use rusqlite::ffi;
 
 use crate::Schema;
+use crate::context::Context;
 
 /// `FlotillaRelocation` of `build/extension.c`.
 #[repr(C)]
@@ -49,21 +52,42 @@ impl Relocation {
     }
 }
 
+/// The relocation of a parsed schema. It takes time in proportion to the schema's size, and most requests
+/// run only cached statements, so it waits until SQLite next compiles or parses anything.
+pub(crate) struct PendingRelocation {
+    handle: *mut ffi::sqlite3,
+    source: Arc<Schema>,
+    target: Arc<Schema>,
+}
+
+impl PendingRelocation {
+    pub fn apply(self) {
+        let Self { handle, source, target } = self;
+        let sorted_roots = LazyCell::new(|| {
+            let mut roots: Vec<_> = source.root_pages.iter().copied().zip(0_u32..).collect();
+            roots.sort_unstable();
+            roots
+        });
+        let find_index = |root_page| {
+            let position = sorted_roots.binary_search_by_key(&root_page, |&(root, _)| root).ok()?;
+            Some(sorted_roots[position].1 as usize)
+        };
+        // SAFETY: The context that held `self` is in scope, so its handle is open.
+        let relocate = |relocation: &_| unsafe { flotilla_relocate_schema(handle, relocation) };
+        Relocation::apply(&source, &target, find_index, relocate);
+    }
+}
+
 /// # Safety
-/// `handle` is open and runs no statement. If it has parsed a schema, that is `source`.
-pub(crate) unsafe fn relocate_schema(handle: *mut ffi::sqlite3, source: &Schema, target: &Schema) {
-    let sorted_roots = std::cell::LazyCell::new(|| {
-        let mut roots: Vec<_> = source.root_pages.iter().copied().zip(0_u32..).collect();
-        roots.sort_unstable();
-        roots
-    });
-    let find_index = |root_page| {
-        let position = sorted_roots.binary_search_by_key(&root_page, |&(root, _)| root).ok()?;
-        Some(sorted_roots[position].1 as usize)
-    };
-    // SAFETY: The caller guarantees it.
-    let relocate = |relocation: &_| unsafe { flotilla_relocate_schema(handle, relocation) };
-    Relocation::apply(source, target, find_index, relocate);
+/// `handle` is that of `context`. Its parsed schema, after any pending relocation, is `source` or empty.
+pub(crate) unsafe fn schedule_relocation(
+    context: &Context,
+    handle: *mut ffi::sqlite3,
+    source: Arc<Schema>,
+    target: Arc<Schema>,
+) {
+    let source = context.pending_relocation.take().map_or(source, |pending| pending.source);
+    context.pending_relocation.set(Some(PendingRelocation { handle, source, target }));
 }
 
 /// # Safety

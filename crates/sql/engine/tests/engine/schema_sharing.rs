@@ -140,6 +140,16 @@ fn equal_schemas_are_parsed_once() {
     assert!(memory_bytes[47] < 2 * memory_bytes[0], "{memory_bytes:?}");
 }
 
+#[test]
+fn migrations_leave_few_idle_connections() {
+    let client = Client::new();
+    let memory_bytes = [0..100, 100..400].map(|database_ids| {
+        database_ids.for_each(|id| client.open_database(id).create_table());
+        client.engine.get_memory_bytes()
+    });
+    assert!(memory_bytes[1] < 2 * memory_bytes[0], "{memory_bytes:?}");
+}
+
 /// The databases have the same change counter, by which SQLite validates its page cache.
 #[test]
 fn pages_and_counters_stay_with_their_database() {
