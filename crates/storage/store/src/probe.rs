@@ -44,16 +44,16 @@ async fn check_access(store: &Store, key: String) -> Result<(), String> {
     wait_for_answer(store, "PUT", || put(PutCondition::Absent)).await?;
     // A race or a lost response can also cause a rejection, but not every time.
     for rejection_count in 1.. {
-        let object = wait_for_answer(store, "GET", || backend.get(key, None)).await?;
-        let condition =
-            object.map_or(PutCondition::Absent, |object| PutCondition::Matches(object.version));
-        let version = wait_for_answer(store, "PUT", || put(condition.clone())).await?;
-        if version.is_some() && condition != PutCondition::Absent {
+        let Some(object) = wait_for_answer(store, "GET", || backend.get(key, None)).await? else {
+            break;
+        };
+        let condition = PutCondition::Matches(object.version);
+        if wait_for_answer(store, "PUT", || put(condition.clone())).await?.is_some() {
             break;
         }
         if rejection_count == MAX_REJECTION_COUNT {
             return Err(format!(
-                "the store rejected {rejection_count} writes whose condition held ({condition:?}); it must accept If-None-Match, and If-Match with a quoted ETag"
+                "the store rejected {rejection_count} writes whose condition held ({condition:?}); it must accept If-Match with a quoted ETag"
             ));
         }
     }
