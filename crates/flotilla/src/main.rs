@@ -43,7 +43,10 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments),
-        Command::Node(arguments) => node::run_node(*arguments),
+        Command::Node(arguments) => {
+            allocator::start_purging()?;
+            node::run_node(*arguments)
+        }
         Command::Client(command) => commands::run_client_command(command),
         Command::Export(arguments) => commands::export_from_bucket(&arguments),
         Command::Verify(arguments) => commands::verify_bucket(&arguments),
