@@ -3,6 +3,7 @@
 mod cold;
 mod degraded_node;
 mod interference;
+mod memory_pressure;
 mod misbehaving;
 mod overload;
 mod rolling_restart;
@@ -64,6 +65,8 @@ pub enum Scenario {
     Overload(overload::Overload),
     /// Tenants that send endless, huge, abandoned, slow and malformed requests
     Misbehaving(misbehaving::Misbehaving),
+    /// Tenants with huge writes, open readers, large receipts and long patterns, all at once
+    MemoryPressure(memory_pressure::MemoryPressure),
 }
 
 impl Scenario {
@@ -132,6 +135,7 @@ impl Scenario {
             Self::Hot(_) => vec![interference::Hot::get_group()],
             Self::Flood(_) => vec![interference::Flood::get_group()],
             Self::Scans(scenario) => vec![scenario.get_group()],
+            Self::MemoryPressure(_) => vec![memory_pressure::MemoryPressure::get_group()],
             Self::Misbehaving(scenario) => vec![scenario.get_group()],
             _ => Vec::new(),
         }
@@ -189,6 +193,9 @@ impl Scenario {
             Self::Migration(scenario) => scenario.start(run, window.clone()).await?,
             Self::Scans(scenario) => scenario.start(run, window.clone()).await?,
             Self::Creations(scenario) => scenario.start(run, window.clone()).await?,
+            Self::MemoryPressure(scenario) => {
+                scenario.start(run, environment, window.clone()).await?
+            }
             Self::Misbehaving(scenario) => scenario.start(run, window.clone()).await?,
         }
         run.sleep_until(run.duration).await;
