@@ -12,7 +12,7 @@ pub enum Kind {
     Records,
     /// The records and pages that a claim has replayed.
     Inherited,
-    /// Admitted commits that are being encoded.
+    /// Admitted writes that are running, and commits that are being encoded.
     Reserved,
 }
 
@@ -29,6 +29,7 @@ impl Kind {
 pub struct Account {
     pub(crate) budget: Arc<WriteBudget>,
     pub(crate) used_bytes: AtomicU64,
+    pub(crate) last_commit_bytes: AtomicU64,
 }
 
 /// A part of the budget, which is returned on drop.

@@ -10,10 +10,12 @@ use crate::{Account, Charge, Kind};
 
 /// Further writes are refused. They would time out, and a takeover would have to run them all first.
 pub(crate) const MAX_WAITER_COUNT: usize = 1024;
+/// Each holds a thread. Further commits are refused.
+pub(crate) const MAX_WAITING_COMMIT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Demand {
-    /// A write that has not run, so that its size is unknown. It is charged nothing.
+    /// A write that has not run, so that its size is unknown. It is charged only after a wait.
     Write,
     /// A commit that retains at most this many bytes.
     Commit(u64),
@@ -59,14 +61,18 @@ impl WriteBudget {
     }
 
     pub fn create_account(self: &Arc<Self>) -> Arc<Account> {
-        Arc::new(Account { budget: self.clone(), used_bytes: AtomicU64::new(0) })
+        Arc::new(Account {
+            budget: self.clone(),
+            used_bytes: AtomicU64::new(0),
+            last_commit_bytes: AtomicU64::new(0),
+        })
     }
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(SeqCst)
     }
 
-    /// Returns the usage at which an account's writes start to wait.
+    /// Returns the least usage at which an account's small writes can start to wait.
     pub fn get_share_bytes(&self) -> u64 {
         let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
         self.get_limit_bytes().saturating_sub(self.get_used_bytes() + kept_bytes)
@@ -85,7 +91,7 @@ impl WriteBudget {
         self.waiters.lock().iter().find_map(compute_shortage).unwrap_or(0)
     }
 
-    /// While paused, no write or commit is admitted.
+    /// While paused, no write starts. Those that have started may commit.
     pub fn set_paused(&self, is_paused: bool) {
         if self.is_paused.load(SeqCst) != is_paused {
             self.is_paused.store(is_paused, SeqCst);
@@ -123,10 +129,15 @@ impl WriteBudget {
         self.edit_waiters(|waiters| {
             for waiter in std::mem::take(waiters) {
                 let account = waiter.account.upgrade().filter(|_| !waiter.sender.is_closed());
-                match account.map(|account| account.try_admit(waiter.demand)) {
-                    Some(Some(charge)) => drop(waiter.sender.send(charge)),
-                    Some(None) => waiters.push(waiter),
-                    None => {}
+                let Some(account) = account else { continue };
+                match account.try_admit(waiter.demand) {
+                    None => waiters.push(waiter),
+                    Some(_) if waiter.demand == Demand::Write => {
+                        let grant =
+                            account.force_charge(Kind::Reserved, self.limits.get_grant_bytes());
+                        drop(waiter.sender.send(grant));
+                    }
+                    Some(charge) => drop(waiter.sender.send(charge)),
                 }
             }
         });
@@ -146,23 +157,25 @@ impl WriteBudget {
     fn compute_requirement(&self, account: &Account, demand: Demand) -> Option<u64> {
         let compute = |bytes| self.limits.compute_required_bytes(account.get_used_bytes(), bytes);
         match demand {
-            Demand::Write => Some(compute(0) + self.limits.get_margin_bytes()),
+            Demand::Write => {
+                let bytes =
+                    self.limits.estimate_write_bytes(account.last_commit_bytes.load(SeqCst));
+                Some(compute(bytes) + self.limits.get_margin_bytes())
+            }
             Demand::Commit(bytes) => Some(compute(bytes)),
             Demand::Claim => None,
         }
     }
+}
 
-    /// Removes the newest of the writes of the largest account. Commits and claims hold a lock or a shard,
-    /// which bounds their number.
-    fn displace_waiter(&self, waiters: &mut Vec<Waiter>) {
-        let writes =
-            waiters.iter().enumerate().filter(|(_, waiter)| waiter.demand == Demand::Write);
-        let heaviest = writes.max_by_key(|(_, waiter)| {
-            waiter.account.upgrade().map(|account| account.get_used_bytes())
-        });
-        if let Some((index, _)) = heaviest {
-            waiters.remove(index);
-        }
+/// If more than `max_count` waiters match, removes the newest one of the largest account.
+fn displace_waiter(waiters: &mut Vec<Waiter>, max_count: usize, is_match: impl Fn(Demand) -> bool) {
+    let matches = || waiters.iter().enumerate().filter(|(_, waiter)| is_match(waiter.demand));
+    let get_used_bytes = |waiter: &Waiter| Some(waiter.account.upgrade()?.get_used_bytes());
+    if matches().count() > max_count
+        && let Some((index, _)) = matches().max_by_key(|(_, waiter)| get_used_bytes(waiter))
+    {
+        waiters.remove(index);
     }
 }
 
@@ -171,7 +184,7 @@ impl Account {
     pub fn try_admit(self: &Arc<Self>, demand: Demand) -> Option<Charge> {
         let budget = &self.budget;
         let max_used_bytes = match budget.compute_requirement(self, demand) {
-            Some(_) if budget.is_paused.load(SeqCst) => return None,
+            Some(_) if demand == Demand::Write && budget.is_paused.load(SeqCst) => return None,
             Some(required_bytes) => budget.get_limit_bytes().checked_sub(required_bytes)?,
             None => budget.limits.get_ceiling_bytes(),
         };
@@ -181,6 +194,7 @@ impl Account {
         };
         let add_bytes = |used_bytes| (used_bytes <= max_used_bytes).then_some(used_bytes + bytes);
         budget.used_bytes.try_update(SeqCst, SeqCst, add_bytes).ok()?;
+        self.last_commit_bytes.store(bytes, SeqCst);
         Some(self.create_charge(Kind::Reserved, bytes))
     }
 
@@ -193,12 +207,10 @@ impl Account {
         let (sender, receiver) = oneshot::channel();
         self.budget.edit_waiters(|waiters| {
             waiters.push(Waiter { account: Arc::downgrade(self), demand, sender });
-            if waiters.len() > MAX_WAITER_COUNT {
-                waiters.retain(|waiter| !waiter.sender.is_closed());
-            }
-            if waiters.len() > MAX_WAITER_COUNT {
-                self.budget.displace_waiter(waiters);
-            }
+            waiters.retain(|waiter| !waiter.sender.is_closed());
+            displace_waiter(waiters, MAX_WAITER_COUNT, |demand| demand == Demand::Write);
+            let is_commit = |demand| matches!(demand, Demand::Commit(_));
+            displace_waiter(waiters, MAX_WAITING_COMMIT_COUNT, is_commit);
         });
         // Bytes may have been released since `try_admit`, when `waiter_count` was still 0.
         self.budget.release_signal.notify_one();

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use tokio::sync::oneshot::Receiver;
 use tokio::sync::oneshot::error::TryRecvError;
 
-use crate::budget::MAX_WAITER_COUNT;
+use crate::budget::{MAX_WAITER_COUNT, MAX_WAITING_COMMIT_COUNT};
 use crate::{Account, Admission, Charge, Demand, Kind, WriteBudget};
 
 const MIB: u64 = 1 << 20;
@@ -26,7 +26,7 @@ fn a_heavy_account_leaves_capacity_for_all_that_use_less() {
     let [heavy, medium] = [(); 2].map(|()| budget.create_account());
     let _medium_charge = medium.force_charge(Kind::Pages, 50 * MIB);
     let charges = fill_account(&heavy, 60 * MIB);
-    assert_eq!(charges.len(), 5);
+    assert_eq!(charges.len(), 4);
     assert!(medium.try_admit(Demand::Write).is_some());
     assert!(medium.try_admit(Demand::Commit(MIB)).is_some());
 }
@@ -112,11 +112,12 @@ fn a_node_at_its_limit_has_capacity_after_a_takeover_up_to_the_ceiling() {
 }
 
 #[test]
-fn a_pause_stops_writes_but_not_claims() {
+fn a_pause_stops_writes_but_not_commits_or_claims() {
     let budget = WriteBudget::new(MAX_BYTES);
     let account = budget.create_account();
     budget.set_paused(true);
-    let mut receiver = queue_demand(&account, Demand::Commit(1));
+    let mut receiver = queue_demand(&account, Demand::Write);
+    assert!(account.try_admit(Demand::Commit(1)).is_some());
     assert!(account.try_admit(Demand::Claim).is_some());
     budget.set_paused(false);
     budget.admit_waiters();
@@ -134,4 +135,40 @@ fn a_split_moves_bytes_and_forces_the_missing_ones() {
     assert_eq!((reserved.get_bytes(), budget.get_used_bytes()), (0, 130));
     drop((pages, record));
     assert_eq!((account.get_used_bytes(), budget.get_used_bytes()), (0, 0));
+}
+
+#[test]
+fn released_bytes_start_only_as_many_writes_as_fit() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let mut charge = budget.create_account().force_charge(Kind::Pages, MAX_BYTES);
+    let accounts: Vec<_> = (0..1000).map(|_| budget.create_account()).collect();
+    let mut receivers: Vec<_> = accounts.iter().map(|a| queue_demand(a, Demand::Write)).collect();
+    charge.shrink_to(MAX_BYTES / 16 * 15 - 3 * MIB);
+    budget.admit_waiters();
+    let grants: Vec<_> = receivers.iter_mut().map_while(|r| r.try_recv().ok()).collect();
+    assert_eq!(grants.len(), 62);
+    let is_admitted =
+        |account: &Arc<Account>| account.try_admit(Demand::Commit(96 << 10)).is_some();
+    assert!(accounts[..grants.len()].iter().all(is_admitted));
+}
+
+#[test]
+fn the_number_of_commits_that_wait_with_a_thread_is_limited() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let account = budget.create_account();
+    let _charge = account.force_charge(Kind::Pages, MAX_BYTES);
+    let mut receivers: Vec<_> =
+        (0..100).map(|_| queue_demand(&account, Demand::Commit(MIB))).collect();
+    receivers.retain_mut(|receiver| receiver.try_recv().err() == Some(TryRecvError::Empty));
+    assert_eq!(receivers.len(), MAX_WAITING_COMMIT_COUNT);
+}
+
+#[test]
+fn small_commits_continue_beside_a_smaller_account_with_large_commits() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let busy = budget.create_account();
+    let _busy_charge = busy.force_charge(Kind::Pages, 100 * MIB);
+    let _charges: Vec<_> =
+        (0..4).map(|_| fill_account(&budget.create_account(), 40 * MIB)).collect();
+    assert!(busy.try_admit(Demand::Write).is_some());
 }

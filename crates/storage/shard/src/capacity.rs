@@ -4,28 +4,34 @@ use std::time::Duration;
 
 use flotilla_budget::{Admission, Charge, Demand};
 use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_runtime::Pool;
 
 use crate::{Shard, ShardError};
 
 /// A commit waits with its thread, its write lock and its SQL memory for at most this time.
 const COMMIT_ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time in which a write that has waited usually commits.
+const GRANT_TIME: Duration = Duration::from_millis(20);
 
 impl Shard {
-    /// Returns whether `wait_for_write_capacity` would return at once.
-    pub fn has_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
-        let Ok(mut state) = self.lock_if_serving() else { return true };
-        let database = state.get_database(name, id).ok();
-        database.is_none_or(|database| database.account.try_admit(Demand::Write).is_some())
-    }
-
-    /// Waits until a small commit would be admitted, so that writes wait as tasks instead of in `commit`.
+    /// Waits until a commit like the last one would be admitted, so that writes wait as tasks instead of in `commit`.
     /// Returns false if too many writes wait, and true if the database is gone, so that the write fails.
     pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
         let Ok(Admission::Queued(receiver)) = self.request_admission(name, id, Demand::Write)
         else {
             return true;
         };
-        receiver.await.is_ok() || self.has_write_capacity(name, id)
+        let Ok(grant) = receiver.await else {
+            return self
+                .lock_if_serving()
+                .map_or(true, |mut state| state.get_database(name, id).is_err());
+        };
+        let timer = self.context.runtime.sleep(GRANT_TIME);
+        self.context.runtime.spawn(Pool::Foreground, async move {
+            timer.await;
+            drop(grant);
+        });
+        true
     }
 
     /// Charges the database for `commit_bytes`. It blocks while they do not fit.
