@@ -120,7 +120,7 @@ impl PageFile {
         let page_number = self.convert_to_page_count(offset)? + 1;
         self.extend(page_number - 1)?;
         self.check_size_limit(page_number)?;
-        self.insert_page(page_number, Page::from(data))
+        self.insert_page(page_number, Page::new(data.to_vec()))
     }
 
     pub fn truncate(&mut self, size_bytes: u64) -> Result<(), Error> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub type Page = Arc<[u8]>;
+pub type Page = Arc<Vec<u8>>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum VolumeError {

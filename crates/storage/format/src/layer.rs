@@ -4,7 +4,6 @@
 //! A replayed page whose base was not at hand is stored as a diff of that page in the older layers.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,9 +74,9 @@ impl LayerPage {
         self.length & DIFF_FLAG != 0
     }
 
-    pub fn decode(&self, bytes: &[u8], page_size: u32) -> Result<Arc<[u8]>, FormatError> {
-        let mut page: Arc<[u8]> = std::iter::repeat_n(0, page_size as usize).collect();
-        self.decode_into(bytes, Arc::make_mut(&mut page)).map(|()| page)
+    pub fn decode(&self, bytes: &[u8], page_size: u32) -> Result<Vec<u8>, FormatError> {
+        let mut page = vec![0; page_size as usize];
+        self.decode_into(bytes, &mut page).map(|()| page)
     }
 
     pub fn decode_into(&self, bytes: &[u8], page: &mut [u8]) -> Result<(), FormatError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerRef};
 use flotilla_runtime::Pool;
-use flotilla_store::ObjectError;
+use flotilla_store::{ObjectError, TrafficClass};
 use futures::future::try_join_all;
 
 use crate::cache::PackPosition;
@@ -17,15 +17,6 @@ use crate::{Layer, PageError, PageStore};
 /// The unit of fetching and caching. Its transfer takes about a third of a store round trip.
 pub(crate) const BLOCK_BYTES: usize = 256 << 10;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// When a fetched block is written to the disk cache.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum DiskWrite {
-    /// After the fetch has completed, or never if the disk is too far behind.
-    Deferred,
-    /// Before the fetch completes, so that prefetching runs at the speed of the disk.
-    Awaited,
-}
 
 pub(crate) fn get_block_count(layer: &LayerRef) -> usize {
     (layer.length as usize).div_ceil(BLOCK_BYTES)
@@ -84,7 +75,7 @@ impl PageStore {
         }
         let blocks = || split_range(range.start, range.len(), BLOCK_BYTES);
         let pieces = blocks().map(|(block, within_block, _)| {
-            let fetch = self.fetch_block(layer, block, DiskWrite::Deferred);
+            let fetch = self.fetch_block(layer, block, TrafficClass::Awaited);
             // A corrupt manifest can give two layers one offset, and so a shorter cached block.
             async {
                 let bytes = fetch.await?;
@@ -114,23 +105,25 @@ impl PageStore {
         self.disk_blocks.contains_key(&position) || self.get_recent_block(position).is_some()
     }
 
-    /// Starts the fetch at once.
+    /// Starts the fetch at once. A speculative one includes the write to the disk, so that prefetching runs
+    /// at the disk's speed. Others are written later, or never if the disk is too far behind.
     pub(crate) fn fetch_block(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         block: usize,
-        disk_write: DiskWrite,
+        class: TrafficClass,
     ) -> impl Future<Output = Result<Bytes, PageError>> + use<> {
         let (page_store, layer) = (self.clone(), layer.clone());
         self.store.get_runtime().run_on(Pool::Background, async move {
             let runtime = page_store.store.get_runtime();
             let position = get_block_position(&layer.reference, block);
             let shared_block = page_store.recent_blocks.lock().begin_fetch(position);
-            let fetch = shared_block.get_or_try_init(|| page_store.download_block(&layer, block));
+            let fetch =
+                shared_block.get_or_try_init(|| page_store.download_block(&layer, block, class));
             let result = runtime.run_with_timeout(FETCH_TIMEOUT, fetch).await;
             let is_new = page_store.recent_blocks.lock().end_fetch(position);
             let bytes = result.ok_or(PageError::Timeout(FETCH_TIMEOUT))??.clone();
-            if is_new && disk_write == DiskWrite::Awaited {
+            if is_new && class == TrafficClass::Speculation {
                 page_store.write_in_turn(position, Some(bytes.clone())).await;
             } else if is_new {
                 let page_store = page_store.clone();
@@ -142,13 +135,18 @@ impl PageStore {
         })
     }
 
-    async fn download_block(&self, layer: &Layer, block: usize) -> Result<Bytes, ObjectError> {
+    async fn download_block(
+        &self,
+        layer: &Layer,
+        block: usize,
+        class: TrafficClass,
+    ) -> Result<Bytes, ObjectError> {
         let start = u64::from(get_block_position(&layer.reference, block).1);
         let length = BLOCK_BYTES.min(layer.reference.length as usize - block * BLOCK_BYTES);
         metrics::counter!("flotilla_cache_fetches_total").increment(1);
         let _permit = self.fetch_permits.acquire().await;
-        let bytes =
-            self.store.read_range(layer.pack.get_key(), start..start + length as u64).await?;
+        let store = self.store.with_class(class);
+        let bytes = store.read_range(layer.pack.get_key(), start..start + length as u64).await?;
         // A small response may be a slice of the HTTP client's much larger buffer.
         Ok(if length < BLOCK_BYTES / 4 { Bytes::copy_from_slice(&bytes) } else { bytes })
     }

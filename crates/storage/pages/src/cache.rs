@@ -1,4 +1,3 @@
-use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
+use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
 use crate::recent_blocks::RecentBlocks;
@@ -20,6 +20,8 @@ use crate::{CacheDevice, Page};
 
 /// The memory that a cache needs for an entry, apart from its value.
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
+/// For about 10,000 databases.
+const MISS_HISTORY_BYTES: u64 = 1 << 20;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
 const MIN_FETCHED_BYTES: u64 = 16 << 20;
 /// Leaves part of the store client's concurrency to blobs, segments and manifests.
@@ -78,8 +80,8 @@ pub struct PageStore {
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
     pub(crate) load_permits: Arc<Semaphore>,
     pub(crate) prefetch_permits: Semaphore,
-    /// The databases for which `prefetch_for_queue` is running.
-    pub(crate) prefetching_databases: Mutex<BTreeSet<DatabaseId>>,
+    /// For the databases that have missed last.
+    pub(crate) miss_histories: Cache<DatabaseId, Arc<Mutex<MissHistory>>>,
 }
 
 impl PageStore {
@@ -105,7 +107,7 @@ impl PageStore {
             snapshot_buffer_permits: Arc::new(Semaphore::new(SNAPSHOT_BUFFER_BYTES)),
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
             prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
-            prefetching_databases: Mutex::default(),
+            miss_histories: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
         })
     }
 

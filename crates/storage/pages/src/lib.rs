@@ -8,6 +8,7 @@ mod cache;
 mod device;
 mod disk;
 mod layer;
+mod loader;
 mod merge;
 mod pack_writer;
 mod prefetch;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flotilla_format::{LayerBuilder, PackId};
+use flotilla_store::TrafficClass;
 
 use crate::layer::get_region_layers;
 use crate::region::{RegionPage, RegionPages};
@@ -78,7 +79,7 @@ impl LayerUpdate<'_> {
         let old_bytes: usize = merged_layers.iter().map(|l| l.reference.length as usize).sum();
         // The old layers, the new one, and its copy in the pack.
         let permit = writer.reserve_memory(3 * old_bytes + 2 * changed_count * page_size).await;
-        pages.add_layers(writer.get_page_store(), merged_layers).await?;
+        pages.add_layers(writer.get_page_store(), merged_layers, TrafficClass::Checkpoint).await?;
         if pages.get_page_count() == 0 {
             return Ok(None);
         }

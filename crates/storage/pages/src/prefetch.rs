@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use flotilla_format::{LayerRef, ShardId};
 use flotilla_runtime::Pool;
+use flotilla_store::TrafficClass::{self, Awaited, Speculation};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 
-use crate::blocks::DiskWrite::{self, Awaited, Deferred};
-use crate::blocks::{BLOCK_BYTES, get_block_count};
+use crate::blocks::get_block_count;
 use crate::layer::get_region_layers;
 use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 
@@ -19,12 +19,8 @@ use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 const WHOLE_FETCH_BYTES: u32 = 4 << 20;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
 const READ_AHEAD_BLOCK_COUNT: usize = 8;
-/// Each request that waits behind a miss is likely to miss this many blocks itself.
-const BLOCKS_PER_WAITING_REQUEST: usize = 2;
 /// The limit on fetches that no request waits for: up to 1 GB/s.
 pub(crate) const MAX_CONCURRENT_PREFETCHES: usize = 48;
-/// Unless requests are queued for their database, they use this part of the store's download window.
-const IDLE_WINDOW_DIVISOR: usize = 2;
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
@@ -44,7 +40,7 @@ fn list_initial_blocks(layers: &Layers) -> impl Iterator<Item = (&Arc<Layer>, us
     list_blocks(layers).filter(move |(_, block)| size <= WHOLE_FETCH_BYTES || *block == 0)
 }
 
-fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
+pub(crate) fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
     layers
         .iter()
         .flat_map(|layer| (0..get_block_count(&layer.reference)).map(move |block| (layer, block)))
@@ -76,7 +72,7 @@ impl PageStore {
         let permit_count = missing_count.clamp(2, MAX_LOADING_BLOCKS) as u32;
         let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
         let fetches = list_initial_blocks(layers)
-            .map(|(layer, block)| self.start_fetches(layer, block..block + 1, Deferred));
+            .map(|(layer, block)| self.start_fetches(layer, block..block + 1, Awaited));
         join_all(fetches.collect::<Vec<_>>()).await;
         let (sender, receiver) = oneshot::channel();
         let runtime = self.store.get_runtime().clone();
@@ -91,28 +87,7 @@ impl PageStore {
     pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
         let blocks =
             list_initial_blocks(&version.layers).map(|(layer, block)| (layer.clone(), block));
-        self.prefetch_blocks(blocks.collect(), IDLE_WINDOW_DIVISOR).await;
-    }
-
-    /// Call it when a read of `version` misses while `waiting_count` other requests wait for the
-    /// database. Writers run one at a time, so each of their misses would cost the queue a round trip.
-    pub fn prefetch_for_queue(self: &Arc<Self>, version: &Version, waiting_count: usize) {
-        let id = version.database_id;
-        if waiting_count == 0 || !self.prefetching_databases.lock().insert(id) {
-            return;
-        }
-        let (page_store, layers) = (self.clone(), version.layers.clone());
-        self.store.get_runtime().spawn(Pool::Background, async move {
-            let mut blocks: Vec<_> = list_blocks(&layers)
-                .filter(|(layer, block)| !page_store.is_block_cached(&layer.reference, *block))
-                .map(|(layer, block)| (layer.clone(), block))
-                .collect();
-            // A layer's index is in its first block, and every read of its region needs it.
-            blocks.sort_by_key(|(_, block)| *block > 0);
-            blocks.truncate(waiting_count * BLOCKS_PER_WAITING_REQUEST);
-            page_store.prefetch_blocks(blocks, 1).await;
-            page_store.prefetching_databases.lock().remove(&id);
-        });
+        self.prefetch_blocks(blocks.collect()).await;
     }
 
     /// Returns the cached blocks of `version`, for the `warm_cache` of the shard's next owner.
@@ -132,34 +107,37 @@ impl PageStore {
             let layer = Layer::open_unowned(shard, reference);
             blocks.into_iter().map(move |block| (layer.clone(), block as usize))
         });
-        self.prefetch_blocks(blocks.collect(), IDLE_WINDOW_DIVISOR).await;
+        self.prefetch_blocks(blocks.collect()).await;
     }
 
-    /// Starts the fetches that go with a miss of `block` in `layer`, one of `region_layers`.
+    /// Starts the fetches that go with a miss of `block` in `layer`: the indexes of its region, and the
+    /// next blocks of a scan in either direction.
     pub(crate) fn read_ahead(
         self: &Arc<Self>,
-        region_layers: &[Arc<Layer>],
+        version: &Version,
         layer: &Arc<Layer>,
         block: usize,
     ) {
-        for layer in region_layers {
-            drop(self.start_fetches(layer, 0..1, Deferred));
+        for layer in get_region_layers(&version.layers, layer.reference.region) {
+            drop(self.start_fetches(layer, 0..1, Awaited));
         }
-        if block > 0 && self.is_block_cached(&layer.reference, block - 1) {
-            drop(self.start_fetches(
-                layer,
-                block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT,
-                Deferred,
-            ));
+        let is_cached = |block| self.is_block_cached(&layer.reference, block);
+        if block > 0 && is_cached(block - 1) {
+            drop(self.start_fetches(layer, block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT, Awaited));
+        } else if block + 1 < get_block_count(&layer.reference) && is_cached(block + 1) {
+            let blocks = block.saturating_sub(READ_AHEAD_BLOCK_COUNT)..block;
+            drop(self.start_fetches(layer, blocks, Awaited));
         }
+        self.record_miss(version, layer.reference.region);
     }
 
     /// Starts to fetch the blocks of `layer` that are not cached, and returns their completion.
     pub(crate) fn fetch_layer(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
+        class: TrafficClass,
     ) -> impl Future<Output = ()> + use<> {
-        self.start_fetches(layer, 0..usize::MAX, Deferred)
+        self.start_fetches(layer, 0..usize::MAX, class)
     }
 
     /// Starts to fetch those of `blocks` that are not cached, and returns their completion.
@@ -167,11 +145,11 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         blocks: Range<usize>,
-        disk_write: DiskWrite,
+        class: TrafficClass,
     ) -> impl Future<Output = ()> + use<> {
         let fetches: Vec<_> = (blocks.start..blocks.end.min(get_block_count(&layer.reference)))
             .filter(|&block| !self.is_block_cached(&layer.reference, block))
-            .map(|block| self.fetch_block(layer, block, disk_write))
+            .map(|block| self.fetch_block(layer, block, class))
             .collect();
         async {
             for fetch in fetches {
@@ -182,18 +160,10 @@ impl PageStore {
     }
 
     /// A block's fetch starts only once it has a permit, so a read never waits in this queue.
-    async fn prefetch_blocks(
-        self: &Arc<Self>,
-        blocks: Vec<(Arc<Layer>, usize)>,
-        window_divisor: usize,
-    ) {
+    pub(crate) async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
         let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
-            // Fetches beyond the store's window would queue there, ahead of reads.
-            let window_block_count =
-                self.store.get_download_window() / window_divisor / BLOCK_BYTES;
-            let permit_count = MAX_CONCURRENT_PREFETCHES.div_ceil(window_block_count);
-            let _permits = self.prefetch_permits.acquire_many(permit_count as u32).await;
-            self.start_fetches(&layer, block..block + 1, Awaited).await;
+            let _permit = self.prefetch_permits.acquire().await;
+            self.start_fetches(&layer, block..block + 1, Speculation).await;
         };
         stream::iter(blocks).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
     }

@@ -68,12 +68,13 @@ impl PageStore {
                 Some(page) if diffs.is_empty() => return Ok(page),
                 Some(page) => page,
                 None => {
-                    let decode = |bytes: Bytes| entry.decode(&bytes, version.page_size);
+                    let decode =
+                        |bytes: Bytes| entry.decode(&bytes, version.page_size).map(Page::new);
                     self.read_bytes(version, layer, range, on_miss, decode).await?
                 }
             };
             for diff in diffs.iter().rev() {
-                diff.apply(Arc::make_mut(&mut page))?;
+                diff.apply(Arc::make_mut(&mut page).as_mut_slice())?;
             }
             let hash = diffs.first().map_or(entry.hash, |diff| diff.hash);
             self.pages.insert(create_key(hash), page.clone());
@@ -113,8 +114,7 @@ impl PageStore {
         if on_miss == OnMiss::Fail {
             return Err(PageError::NotCached);
         }
-        let region_layers = get_region_layers(&version.layers, layer.reference.region);
-        self.read_ahead(region_layers, layer, range.start / BLOCK_BYTES);
+        self.read_ahead(version, layer, range.start / BLOCK_BYTES);
         // Boxed, so that the future of a cache hit is small.
         Box::pin(self.read_from_store(layer, range, decode)).await
     }

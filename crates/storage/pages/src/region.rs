@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerPage};
+use flotilla_store::TrafficClass;
 
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
@@ -30,7 +31,9 @@ impl RegionPage {
 
     fn into_content(self, page_size: u32) -> Result<PageContent, FormatError> {
         match self {
-            Self::Encoded(entry, bytes) => entry.decode(&bytes, page_size).map(PageContent::Image),
+            Self::Encoded(entry, bytes) => {
+                Ok(PageContent::Image(entry.decode(&bytes, page_size)?.into()))
+            }
             Self::Decoded(content) => Ok(content),
         }
     }
@@ -85,11 +88,13 @@ impl<'a> RegionPages<'a> {
         &mut self,
         page_store: &Arc<PageStore>,
         layers: &[Arc<Layer>],
+        class: TrafficClass,
     ) -> Result<(), PageError> {
         if self.is_complete() {
             return Ok(());
         }
-        let fetches: Vec<_> = layers.iter().map(|layer| page_store.fetch_layer(layer)).collect();
+        let fetches: Vec<_> =
+            layers.iter().map(|layer| page_store.fetch_layer(layer, class)).collect();
         for (layer, fetch) in layers.iter().zip(fetches) {
             fetch.await;
             let range = 0..layer.reference.length as usize;
@@ -152,7 +157,9 @@ impl PageStore {
     ) -> Result<Vec<u8>, PageError> {
         let mut pages = RegionPages::new(version, region);
         pages.add_changed_pages(self, 0);
-        pages.add_layers(self, get_region_layers(&version.layers, region)).await?;
+        pages
+            .add_layers(self, get_region_layers(&version.layers, region), TrafficClass::Awaited)
+            .await?;
         let page_size = version.page_size as usize;
         let mut bytes = vec![0; pages.page_numbers.clone().count() * page_size];
         for (page_number, target) in pages.page_numbers.zip(bytes.chunks_mut(page_size)) {

@@ -8,7 +8,8 @@ use imbl::OrdMap;
 
 use crate::Layers;
 
-pub type Page = Arc<[u8]>;
+/// The reference count has its own allocation: beside it, a page would take a size class 25% larger.
+pub type Page = Arc<Vec<u8>>;
 
 /// The memory of a changed page apart from its content: its entry, and its part of the map nodes that
 /// a commit copies.
@@ -26,7 +27,7 @@ impl PageContent {
     pub fn apply_diff(self, diff: PageDiff) -> Result<Self, FormatError> {
         match self {
             Self::Image(mut page) => {
-                diff.apply(Arc::make_mut(&mut page)).map(|()| Self::Image(page))
+                diff.apply(Arc::make_mut(&mut page).as_mut_slice()).map(|()| Self::Image(page))
             }
             Self::Diff(previous) => previous.combine_with(&diff).map(Self::Diff),
         }
@@ -181,6 +182,6 @@ impl Version {
     }
 
     fn create_zero_page(&self) -> Page {
-        std::iter::repeat_n(0, self.page_size as usize).collect()
+        Page::new(vec![0; self.page_size as usize])
     }
 }

@@ -134,7 +134,7 @@ impl Shard {
                 self.context.runtime.yield_blocking();
             }
             let base_page = self.context.page_store.read_cached_page(base, page_number);
-            PageDiff::compute(page_number, base_page.as_deref(), page)
+            PageDiff::compute(page_number, base_page.as_deref().map(Vec::as_slice), page)
         });
         diffs.collect()
     }

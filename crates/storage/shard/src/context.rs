@@ -8,8 +8,11 @@ use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
+use tokio::sync::Semaphore;
 
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
+
+const MAX_CONCURRENT_SWEEPS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
@@ -36,6 +39,7 @@ pub struct ShardContext {
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
+    pub(crate) sweep_permits: Arc<Semaphore>,
 }
 
 impl ShardContext {
@@ -60,6 +64,7 @@ impl ShardContext {
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             budget,
+            sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),
             new_record_bytes: AtomicU64::new(0),
         })
     }
@@ -70,7 +75,7 @@ impl ShardContext {
 
     /// Waits until the node can log a change of a database's metadata.
     pub async fn wait_for_log_capacity(&self) {
-        self.wait_for_admission(Demand::Commit(0)).await;
+        self.wait_for_admission(Demand::Write).await;
     }
 
     /// Waits while the node holds too much to replay another shard.

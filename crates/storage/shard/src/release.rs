@@ -1,6 +1,8 @@
 //! Gives a shard up without a checkpoint. Its records stay in this incarnation's log, from where the next
 //! owners replay them. `journal/hand-over.md` has the reasons.
 
+use std::sync::Arc;
+
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, IncarnationId, Manifest, Sequence};
 use flotilla_log::LogExtent;
@@ -35,7 +37,7 @@ impl Shard {
     }
 
     /// Call it on `Pool::Background`.
-    pub async fn write_last_snapshot(&self) -> Result<(), PageError> {
+    pub async fn write_last_snapshot(self: &Arc<Self>) -> Result<(), PageError> {
         self.write_snapshot(&mut *self.stored.lock().await).await
     }
 

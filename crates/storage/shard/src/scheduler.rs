@@ -104,6 +104,8 @@ impl OwnedShards {
             metrics::gauge!("flotilla_owned_shards").set(shards.len() as f64);
             metrics::gauge!("flotilla_snapshots_running").set(schedule.running.len() as f64);
             metrics::gauge!("flotilla_snapshots_planned").set(schedule.plan.len() as f64);
+            let buffer_bytes = self.context.page_store.get_snapshot_buffer_bytes();
+            metrics::gauge!("flotilla_snapshot_buffer_bytes").set(buffer_bytes as f64);
             metrics::gauge!("flotilla_snapshots_due").set(schedule.policy.get_due_count());
             let is_blocked = schedule.policy.is_blocked_by_readers(&shards, budget_status);
             drop(schedule);

@@ -8,13 +8,14 @@ use flotilla_format::{
     DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Sequence,
 };
 use flotilla_pages::{LayerUpdate, Layers, PackWriter, PageError, Version};
+use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
 use futures::future::join;
 
-use crate::Shard;
-use crate::contents::ShardContents;
+use crate::backlog::Backlog;
 use crate::receipts::ReceiptCut;
+use crate::{Shard, ShardError};
 
 /// A pack of which less than one part in this many is live is rewritten.
 const SPARSE_PACK_FACTOR: u32 = 2;
@@ -63,45 +64,53 @@ struct DatabaseCut {
 impl Shard {
     /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
     /// shard is being moved. Call it on `Pool::Background`.
-    pub(crate) async fn run_maintenance(&self) -> Result<(), PageError> {
+    pub(crate) async fn run_maintenance(self: &Arc<Self>) -> Result<(), PageError> {
         let Ok(mut stored) = self.stored.try_lock() else { return Ok(()) };
-        if !self.is_serving() {
+        let remove_receipts = |shard: &Self| {
+            let mut state = shard.lock_if_serving()?;
+            Ok::<_, ShardError>(state.contents.receipts.remove_finished(&shard.context))
+        };
+        let Ok(stale_senders) = self.run_in_foreground(remove_receipts).await else {
             return Ok(());
+        };
+        for sender in stale_senders {
+            self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
-        self.remove_finished_receipts().await;
         self.write_snapshot(&mut stored).await?;
-        let mut keys =
+        let keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
-        let is_sweep_due = stored.snapshots_until_sweep == 0;
-        if is_sweep_due {
-            stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
-            keys.extend(self.list_orphans().await);
-        }
-        drop(stored);
         self.context.store.enqueue_deletion(keys);
+        // A slow listing must not delay snapshots, so the sweep has its own task.
+        if stored.snapshots_until_sweep == 0
+            && let Ok(permit) = self.context.sweep_permits.clone().try_acquire_owned()
+        {
+            stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
+            let shard = self.clone();
+            self.context.runtime.spawn(Pool::Background, async move {
+                shard.stopped.run_until_cancelled(shard.delete_orphans()).await;
+                drop(permit);
+            });
+        }
         Ok(())
     }
 
-    async fn remove_finished_receipts(&self) {
-        let senders = &self.context.senders;
-        let stale_senders = self.state.lock().contents.receipts.remove_finished(&self.context);
-        for sender in stale_senders {
-            senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
-        }
+    /// For work under the shard's lock. A background thread can be descheduled for milliseconds, and
+    /// the shard's commits would wait for it.
+    async fn run_in_foreground<T: Send + 'static>(
+        self: &Arc<Self>,
+        function: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let shard = self.clone();
+        self.context.runtime.run_on(Pool::Foreground, async move { function(&shard) }).await
     }
 
     pub(crate) async fn write_snapshot(
-        &self,
+        self: &Arc<Self>,
         stored: &mut StoredSnapshot,
     ) -> Result<(), PageError> {
-        let context = &self.context;
-        let has_changes = |contents: &ShardContents| {
-            contents.receipts.needs_snapshot(context) || contents.sequence != stored.checkpoint
-        };
-        if !has_changes(&self.state.lock().contents) {
-            return Ok(());
-        }
-        let mut cut = self.take_cut();
+        let (context, checkpoint) = (&self.context, stored.checkpoint);
+        let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint));
+        let Some(mut cut) = cut.await else { return Ok(()) };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await?;
         join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
@@ -132,13 +141,20 @@ impl Shard {
                 return std::future::pending().await;
             }
         }
-        self.apply_snapshot(&cut, layers);
+        // The replaced pages and layers are freed here, in the background.
+        drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
         metrics::counter!("flotilla_snapshots_total").increment(1);
         Ok(())
     }
 
-    fn take_cut(&self) -> Cut {
+    /// Returns `None` if nothing has changed since `checkpoint`.
+    fn take_cut(&self, checkpoint: Sequence) -> Option<Cut> {
         let mut state = self.state.lock();
+        if state.contents.sequence == checkpoint
+            && !state.contents.receipts.needs_snapshot(&self.context)
+        {
+            return None;
+        }
         state.positions.first_lsn_after_cut = None;
         let contents = &mut state.contents;
         let databases = contents.databases.iter().map(|(name, database)| DatabaseCut {
@@ -148,15 +164,17 @@ impl Shard {
             layers: database.layers.clone(),
             layers_transaction_id: database.layers_transaction_id,
         });
-        Cut {
+        Some(Cut {
             databases: databases.collect(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,
-        }
+        })
     }
 
-    fn apply_snapshot(&self, cut: &Cut, layers: Vec<Layers>) {
+    /// Returns what the snapshot replaces.
+    fn apply_snapshot(&self, cut: &Cut, layers: Vec<Layers>) -> (Vec<Arc<Version>>, Backlog) {
+        let mut previous_versions = Vec::new();
         let durable_lsn = self.context.log.get_durable_lsn();
         for (database_cut, layers) in cut.databases.iter().zip(layers) {
             if Arc::ptr_eq(&layers, &database_cut.layers) {
@@ -165,26 +183,23 @@ impl Shard {
             let mut state = self.state.lock();
             if let Ok(database) = state.get_database(&database_cut.name, database_cut.metadata.id) {
                 database.get_durable_version(durable_lsn);
-                let previous_version = database.rebase(database_cut.version.transaction_id, layers);
-                // Freeing its pages takes time, so do that without the lock.
-                drop(state);
-                drop(previous_version);
+                previous_versions
+                    .push(database.rebase(database_cut.version.transaction_id, layers));
             }
         }
         let mut state = self.state.lock();
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
         state.contents.receipts.apply_cut(&cut.receipts);
-        let records = state.contents.backlog.remove_records(cut.sequence);
-        drop(state);
-        drop(records);
+        (previous_versions, state.contents.backlog.remove_records(cut.sequence))
     }
 
     /// This owner knows every pack of its own or an earlier epoch that any later owner can need.
-    async fn list_orphans(&self) -> Vec<String> {
+    async fn delete_orphans(&self) {
         let entries = self.context.checkpoint_store.list(&format_pack_prefix(self.id)).await;
         let is_orphan = |id: PackId| id.epoch <= self.epoch && !self.packs.contains(id);
         let keys = entries.into_iter().map(|entry| entry.key);
-        keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan)).collect()
+        let orphans = keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan));
+        self.context.store.enqueue_deletion(orphans.collect());
     }
 }
 

@@ -17,7 +17,7 @@ impl Snapshot for FileSnapshot {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        Ok(self.0[(page_number as usize - 1) * PAGE_BYTES..][..PAGE_BYTES].into())
+        Ok(self.0[(page_number as usize - 1) * PAGE_BYTES..][..PAGE_BYTES].to_vec().into())
     }
 }
 

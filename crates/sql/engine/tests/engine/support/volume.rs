@@ -106,13 +106,14 @@ impl MemoryVolume {
         let snapshot = self.get_latest_snapshot();
         let pages =
             (1..=snapshot.get_page_count()).map(|number| snapshot.read_page(number).unwrap());
-        pages.collect::<Vec<_>>().concat()
+        pages.flat_map(|page| page.to_vec()).collect()
     }
 
     /// Fills an empty volume with a SQLite file.
     pub fn write_file(&self, file: &[u8]) {
-        let pages: BTreeMap<_, _> =
-            (1..).zip(file.chunks(self.page_size as usize).map(Page::from)).collect();
+        let pages: BTreeMap<_, _> = (1..)
+            .zip(file.chunks(self.page_size as usize).map(|page| Page::new(page.to_vec())))
+            .collect();
         self.commit(PageChanges { base_transaction_id: 0, page_count: pages.len() as u32, pages })
             .unwrap();
     }
