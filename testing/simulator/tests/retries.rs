@@ -1,4 +1,4 @@
-//! Fixed seeds of the scenarios for repeated requests and revoked tokens.
+//! Fixed seeds of the scenarios for repeated requests, transactions and revoked tokens.
 
 use flotilla_simulator::{Experiment, Scenario, Summary};
 
@@ -52,4 +52,9 @@ fn replaced_owner_answers_no_read_of_an_open_transaction() {
 #[test]
 fn responses_for_keys_stay_out_of_manifests_and_survive_a_change_of_owner() {
     assert_seeds_pass(Scenario::ReceiptFiles, 6);
+}
+
+#[test]
+fn transactions_wait_only_for_the_commits_that_they_read() {
+    assert_seeds_pass(Scenario::IndependentTransactions, 4);
 }

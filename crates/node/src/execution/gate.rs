@@ -1,6 +1,7 @@
 //! The output gate: holds back a response until all that it shows is durable, and the ownership is
 //! confirmed.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_format::DatabaseId;
@@ -11,6 +12,9 @@ use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
 
 /// Every request to a damaged database fails, and one log line for each would flood the log.
 const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// Shorter than the detection of a failure, so that a replaced owner also stops answering the writes of
+/// its open transactions. Their `COMMIT` fails in any case, whatever the clock does.
+const RECENT_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
 
 impl Execution {
     /// Returns the database once its settings are durable, if the credential opens it.
@@ -69,7 +73,19 @@ impl Execution {
     }
 
     pub(super) async fn confirm_ownership(&self) -> Result<(), Failure> {
-        self.wait_unless_abandoned(self.executor.context.log.confirm_read(self.ticket)).await
+        self.wait_unless_abandoned(self.executor.context.log.confirm_read(self.ticket)).await?;
+        self.record_confirmation(self.arrival_time);
+        Ok(())
+    }
+
+    /// Records that a store request that was sent after `time` has confirmed the ownership.
+    pub(super) fn record_confirmation(&self, time: Duration) {
+        self.executor.confirmed_time_ms.fetch_max(time.as_millis() as u64, Relaxed);
+    }
+
+    pub(super) fn has_recent_confirmation(&self) -> bool {
+        let confirmed_time = Duration::from_millis(self.executor.confirmed_time_ms.load(Relaxed));
+        self.arrival_time < confirmed_time + RECENT_CONFIRMATION_AGE
     }
 
     /// A page may be missing only because a successor has deleted its layer since the request began,

@@ -9,6 +9,7 @@ mod transfers;
 mod volume;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use flotilla_engine::Engine;
@@ -35,6 +36,8 @@ pub(crate) struct Executor {
     request_timeout: Duration,
     attempts: Attempts,
     transfers: Transfers,
+    /// A monotonic time, in milliseconds, after which the ownership was confirmed.
+    confirmed_time_ms: AtomicU64,
     /// The monotonic time before which no unreadable page is logged.
     next_storage_log_time: Mutex<Duration>,
 }
@@ -56,6 +59,8 @@ struct Execution {
     executor: Arc<Executor>,
     shard: Arc<Shard>,
     request: Request,
+    /// The monotonic time just before `ticket` was taken.
+    arrival_time: Duration,
     ticket: ConfirmationTicket,
     /// What to log with a change, apart from the response.
     receipt: Option<Receipt>,
@@ -91,6 +96,7 @@ impl Executor {
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
             transfers: Transfers::default(),
+            confirmed_time_ms: AtomicU64::new(0),
             next_storage_log_time: Mutex::default(),
         })
     }
@@ -108,6 +114,7 @@ impl Executor {
             executor: self.clone(),
             shard,
             request,
+            arrival_time: self.runtime.get_monotonic_time(),
             ticket: self.context.log.begin_read(),
             receipt: None,
             abandonment: abandonment.clone(),

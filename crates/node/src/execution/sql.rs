@@ -61,7 +61,7 @@ impl Execution {
         };
         let load = executor.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
-        let volume = ShardVolume::new(executor, self.shard.clone(), &self.request, database);
+        let volume = ShardVolume::new(self, database);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = executor.runtime.get_monotonic_time();
@@ -86,6 +86,7 @@ impl Execution {
         };
         // The commit's own record confirms the ownership.
         self.shard.wait_for_commit(ticket).await.map_err(|_| Failure::Moved)?;
+        self.record_confirmation(start_time);
         if let Some(key) = receipt_key.filter(|_| self.abandonment.is_cancelled()) {
             self.shard.discard_large_response(&key);
         }
@@ -105,7 +106,9 @@ impl Execution {
         client_receipt: Option<Receipt>,
     ) -> Result<Reply, Failure> {
         // Only the present owner knows that no other attempt with the client's key has committed.
-        let needs_confirmation = outcome.needs_confirmation || client_receipt.is_some();
+        let needs_confirmation = outcome.needs_confirmation
+            || client_receipt.is_some()
+            || outcome.needs_recent_confirmation && !self.has_recent_confirmation();
         let durability = self.wait_until_state_is_durable(id, outcome.transaction_id);
         match (client_receipt, &outcome.response) {
             (Some(receipt), Ok(body))

@@ -5,11 +5,12 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_log::ConfirmationTicket;
 use flotilla_pages::PageError;
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
-use super::Executor;
-use crate::{Credential, Request};
+use super::Execution;
+use crate::Credential;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
     VolumeId { database_id: database_id.0, epoch: shard.epoch }
@@ -21,6 +22,7 @@ pub(super) struct ShardVolume {
     shard: Arc<Shard>,
     name: DatabaseName,
     credential: Credential,
+    ticket: ConfirmationTicket,
     database_id: DatabaseId,
     page_size: u32,
 }
@@ -35,16 +37,13 @@ struct ShardSnapshot {
 }
 
 impl ShardVolume {
-    pub fn new(
-        executor: &Executor,
-        shard: Arc<Shard>,
-        request: &Request,
-        database: DatabaseView,
-    ) -> Self {
+    pub fn new(execution: &Execution, database: DatabaseView) -> Self {
+        let Execution { executor, shard, request, ticket, .. } = execution;
         Self {
             context: executor.context.clone(),
             engine: Arc::downgrade(&executor.engine),
-            shard,
+            shard: shard.clone(),
+            ticket: *ticket,
             name: request.database.clone(),
             credential: request.credential.clone(),
             database_id: database.metadata.id,
@@ -91,6 +90,10 @@ impl Volume for ShardVolume {
         self.context.log.request_confirmation();
     }
 
+    async fn confirm_ownership(&self) {
+        self.context.log.confirm_read(self.ticket).await;
+    }
+
     async fn wait_for_write_capacity(&self) -> bool {
         self.shard.wait_for_write_capacity(&self.name, self.database_id).await
     }
@@ -103,6 +106,11 @@ impl Snapshot for ShardSnapshot {
 
     fn get_page_count(&self) -> u32 {
         self.pin.as_ref().map_or(1, |pin| pin.page_count)
+    }
+
+    fn find_last_change(&self, page_number: u32) -> u64 {
+        let version = self.pin.as_ref().and_then(|pin| pin.get_version());
+        version.map_or(self.get_transaction_id(), |version| version.find_last_change(page_number))
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_hrana::{Error, StreamRequest};
+use flotilla_sqlite::Connection;
 
 use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
@@ -21,6 +22,12 @@ pub(crate) struct Job {
 }
 
 impl Job {
+    /// Predicts whether a request that writes takes a snapshot, and keeps the write lock after its end.
+    pub fn begins_write_transaction(&self, stream: &Stream) -> bool {
+        !stream.connection.as_ref().is_some_and(Connection::is_pinned)
+            && self.plan.ends_in_transaction(stream.has_open_transaction())
+    }
+
     /// Ends a request that has had no effect. `stream` is `None` if its state is lost.
     ///
     /// Inside a transaction the error goes in a response with status 200, because some clients react to an
@@ -83,6 +90,7 @@ impl Job {
             response,
             transaction_id: 0,
             needs_confirmation: false,
+            needs_recent_confirmation: false,
             may_write: self.plan.may_write(),
             has_changed_stream: self.baton.is_some(),
         }

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest};
 
+use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
 use crate::{Endpoint, SqlError, sql};
 
 /// A longer body is an ordinary request, whatever it contains.
 const MAX_STREAM_CLOSE_BYTES: usize = 4 << 10;
+const MAX_TRANSACTION_CONTROL_BYTES: usize = 40;
 
 pub(crate) struct Plan {
     pub pipeline: Pipeline,
@@ -54,6 +56,30 @@ impl Plan {
     /// before its first statement, so its reads are never stale.
     pub fn contains_write(&self, stored_sql: &StoredSql) -> bool {
         self.has_write || self.earlier_sql_ids.iter().any(|&id| stored_sql.contains_write(id))
+    }
+
+    /// Predicts whether the stream is in a transaction after the request. Only speed depends on it.
+    pub fn ends_in_transaction(&self, is_in_transaction: bool) -> bool {
+        let classify = |source: &SqlSource| match source {
+            SqlSource::Text(text) if text.len() <= MAX_TRANSACTION_CONTROL_BYTES => {
+                match StatementKind::classify(text) {
+                    StatementKind::BeginDeferred | StatementKind::BeginWrite => Some(true),
+                    StatementKind::Commit | StatementKind::Rollback => Some(false),
+                    _ => None,
+                }
+            }
+            _ => None,
+        };
+        let last_change = self.pipeline.requests.iter().rev().find_map(|request| match request {
+            StreamRequest::Close => Some(false),
+            StreamRequest::Execute(statement) => classify(&statement.sql),
+            StreamRequest::Sequence(source) => classify(source),
+            StreamRequest::Batch(steps) => {
+                steps.iter().rev().find_map(|step| classify(&step.statement.sql))
+            }
+            _ => None,
+        });
+        last_change.unwrap_or(is_in_transaction)
     }
 
     /// Returns whether the same request could write on any stream.

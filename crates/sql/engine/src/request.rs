@@ -42,11 +42,14 @@ pub struct SqlRequest {
 pub struct SqlOutcome {
     /// A body with status 200, or an error that can depend on what the statements have read.
     pub response: Result<Bytes, SqlError>,
-    /// The highest transaction id that the request read or wrote, which must be durable first.
+    /// The highest transaction id that the response can show, which must be durable first.
     pub transaction_id: u64,
     /// Whether the node must confirm that it still owns the database. False if the request called
     /// its `Committer`, or shows no database state.
     pub needs_confirmation: bool,
+    /// Whether the response shows the success of writes in a transaction that was confirmed when it began.
+    /// They stand only if it commits, so a confirmation from just before the request is enough.
+    pub needs_recent_confirmation: bool,
     /// Whether another attempt at the request could commit, even if this one has not.
     pub may_write: bool,
     /// Whether the request has consumed a baton or left state in a stream, so that another attempt

@@ -38,6 +38,10 @@ pub trait Volume: Send + Sync {
 
     /// Announces a request that will probably only read, so that its confirmation can run beside it.
     fn prepare_read(&self) {}
+
+    /// Waits for the confirmation that the response will need. A request that begins a write transaction
+    /// calls it before it takes the write lock, which it would otherwise hold for that time.
+    async fn confirm_ownership(&self) {}
 }
 
 /// Publishes a request's changes together with its response, and returns the new transaction id.

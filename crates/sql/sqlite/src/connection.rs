@@ -48,6 +48,8 @@ pub struct Connection {
     pub(crate) shareable_schema: Option<Arc<Schema>>,
     /// That of the schema that `attach` got.
     initial_schema_cookie: u32,
+    /// The cookie of the schema that `attach` got, if that has no virtual table.
+    pub(crate) plain_schema_cookie: Option<u32>,
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
 }
@@ -82,6 +84,7 @@ impl Connection {
             context,
             shareable_schema: None,
             initial_schema_cookie: schema_cookie,
+            plain_schema_cookie: None,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
         })
@@ -100,6 +103,7 @@ impl Connection {
         self.context.deadline.set(Duration::MAX);
         self.context.meter.set_account(account)?;
         self.set_snapshot(Some(snapshot));
+        self.plain_schema_cookie = schema.is_plain.then_some(schema.cookie);
         let digest = self.get_schema_digest();
         let previous_schema = self.shareable_schema.take();
         self.initial_schema_cookie = schema.cookie;
@@ -173,7 +177,7 @@ impl Connection {
         self.is_schema_verified.set(self.is_pinned());
     }
 
-    fn release_page_cache(&self) {
+    pub(crate) fn release_page_cache(&self) {
         scope::enter(&self.context, || drop(self.handle.release_memory()));
     }
 

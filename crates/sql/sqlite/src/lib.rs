@@ -19,6 +19,7 @@ pub mod lexer;
 mod memory;
 mod meter;
 mod page_file;
+mod read_set;
 #[allow(unsafe_code)]
 mod regexp;
 #[allow(unsafe_code)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 
 use crate::meter::{Charge, Meter};
+use crate::read_set::ReadSet;
 use crate::schema::get_schema_cookie;
 use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
 
@@ -32,6 +33,8 @@ pub(crate) struct PageFile {
     snapshot: Option<Arc<dyn Snapshot>>,
     /// Of `snapshot`. Each transaction reads it several times.
     first_page: OnceCell<Page>,
+    /// Of `snapshot`, while `Connection::track_reads` is in effect.
+    pub read_set: Option<ReadSet>,
     committed: Overlay,
     pending: Overlay,
     charge: Charge,
@@ -50,6 +53,7 @@ impl PageFile {
             page_size: page_size as usize,
             snapshot: None,
             first_page: OnceCell::new(),
+            read_set: None,
             committed: Overlay::default(),
             pending: Overlay::default(),
             charge: Charge::new(meter),
@@ -69,6 +73,7 @@ impl PageFile {
         assert!(!self.has_commits(), "the snapshot must not change under unpublished commits");
         self.snapshot = snapshot;
         self.first_page.take();
+        self.read_set = None;
         self.shrink_charge();
     }
 
@@ -189,6 +194,9 @@ impl PageFile {
         let snapshot = self.snapshot.as_ref().ok_or(VolumeError::Closed)?;
         if let Some(page) = self.first_page.get().filter(|_| page_number == 1) {
             return Ok(page.clone());
+        }
+        if let Some(read_set) = &self.read_set {
+            read_set.record_read(&**snapshot, page_number);
         }
         let page = scope::leave(|| snapshot.read_page(page_number))?;
         if page.len() != self.page_size {

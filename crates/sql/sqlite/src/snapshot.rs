@@ -28,6 +28,11 @@ pub trait Snapshot: Send + Sync {
     /// Returns page `page_number`, counted from 1. Call it from a blocking job: a cache miss waits
     /// for the object store.
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError>;
+
+    /// Returns a commit of this state after which page `page_number` has not changed.
+    fn find_last_change(&self, _page_number: u32) -> u64 {
+        self.get_transaction_id()
+    }
 }
 
 /// The combined effect of the SQLite transactions that one request committed.

@@ -94,6 +94,11 @@ impl Version {
         self.changed_pages.len() as u64 * (u64::from(self.page_size) + PAGE_OVERHEAD_BYTES)
     }
 
+    /// Returns the commit that last changed the page, or 0 if that is in a layer, and so is durable.
+    pub fn find_last_change(&self, page_number: u32) -> u64 {
+        self.changed_pages.get(&page_number).map_or(0, |page| page.transaction_id)
+    }
+
     pub fn get_region_count(&self) -> u32 {
         self.page_count.div_ceil(REGION_BYTES / self.page_size)
     }

@@ -4,7 +4,7 @@ mod metrics_log;
 pub mod monitor;
 pub mod recorder;
 mod timer;
-mod transaction;
+pub mod transaction;
 pub mod worker;
 pub mod workload;
 

@@ -16,42 +16,11 @@ use crate::data::dataset::{GroupSpec, WORKLOAD_GROUP};
 use crate::run::Run;
 use crate::run::recorder::{Class, NO_DATABASE};
 use crate::run::worker::{PreparedCommit, Worker};
-use crate::run::workload::{SCENARIO_STREAM, send_standard_commit};
+use crate::run::workload::SCENARIO_STREAM;
 
 const FLOOD_PAYLOAD_BYTES: RangeInclusive<u32> = 100_000..=250_000;
 /// Keeps the flooded database within one response of the final check.
 const FLOOD_ROW_COUNT: u64 = 16;
-
-#[derive(Args)]
-pub struct Hot {
-    /// Commits a second to the hot database
-    #[arg(long, default_value_t = 3000)]
-    rate: u32,
-}
-
-impl Hot {
-    pub fn get_group() -> GroupSpec {
-        GroupSpec::new("hot", 1, Some(1_000_000))
-    }
-
-    pub async fn start(&self, run: &Arc<Run>, window: Range<Duration>) -> Result<()> {
-        let database = run.dataset.get_group(&Self::get_group().name).start;
-        let workers = run.start_workers(self.rate.into()).await?;
-        let rate = f64::from(self.rate) / workers.len() as f64;
-        for (stream_id, worker) in (SCENARIO_STREAM..).zip(&workers) {
-            worker.start_open_loop(
-                stream_id,
-                rate,
-                window.clone(),
-                move |worker, time, mut rng| async move {
-                    let request = worker.begin_request(Class::HotCommit, database, time, &mut rng);
-                    send_standard_commit(&worker, request, &mut rng).await;
-                },
-            );
-        }
-        Ok(())
-    }
-}
 
 #[derive(Args)]
 pub struct Flood {

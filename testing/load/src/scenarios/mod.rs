@@ -2,6 +2,7 @@
 
 mod cold;
 mod degraded_node;
+mod hot;
 mod interference;
 mod memory_pressure;
 mod misbehaving;
@@ -52,7 +53,7 @@ pub enum Scenario {
     /// A burst of commits to uncached databases
     ColdBurst(cold::ColdBurst),
     /// Many commits to one database
-    Hot(interference::Hot),
+    Hot(hot::Hot),
     /// Commits of 100-250 KB to one database
     Flood(interference::Flood),
     /// A schema migration across all databases
@@ -132,7 +133,7 @@ impl Scenario {
         match self {
             Self::ColdQuery(scenario) => scenario.list_groups(),
             Self::ColdBurst(scenario) => vec![scenario.databases.get_group()],
-            Self::Hot(_) => vec![interference::Hot::get_group()],
+            Self::Hot(_) => vec![hot::Hot::get_group()],
             Self::Flood(_) => vec![interference::Flood::get_group()],
             Self::Scans(scenario) => vec![scenario.get_group()],
             Self::MemoryPressure(_) => vec![memory_pressure::MemoryPressure::get_group()],

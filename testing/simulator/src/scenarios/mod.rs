@@ -13,6 +13,7 @@ mod random_faults;
 mod retries;
 mod revocation;
 mod script;
+mod transactions;
 
 pub(crate) use script::require_success;
 
@@ -59,6 +60,8 @@ pub enum Scenario {
     RefusedRepetition,
     /// Peer connections are reset during interactive transactions.
     TransactionResets,
+    /// Interactive transactions on rows in different pages, on a slow store.
+    IndependentTransactions,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -158,6 +161,7 @@ impl Scenario {
             Self::DelayedAttempt => retries::run_delayed_attempt().await,
             Self::RefusedRepetition => retries::run_refused_repetition().await,
             Self::TransactionResets => retries::run_transaction_resets().await,
+            Self::IndependentTransactions => transactions::run_independent_transactions().await,
             Self::CrashingRequest => retries::run_crashing_request().await,
             Self::MassFailure => retries::run_mass_failure().await,
             Self::Revocation => revocation::run_revocation().await,

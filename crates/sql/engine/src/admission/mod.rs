@@ -76,6 +76,9 @@ impl Engine {
         // The statements of an aborted transaction fail without waiting.
         let is_aborted = matches!(stream.transaction, Transaction::Aborted(_));
         if is_write && job.access == Access::ReadWrite && !is_aborted {
+            if job.begins_write_transaction(stream) {
+                job.volume.confirm_ownership().await;
+            }
             let write_lock = database.acquire_write_lock(&*job.volume, is_new_work, deadline);
             stream.write_lock = Some(write_lock.await?);
         } else {

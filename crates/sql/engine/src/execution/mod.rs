@@ -31,9 +31,9 @@ struct Execution<'a> {
     statement_count: usize,
     /// Set once this request has given the connection a snapshot.
     snapshot_choice: Option<transaction::SnapshotChoice>,
-    /// The highest transaction id that the response shows.
-    transaction_id: u64,
-    needs_confirmation: bool,
+    /// Whether that snapshot's reads are tracked, if it is the latest.
+    tracks_reads: bool,
+    shown_state: transaction::ShownState,
 }
 
 pub(crate) fn run(
@@ -46,6 +46,7 @@ pub(crate) fn run(
     let Job { ref volume, ref plan, endpoint, access, .. } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
+    let tracks_reads = stream.write_lock.is_some() && job.begins_write_transaction(&stream);
     let mut execution = Execution {
         engine,
         database,
@@ -57,11 +58,11 @@ pub(crate) fn run(
         deadline: now + engine.config.statement_timeout,
         statement_count: 0,
         snapshot_choice: None,
-        transaction_id: 0,
-        needs_confirmation: false,
+        tracks_reads,
+        shown_state: transaction::ShownState::default(),
     };
     let result = execution.run_requests(&plan.pipeline.requests);
-    let Execution { transaction_id, needs_confirmation, .. } = execution;
+    let shown_state = execution.shown_state;
     let error = match result.and_then(|()| execution.finish(job, committer)) {
         Ok(outcome) => return Ok(outcome),
         Err(error) => error,
@@ -72,7 +73,7 @@ pub(crate) fn run(
         Err(error @ SqlError::Refused { .. }) => job.create_outcome(Err(error)),
         Err(error) => return Err(error),
     };
-    Ok(SqlOutcome { transaction_id, needs_confirmation, ..outcome })
+    Ok(shown_state.apply_to_failure(outcome))
 }
 
 impl Execution<'_> {
@@ -198,12 +199,7 @@ impl Execution<'_> {
         let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
         // The node keeps the response of a commit as its receipt, in memory of its own.
         let (body, _reservation) = output.finish(baton_text.as_deref(), changes.is_none());
-        let (transaction_id, needs_confirmation) = (self.transaction_id, self.needs_confirmation);
-        let mut outcome = SqlOutcome {
-            transaction_id,
-            needs_confirmation,
-            ..job.create_outcome(Ok(body.clone()))
-        };
+        let mut outcome = self.shown_state.apply_to_success(job.create_outcome(Ok(body.clone())));
         if database.runtime.is_cancelled() {
             return Err(VolumeError::Closed.into());
         }

@@ -57,7 +57,7 @@ impl Execution<'_> {
             self.output.writer.write_description(&[], &[], false, false);
             return Ok(());
         }
-        self.with_connection(false, |connection, output| {
+        self.with_connection(StatementKind::Other, |connection, output| {
             let statement = connection.prepare(kind.rewrite(sql), Preparation::Description)?;
             let parameter_names: Vec<_> = (0..statement.get_parameter_count())
                 .map(|index| statement.get_parameter_name(index))
@@ -101,7 +101,7 @@ impl Execution<'_> {
         kind: StatementKind,
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
-        self.with_connection(kind.is_transaction_control(), |connection, output| match kind {
+        self.with_connection(kind, |connection, output| match kind {
             StatementKind::AlterColumn => {
                 alter_column::alter_column(connection, sql)?;
                 write_empty_result(output, request);
@@ -152,6 +152,7 @@ fn step_statement(
     let mut write_result = || {
         if request.is_some() {
             let columns = output::get_columns(&statement);
+            output.query_count += usize::from(!columns.is_empty());
             // A write that has ended cannot fail any more. `check_total_size` bounds its columns.
             if has_row || statement.is_read_only() {
                 output.reserve_columns(&columns)?;

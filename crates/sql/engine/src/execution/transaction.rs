@@ -9,7 +9,7 @@ use super::failure::Failure;
 use super::output::Output;
 use crate::sql::StatementKind;
 use crate::stream::{Transaction, create_temporary_objects_error};
-use crate::{Access, SqlError, VolumeError};
+use crate::{Access, SqlError, SqlOutcome, VolumeError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SnapshotChoice {
@@ -19,11 +19,44 @@ pub(super) enum SnapshotChoice {
     Latest,
 }
 
+/// What the statements of a request show of the database.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ShownState {
+    /// The last commit that their results can show.
+    transaction_id: u64,
+    /// The last commit in their snapshots, which an error of the whole request can show.
+    snapshot_id: u64,
+    has_read: bool,
+    has_continued_writing: bool,
+}
+
+impl ShownState {
+    fn record_read(&mut self, transaction_id: u64) {
+        self.transaction_id = self.transaction_id.max(transaction_id);
+        self.has_read = true;
+    }
+
+    pub fn apply_to_success(self, outcome: SqlOutcome) -> SqlOutcome {
+        SqlOutcome {
+            transaction_id: self.transaction_id,
+            needs_confirmation: self.has_read,
+            needs_recent_confirmation: self.has_continued_writing,
+            ..outcome
+        }
+    }
+
+    pub fn apply_to_failure(self, outcome: SqlOutcome) -> SqlOutcome {
+        let transaction_id = self.transaction_id.max(self.snapshot_id);
+        let needs_confirmation = self.has_read || self.has_continued_writing;
+        SqlOutcome { transaction_id, needs_confirmation, ..outcome }
+    }
+}
+
 impl Execution<'_> {
     /// Calls `function` on a connection with the right snapshot, and records what the response then shows.
     pub(super) fn with_connection(
         &mut self,
-        is_transaction_control: bool,
+        kind: StatementKind,
         function: impl FnOnce(&Connection, &mut Output) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         if self.stream.has_temporary_objects && self.stream.connection.is_none() {
@@ -40,15 +73,33 @@ impl Execution<'_> {
             self.select_snapshot(choice)?;
         }
         let connection = self.stream.connection.as_ref().expect("a snapshot was selected");
+        if !keeps_snapshot && self.tracks_reads {
+            connection.track_reads(&*self.volume.get_durable_snapshot())?;
+        }
         connection.set_max_size(self.volume.check_access().map_err(SqlError::from)?);
         connection.set_writable(
             has_write_lock && self.check_write_access().is_ok() && !self.is_snapshot_stale(),
         );
+        let query_count = self.output.query_count;
         let result = function(connection, &mut self.output);
         // A plain BEGIN shows nothing. Its transaction is confirmed by the request that first reads.
-        if !is_transaction_control || result.is_err() || connection.is_pinned() {
-            let transaction_id = get_transaction_id(connection);
-            self.record_shown_state(transaction_id);
+        if kind.is_transaction_control() && result.is_ok() && !connection.is_pinned() {
+            return result;
+        }
+        let (shown, snapshot_id) = (&mut self.shown_state, get_transaction_id(connection));
+        let read_id = connection.find_last_read_commit().filter(|_| result.is_ok());
+        shown.transaction_id = shown.transaction_id.max(read_id.unwrap_or(snapshot_id));
+        shown.snapshot_id = shown.snapshot_id.max(snapshot_id);
+        let is_continuation = self.snapshot_choice.is_none();
+        let is_blind_write = result.is_ok()
+            && connection.is_writing()
+            && (kind.changes_rows() || kind == StatementKind::Savepoint)
+            && self.output.query_count == query_count;
+        if is_continuation && is_blind_write {
+            shown.has_continued_writing = true;
+        } else {
+            // A read of a pinned snapshot is confirmed too: a successor may have revoked the token.
+            shown.has_read |= !(is_continuation && is_mutated(Mutation::TrustPinnedSnapshot));
         }
         result
     }
@@ -87,7 +138,7 @@ impl Execution<'_> {
         if self.is_snapshot_stale() {
             // The error shows that the next transaction exists.
             let connection = self.stream.connection.as_ref().expect("a stale snapshot is pinned");
-            self.record_shown_state(get_transaction_id(connection).saturating_add(1));
+            self.shown_state.record_read(get_transaction_id(connection).saturating_add(1));
             let message = "database is locked: another transaction committed after this one first \
                            read; roll back and retry, or start with BEGIN IMMEDIATE";
             return Err(Error::new("SQLITE_BUSY", message).into());
@@ -142,7 +193,7 @@ impl Execution<'_> {
             Ok(connection)
         };
         let connection =
-            open_connection().inspect_err(|_| self.record_shown_state(transaction_id))?;
+            open_connection().inspect_err(|_| self.shown_state.record_read(transaction_id))?;
         self.stream.connection = Some(connection);
         Ok(())
     }
@@ -155,13 +206,6 @@ impl Execution<'_> {
                 && get_transaction_id(connection)
                     != self.volume.get_latest_snapshot().get_transaction_id()
         })
-    }
-
-    fn record_shown_state(&mut self, transaction_id: u64) {
-        self.transaction_id = self.transaction_id.max(transaction_id);
-        // Also for a snapshot that an earlier request pinned: a successor may have revoked the token.
-        self.needs_confirmation |=
-            self.snapshot_choice.is_some() || !is_mutated(Mutation::TrustPinnedSnapshot);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
+mod dependencies;
 mod differential;
 mod interruption;
 mod isolation;

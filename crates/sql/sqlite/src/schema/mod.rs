@@ -22,6 +22,8 @@ pub type SchemaDigest = [u8; 32];
 pub struct Schema {
     pub(crate) cookie: u32,
     digest: Option<SchemaDigest>,
+    /// Whether it is known to have no virtual table.
+    pub(crate) is_plain: bool,
     /// In the order of the rows of `sqlite_schema`. A view or a trigger has 0.
     pub(crate) root_pages: Box<[u32]>,
 }
@@ -36,15 +38,18 @@ impl Schema {
             hasher: Sha256::new(),
             root_pages: Vec::new(),
             read_page_count: 0,
+            has_statistics: false,
             error: None,
         };
-        let is_shareable = snapshot.get_page_count() > 0 && scan.add_table().is_some();
+        let is_plain = snapshot.get_page_count() > 0 && scan.add_table().is_some();
         match scan.error {
             Some(error) => Err(error),
-            None if !is_shareable => Ok(Self { cookie, digest: None, root_pages: Box::default() }),
+            None if !is_plain || scan.has_statistics => {
+                Ok(Self { cookie, is_plain, digest: None, root_pages: Box::default() })
+            }
             None => {
                 let digest = Some(scan.hasher.finalize().into());
-                Ok(Self { cookie, digest, root_pages: scan.root_pages.into() })
+                Ok(Self { cookie, is_plain, digest, root_pages: scan.root_pages.into() })
             }
         }
     }
@@ -82,6 +87,7 @@ struct Scan<'a> {
     hasher: Sha256,
     root_pages: Vec<u32>,
     read_page_count: usize,
+    has_statistics: bool,
     error: Option<VolumeError>,
 }
 
@@ -181,9 +187,9 @@ impl Scan<'_> {
         let root_page = root_bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
         // SQLite keeps values from the rows of these tables in its parsed schema, or beside it.
         let is_virtual_table = root_page == 0 && !matches!(kind.1, b"view" | b"trigger");
-        let is_statistics =
+        self.has_statistics |=
             name.1.get(..11).is_some_and(|name| name.eq_ignore_ascii_case(b"sqlite_stat"));
-        (!is_virtual_table && !is_statistics).then_some(())?;
+        (!is_virtual_table).then_some(())?;
 
         self.root_pages.push(root_page.try_into().ok()?);
         self.hasher.update([u8::from(root_page == 0)]);

@@ -35,6 +35,7 @@ pub struct Response {
     pub baton: Value,
     pub transaction_id: u64,
     pub needs_confirmation: bool,
+    pub needs_recent_confirmation: bool,
 }
 
 impl Client {
@@ -99,7 +100,13 @@ impl Client {
     pub fn start(&self, requests: Value) -> BoxFuture<'static, Result<Response, SqlError>> {
         let body = json!({"baton": self.baton, "requests": requests}).to_string();
         let decode_response = |outcome: SqlOutcome| {
-            let SqlOutcome { response, transaction_id, needs_confirmation, .. } = outcome;
+            let SqlOutcome {
+                response,
+                transaction_id,
+                needs_confirmation,
+                needs_recent_confirmation,
+                ..
+            } = outcome;
             let mut body: Value = serde_json::from_slice(&response?).unwrap();
             assert_eq!(body.get("base_url"), Some(&Value::Null));
             let Value::Array(results) = body["results"].take() else { panic!("no results") };
@@ -108,6 +115,7 @@ impl Client {
                 baton: body["baton"].take(),
                 transaction_id,
                 needs_confirmation,
+                needs_recent_confirmation,
             })
         };
         self.start_body(Endpoint::Pipeline, body)

@@ -13,11 +13,14 @@ use tokio::sync::watch;
 /// Pages are shared in chunks, so that a commit does not copy the whole page table.
 const CHUNK_PAGE_COUNT: usize = 64;
 
+/// Each page with the commit that wrote it.
+type Chunk = Vec<Option<(Page, u64)>>;
+
 #[derive(Clone, Default)]
 struct MemorySnapshot {
     transaction_id: u64,
     page_count: u32,
-    chunks: Vec<Arc<Vec<Option<Page>>>>,
+    chunks: Vec<Arc<Chunk>>,
     unreadable_page_number: Arc<AtomicU32>,
 }
 
@@ -37,7 +40,13 @@ impl Snapshot for MemorySnapshot {
         }
         let index = page_number as usize - 1;
         let page = self.chunks[index / CHUNK_PAGE_COUNT][index % CHUNK_PAGE_COUNT].clone();
-        Ok(page.expect("every page was written"))
+        Ok(page.expect("every page was written").0)
+    }
+
+    fn find_last_change(&self, page_number: u32) -> u64 {
+        let index = page_number as usize - 1;
+        let page = &self.chunks[index / CHUNK_PAGE_COUNT][index % CHUNK_PAGE_COUNT];
+        page.as_ref().expect("every page was written").1
     }
 }
 
@@ -141,7 +150,7 @@ impl MemoryVolume {
             assert!(page_number <= changes.page_count && page.len() == self.page_size as usize);
             let index = page_number as usize - 1;
             Arc::make_mut(&mut snapshot.chunks[index / CHUNK_PAGE_COUNT])
-                [index % CHUNK_PAGE_COUNT] = Some(page);
+                [index % CHUNK_PAGE_COUNT] = Some((page, snapshot.transaction_id));
         }
         state.latest = Arc::new(snapshot);
         Ok(state.latest.transaction_id)

@@ -1,0 +1,112 @@
+//! A response inside a write transaction waits only for the commits that it can show.
+
+use flotilla_engine::Volume;
+
+use crate::support::*;
+
+const UPDATE_FIRST_ROW: &str = "UPDATE rows SET value = value + 1 WHERE id = 1";
+const UPDATE_OTHER_ROW: &str = "UPDATE rows SET value = value + 1 WHERE id = 30";
+
+/// Returns a client whose table `rows` has one row in each page, and the last durable commit.
+fn create_client_with_paused_uploads(further_schema: &[&str]) -> (Client, u64) {
+    let mut client = Client::with_table();
+    client.execute_all(&[
+        "CREATE TABLE rows (id INTEGER PRIMARY KEY, value, padding)",
+        "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 50) \
+         INSERT INTO rows SELECT id, 2, zeroblob(3000) FROM ids",
+    ]);
+    client.execute_all(further_schema);
+    client.volume.set_uploads_paused(true);
+    let durable_id = client.volume.get_durable_snapshot().get_transaction_id();
+    (client, durable_id)
+}
+
+/// Returns the commit for which the last of `statements` waits, each in a request of its own.
+fn find_awaited_commit(client: &Client, statements: &[&str]) -> u64 {
+    let mut stream = client.open_stream();
+    let mut transaction_id = stream.send_statements(&["BEGIN IMMEDIATE"]).transaction_id;
+    for sql in statements {
+        transaction_id = stream.send_statements(&[sql]).transaction_id;
+    }
+    stream.execute("ROLLBACK");
+    transaction_id
+}
+
+#[test]
+fn transaction_waits_for_the_last_commit_to_a_page_that_it_reads() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&["ANALYZE"]);
+    client.execute(UPDATE_FIRST_ROW);
+    client.execute("UPDATE rows SET value = 0 WHERE id = 10");
+    for (statements, expected) in [
+        (&[][..], durable_id),
+        (&[UPDATE_OTHER_ROW], durable_id),
+        (&["SELECT value FROM rows WHERE id = 30", UPDATE_OTHER_ROW], durable_id),
+        (&[UPDATE_FIRST_ROW], durable_id + 1),
+        (&["SELECT value FROM rows WHERE id = 1", UPDATE_OTHER_ROW], durable_id + 1),
+        (&["SELECT sum(value) FROM rows"], durable_id + 2),
+        (&["INSERT INTO rows VALUES (30, 0, 0)"], durable_id + 2),
+    ] {
+        assert_eq!(find_awaited_commit(&client, statements), expected, "{statements:?}");
+    }
+}
+
+#[test]
+fn use_of_the_freelist_is_no_dependency_unless_a_pragma_shows_it() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[
+        "INSERT INTO items VALUES (zeroblob(100000))",
+        "DELETE FROM items",
+        "CREATE VIEW free_pages AS SELECT * FROM pragma_freelist_count",
+    ]);
+    client.execute("INSERT INTO items VALUES (zeroblob(10000))");
+    let allocation = "UPDATE rows SET padding = zeroblob(7092) WHERE id = 30";
+    assert_eq!(find_awaited_commit(&client, &[allocation]), durable_id);
+    for sql in ["PRAGMA page_count", "SELECT * FROM pragma_page_count", "SELECT * FROM free_pages"]
+    {
+        // The second run uses the cached statement.
+        for _ in 0..2 {
+            assert_eq!(find_awaited_commit(&client, &[sql]), durable_id + 1, "{sql}");
+        }
+    }
+    assert_eq!(find_awaited_commit(&client, &[UPDATE_OTHER_ROW]), durable_id);
+    client
+        .volume
+        .set_max_size(u64::from(client.volume.get_latest_snapshot().get_page_count()) * 4096);
+    assert_eq!(find_awaited_commit(&client, &[allocation]), durable_id + 1);
+}
+
+#[test]
+fn change_of_the_schema_or_the_header_is_a_dependency_of_every_transaction() {
+    for sql in ["CREATE TABLE other (value)", "PRAGMA user_version = 1"] {
+        let (mut client, durable_id) = create_client_with_paused_uploads(&[]);
+        client.execute(sql);
+        assert_eq!(find_awaited_commit(&client, &[]), durable_id + 1, "{sql}");
+    }
+}
+
+#[test]
+fn database_with_a_virtual_table_waits_for_every_commit() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[
+        "CREATE VIRTUAL TABLE texts USING fts5(body, content = '')",
+        "INSERT INTO texts (rowid, body) VALUES (1, 'word')",
+    ]);
+    client.execute("INSERT INTO texts (texts) VALUES ('delete-all')");
+    let search = "SELECT count(*) FROM texts('word')";
+    assert_eq!(find_awaited_commit(&client, &[search]), durable_id + 1);
+}
+
+#[test]
+fn only_a_successful_write_without_rows_continues_on_a_recent_confirmation() {
+    let (mut client, _) = create_client_with_paused_uploads(&[]);
+    for (statements, expected) in [
+        (&["BEGIN IMMEDIATE"][..], true),
+        (&[UPDATE_FIRST_ROW, "SAVEPOINT point"], false),
+        (&["UPDATE rows SET value = 1 WHERE id = 1 RETURNING value"], true),
+        (&["UPDATE rows SET value = 1 WHERE id = 0 RETURNING value"], true),
+        (&[UPDATE_FIRST_ROW, "SELECT 1 FROM rows WHERE id = 0"], true),
+        (&["INSERT INTO rows VALUES (1, 0, 0)"], true),
+    ] {
+        let response = client.send_statements(statements);
+        assert_eq!(response.needs_confirmation, expected, "{statements:?}");
+        assert!(expected || response.needs_recent_confirmation, "{statements:?}");
+    }
+}

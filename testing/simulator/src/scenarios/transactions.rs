@@ -1,0 +1,86 @@
+//! What the requests of an interactive write transaction wait for.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_node::{Operation, Reply};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+
+use super::script::{measure_duration, require_duration, run_script};
+use crate::client::{Target, create_request};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase};
+use crate::executor::sleep;
+use crate::failure::{Failure, require};
+
+const DATABASE: &str = "counters";
+const ROW_COUNT: u32 = 40;
+const STORE_LATENCY: Duration = Duration::from_millis(50);
+
+/// Transactions on rows in different pages share store round trips. One that reads a commit which is not
+/// durable gets no response, and neither does a write on an owner that has lost the store.
+pub async fn run_independent_transactions() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
+        let creation = create_request(DATABASE, Operation::Create { max_size_bytes: None }, Bytes::new());
+        cluster.send_request(Target::Any, 0, creation).await.map_err(|error| error.message)?;
+        let insert = format!(
+            "WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ROW_COUNT}) \
+             INSERT INTO t SELECT id, 2, zeroblob(3000) FROM ids"
+        );
+        execute_requests(cluster, &["CREATE TABLE t (id INTEGER PRIMARY KEY, x, padding)", &insert]).await?;
+        cluster.store.profile.lock().latency = STORE_LATENCY..STORE_LATENCY + Duration::from_millis(1);
+        sleep(Duration::from_secs(2)).await;
+
+        let format_update = |id| format!("UPDATE t SET x = x + 1 WHERE id = {id}");
+        let transactions = try_join_all((0..ROW_COUNT).map(async |id| {
+            execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(id), "COMMIT"]).await
+        }));
+        let (result, duration) = measure_duration(transactions).await;
+        result?;
+        require_duration("independent transactions", duration, STORE_LATENCY * ROW_COUNT / 4)?;
+
+        cluster.client_timeout.set(Duration::from_millis(500));
+        let held_uploads = cluster.hold_requests(0, Method::Put, "log/");
+        require_no_response(execute_requests(cluster, &[&format_update(0)]).await)?;
+        execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(1), "ROLLBACK"]).await?;
+        let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
+        require_no_response(execute_request(cluster, &baton, &format_update(0)).await)?;
+        drop(held_uploads);
+
+        sleep(Duration::from_secs(120)).await;
+        let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
+        let _outage = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+        sleep(Duration::from_millis(250)).await;
+        require_no_response(execute_request(cluster, &baton, &format_update(1)).await)
+    })
+    .await
+}
+
+fn require_no_response(result: Result<Value, String>) -> Result<(), Failure> {
+    require(result.as_ref().is_err_and(|message| message == "the client timed out"), || {
+        format!("a request returned {result:?}, expected a timeout")
+    })
+}
+
+/// Sends each statement in a request of its own, and returns the last baton.
+async fn execute_requests(cluster: &Cluster, statements: &[&str]) -> Result<Value, String> {
+    let mut baton = Value::Null;
+    for sql in statements {
+        baton = execute_request(cluster, &baton, sql).await?;
+    }
+    Ok(baton)
+}
+
+async fn execute_request(cluster: &Cluster, baton: &Value, sql: &str) -> Result<Value, String> {
+    let body = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+    let request = create_request(DATABASE, Operation::Pipeline, body.to_string().into());
+    let reply =
+        cluster.send_request(Target::Any, 0, request).await.map_err(|error| error.message)?;
+    let Reply::Body(body) = reply else { panic!("a pipeline returned {reply:?}") };
+    let mut response: Value = serde_json::from_slice(&body).expect("the response is JSON");
+    match response["results"][0]["type"].as_str() {
+        Some("ok") => Ok(response["baton"].take()),
+        _ => Err(format!("{sql} returned {response}")),
+    }
+}
