@@ -7,6 +7,9 @@ use base64::Engine as _;
 use serde::Deserialize;
 use serde::de::{self, Deserializer, Visitor};
 
+/// An upper bound of the JSON around a text or a blob, and of any other value.
+const ENVELOPE_BYTES: usize = 56;
+
 static BASE64: LazyLock<base64::engine::Simd> = LazyLock::new(|| {
     // Clients send both forms. The Go client reads a padded blob as NULL.
     let config = base64::engine::GeneralPurposeConfig::new()
@@ -52,18 +55,20 @@ impl Value {
 impl ValueRef<'_> {
     /// Returns an upper bound of the encoded size, so that a limit applies before the allocation.
     pub fn get_max_encoded_size(self) -> usize {
-        const ENVELOPE_BYTES: usize = 56;
         ENVELOPE_BYTES
             + match self {
+                Self::Text(text) if !has_special_byte(text) => text.len(),
                 Self::Text(text) => {
-                    let bytes_per_non_ascii_byte = if str::from_utf8(text).is_ok() { 1 } else { 3 };
-                    let get_size = |&byte| match byte {
-                        b'"' | b'\\' | b'\n' => 2,
-                        0..0x20 => 6,
-                        0x20..0x80 => 1,
-                        _ => bytes_per_non_ascii_byte,
+                    let replacement_size = if str::from_utf8(text).is_ok() { 0 } else { 2 };
+                    let get_extra_size = |&byte: &u8| {
+                        u32::from(matches!(byte, b'"' | b'\\' | b'\n'))
+                            + 5 * u32::from(byte < 0x20 && byte != b'\n')
+                            + replacement_size * u32::from(byte >= 0x80)
                     };
-                    text.iter().map(get_size).sum()
+                    let get_chunk_size = |chunk: &[u8]| {
+                        chunk.len() + chunk.iter().map(get_extra_size).sum::<u32>() as usize
+                    };
+                    text.chunks(1 << 16).map(get_chunk_size).sum()
                 }
                 Self::Blob(blob) => blob.len().div_ceil(3) * 4,
                 _ => 0,
@@ -86,6 +91,12 @@ impl ValueRef<'_> {
                 output.extend_from_slice(br#"{"type":"float","value":"#);
                 encode_json(output, &float);
             }
+            Self::Text(text) if !has_special_byte(text) => {
+                output.reserve(ENVELOPE_BYTES + text.len());
+                output.extend_from_slice(br#"{"type":"text","value":""#);
+                output.extend_from_slice(text);
+                output.push(b'"');
+            }
             Self::Text(text) => {
                 output.extend_from_slice(br#"{"type":"text","value":"#);
                 match str::from_utf8(text) {
@@ -103,6 +114,13 @@ impl ValueRef<'_> {
         }
         output.push(b'}');
     }
+}
+
+/// Returns whether `text` needs an escape or a check of its UTF-8. The compiler vectorizes the inner loop,
+/// because it has no early exit.
+fn has_special_byte(text: &[u8]) -> bool {
+    let is_special = |byte: u8| (byte.cast_signed() < 0x20) | (byte == b'"') | (byte == b'\\');
+    text.chunks(256).any(|chunk| chunk.iter().fold(false, |found, &byte| found | is_special(byte)))
 }
 
 pub(crate) fn encode_json(output: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {

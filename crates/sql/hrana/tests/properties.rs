@@ -20,6 +20,7 @@ fn generate_value() -> impl Strategy<Value = Value> {
         (prop::num::f64::NORMAL | prop::num::f64::SUBNORMAL | prop::num::f64::ZERO)
             .prop_map(Value::Float),
         any::<Vec<char>>().prop_map(|characters| Value::Text(characters.into_iter().collect())),
+        "[a-z]{0,600}[\\x00-\\x7f]?[a-z]{0,3}".prop_map(Value::Text),
         prop::collection::vec(any::<u8>(), 0..300).prop_map(Value::Blob),
     ]
 }

@@ -30,7 +30,7 @@ pub(crate) struct Context {
     /// Part of the SQLite handle. Null until that is open.
     pub state: Cell<*mut State>,
     pub pending_relocation: Cell<Option<PendingRelocation>>,
-    /// The monotonic time at which statements are interrupted.
+    /// The monotonic time at which statements are interrupted, if their job never waits for a core.
     pub deadline: Cell<Duration>,
     /// The statement that is inside `sqlite3_step`, or null.
     pub running_statement: Cell<*mut ffi::sqlite3_stmt>,
@@ -129,7 +129,9 @@ impl Context {
             self.set_cause(VolumeError::Closed.into());
             return false;
         }
-        if runtime.get_monotonic_time() >= self.deadline.get() {
+        if runtime.get_monotonic_time()
+            >= self.deadline.get().saturating_add(runtime.get_job_waiting_time())
+        {
             self.set_cause(Error::Timeout);
             return false;
         }
