@@ -91,7 +91,8 @@ impl Engine {
     }
 
     pub(crate) fn export_admission_gauges(&self) {
-        let backlog = self.backlog.get_backlog();
+        let backlog = self.backlog.get_backlog(&self.runtime);
+        metrics::gauge!("flotilla_admission_overloaded").set(u8::from(backlog.is_overloaded));
         metrics::gauge!("flotilla_admission_delayed_queues").set(backlog.queue_count as f64);
         metrics::gauge!("flotilla_admission_delayed_requests").set(backlog.request_count as f64);
         metrics::gauge!("flotilla_scheduling_delay_seconds")

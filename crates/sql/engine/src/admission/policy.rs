@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-/// A queue is *delayed* while its departing requests have waited for longer. While it sheds, this is the
-/// timeout of its requests.
+/// A queue is *delayed* while its departing requests have waited for longer. While it sheds, it refuses
+/// the requests that have waited, or would wait, for longer.
 pub const TARGET_DELAY: Duration = Duration::from_millis(50);
 /// The growth of a delayed queue ends after this long without a new peak, and its shedding after this long
 /// without a refusal.
-const INTERVAL: Duration = Duration::from_millis(750);
+pub const INTERVAL: Duration = Duration::from_millis(750);
 /// A delayed queue that has grown for this long is overloaded.
 const MAX_GROWTH_TIME: Duration = Duration::from_secs(2);
 /// It must also have grown steadily, and not only behind a few slow requests.
@@ -18,12 +18,18 @@ const MIN_PEAK_COUNT: u32 = 8;
 /// Above this many requests in the node's delayed queues, those longer than the mean shed at once. It is more
 /// than the burst after a takeover, and a quarter of the node's connections.
 const MAX_DELAYED_REQUEST_COUNT: usize = 8192;
+/// A queue keeps this many requests while it sheds, so that slow requests keep their database busy.
+const MIN_SHEDDING_LENGTH: usize = 2;
 
-/// The totals of all delayed queues of the node.
+/// The state of all queues of the node.
 #[derive(Clone, Copy, Default)]
 pub struct NodeBacklog {
+    /// The delayed queues, and their total length.
     pub queue_count: usize,
     pub request_count: usize,
+    /// Whether a queue has refused a request within `INTERVAL`, while the node's threads were saturated.
+    /// Every delayed queue then sheds, since one that is just over its share would take long to grow.
+    pub is_overloaded: bool,
 }
 
 struct Growth {
@@ -38,6 +44,9 @@ pub struct SheddingPolicy {
     /// `Some` while the queue is delayed.
     growth: Option<Growth>,
     shedding_end_time: Duration,
+    last_departure_time: Duration,
+    /// A moving average of the time in which the queue advances by one request.
+    turn_time: Duration,
 }
 
 impl SheddingPolicy {
@@ -54,9 +63,15 @@ impl SheddingPolicy {
         self.growth = None;
     }
 
-    /// Returns whether a request that has waited for `delay` is refused.
-    pub fn decide_refusal(&mut self, delay: Duration, now: Duration) -> bool {
-        let is_refused = self.is_shedding(now) && delay > TARGET_DELAY;
+    /// Returns the wait that a request must expect behind `length` others.
+    pub fn estimate_delay(&self, length: usize) -> Duration {
+        self.turn_time * length as u32
+    }
+
+    /// Returns whether a request is refused that has waited, or would wait, for `delay` beside `length` others.
+    pub fn decide_refusal(&mut self, delay: Duration, length: usize, now: Duration) -> bool {
+        let is_refused =
+            self.is_shedding(now) && delay > TARGET_DELAY && length >= MIN_SHEDDING_LENGTH;
         if is_refused {
             self.shedding_end_time = now + INTERVAL;
         }
@@ -72,6 +87,8 @@ impl SheddingPolicy {
         backlog: NodeBacklog,
         now: Duration,
     ) -> bool {
+        let turn_time = delay.min(now.saturating_sub(self.last_departure_time));
+        (self.turn_time, self.last_departure_time) = ((self.turn_time * 7 + turn_time) / 8, now);
         if delay <= TARGET_DELAY || length == 0 || self.is_shedding(now) {
             self.growth = None;
             return false;
@@ -92,7 +109,7 @@ impl SheddingPolicy {
         let exceeds_share = backlog.request_count > MAX_DELAYED_REQUEST_COUNT
             && backlog.queue_count > 1
             && length * backlog.queue_count >= backlog.request_count;
-        match has_grown || exceeds_share {
+        match has_grown || exceeds_share || backlog.is_overloaded {
             true => self.shedding_end_time = now + INTERVAL,
             false => self.growth = Some(growth),
         }
@@ -116,8 +133,16 @@ mod tests {
         let (mut refusal_times_ms, mut max_delay) = (Vec::new(), Duration::ZERO);
         for time_ms in 0..30_000 {
             let now = Duration::from_millis(time_ms);
-            queue.extend(std::iter::repeat_n(now, count_arrivals(time_ms, queue.len())));
-            while queue.pop_front_if(|time| policy.decide_refusal(now - *time, now)).is_some() {
+            for _ in 0..count_arrivals(time_ms, queue.len()) {
+                match policy.decide_refusal(policy.estimate_delay(queue.len()), queue.len(), now) {
+                    true => refusal_times_ms.push(time_ms),
+                    false => queue.push_back(now),
+                }
+            }
+            while let Some(time) = queue.front()
+                && policy.decide_refusal(now - *time, queue.len() - 1, now)
+            {
+                queue.pop_front();
                 refusal_times_ms.push(time_ms);
             }
             if has_turn(time_ms)
@@ -126,7 +151,11 @@ mod tests {
                 if time_ms >= 20_000 {
                     max_delay = max_delay.max(now - arrival_time);
                 }
-                let backlog = NodeBacklog { queue_count: 1, request_count: queue.len() };
+                let backlog = NodeBacklog {
+                    queue_count: 1,
+                    request_count: queue.len(),
+                    is_overloaded: false,
+                };
                 policy.record_departure(now - arrival_time, queue.len(), backlog, now);
             }
         }
@@ -157,7 +186,8 @@ mod tests {
         for turn_time_ms in [2, 20, 200] {
             let (refusal_times_ms, max_delay) =
                 simulate_queue(|time_ms| time_ms % turn_time_ms == 0, |_, _| 1);
-            assert!(refusal_times_ms[0] < 2500 && max_delay <= TARGET_DELAY, "{max_delay:?}");
+            let expected_delay = TARGET_DELAY + 2 * Duration::from_millis(turn_time_ms);
+            assert!(refusal_times_ms[0] < 2500 && max_delay <= expected_delay, "{max_delay:?}");
         }
     }
 
@@ -173,11 +203,21 @@ mod tests {
     }
 
     #[test]
+    fn overloaded_node_sheds_every_delayed_queue_and_no_other() {
+        let backlog = NodeBacklog { is_overloaded: true, ..NodeBacklog::default() };
+        for (delay, expected) in [(TARGET_DELAY, false), (2 * TARGET_DELAY, true)] {
+            let mut policy = SheddingPolicy::default();
+            assert_eq!(policy.record_departure(delay, 3, backlog, INTERVAL), expected);
+        }
+    }
+
+    #[test]
     fn full_node_sheds_only_its_longer_queues() {
         for (length, request_count, expected) in
             [(100, 10_000, true), (99, 10_000, false), (5000, 8192, false)]
         {
-            let (backlog, now) = (NodeBacklog { queue_count: 100, request_count }, INTERVAL);
+            let (backlog, now) =
+                (NodeBacklog { queue_count: 100, request_count, is_overloaded: false }, INTERVAL);
             let mut policy = SheddingPolicy::default();
             assert_eq!(policy.record_departure(2 * TARGET_DELAY, length, backlog, now), expected);
         }

@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::policy::{NodeBacklog, SheddingPolicy, TARGET_DELAY};
+use super::policy::{INTERVAL, NodeBacklog, SheddingPolicy, TARGET_DELAY};
 use crate::SqlError;
 
-/// A queue of this length sheds nothing, so that slow requests keep their database busy.
-const MIN_SHEDDING_LENGTH: usize = 2;
+/// The node's threads are saturated if work waits this long for one.
+const SATURATED_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
 
 /// The shared form of `NodeBacklog`. A queue updates its part at each departure, so one that is blocked does
 /// not add to it, and cannot cause the refusal of other databases' requests.
@@ -22,14 +22,24 @@ const MIN_SHEDDING_LENGTH: usize = 2;
 pub(crate) struct BacklogCounters {
     queue_count: AtomicUsize,
     request_count: AtomicUsize,
+    overload_end_time_ms: AtomicU64,
 }
 
 impl BacklogCounters {
-    pub fn get_backlog(&self) -> NodeBacklog {
+    pub fn get_backlog(&self, runtime: &Runtime) -> NodeBacklog {
         let (queue_count, request_count) = (&self.queue_count, &self.request_count);
         NodeBacklog {
             queue_count: queue_count.load(Relaxed),
             request_count: request_count.load(Relaxed),
+            is_overloaded: runtime.get_monotonic_time()
+                < Duration::from_millis(self.overload_end_time_ms.load(Relaxed)),
+        }
+    }
+
+    fn record_refusal(&self, runtime: &Runtime) {
+        if runtime.get_scheduling_delay() > SATURATED_SCHEDULING_DELAY {
+            let end_time = runtime.get_monotonic_time() + INTERVAL;
+            self.overload_end_time_ms.store(end_time.as_millis() as u64, Relaxed);
         }
     }
 
@@ -67,11 +77,14 @@ struct State {
 impl State {
     fn shed_waiters(&mut self, now: Duration) {
         let mut next_id = 0;
-        while self.waiters.len() > MIN_SHEDDING_LENGTH
-            && self.policy.is_shedding(now)
+        while self.policy.is_shedding(now)
             && let Some((&id, waiter)) =
                 self.waiters.range(next_id..).find(|(_, waiter)| waiter.may_be_shed)
-            && self.policy.decide_refusal(now.saturating_sub(waiter.arrival_time), now)
+            && self.policy.decide_refusal(
+                now.saturating_sub(waiter.arrival_time),
+                self.waiters.len() - 1,
+                now,
+            )
         {
             self.waiters.remove(&id);
             next_id = id;
@@ -118,18 +131,27 @@ impl Queue {
             }
             let (sender, receiver) = oneshot::channel();
             let (id, arrival_time) = (state.next_waiter_id, self.read_clock(&state));
+            let length = state.waiters.len();
+            let delay = state.policy.estimate_delay(length);
+            if may_be_shed && state.policy.decide_refusal(delay, length, arrival_time) {
+                drop(state);
+                return Err(self.refuse_request());
+            }
             state.next_waiter_id += 1;
             state.waiters.insert(id, Waiter { sender, arrival_time, may_be_shed });
             state.shed_waiters(arrival_time);
             (receiver, WaiterGuard(self, id))
         };
-        receiver.await.map_err(|_| {
-            let message = format!(
-                "the database gets more requests than it can run, and this one has waited for over \
-                 {TARGET_DELAY:?}; retry later"
-            );
-            SqlError::refuse(429, "OVERLOADED", message)
-        })
+        receiver.await.map_err(|_| self.refuse_request())
+    }
+
+    fn refuse_request(&self) -> SqlError {
+        self.backlog.record_refusal(&self.runtime);
+        let message = format!(
+            "the database gets more requests than it can run, and they wait for over \
+             {TARGET_DELAY:?}; retry later"
+        );
+        SqlError::refuse(429, "OVERLOADED", message)
     }
 
     pub fn pause_clock(self: &Arc<Self>) -> ClockPause {
@@ -160,7 +182,12 @@ impl Queue {
         state.shed_waiters(now);
         let (_, waiter) = state.waiters.pop_first()?;
         let (delay, length) = (now.saturating_sub(waiter.arrival_time), state.waiters.len());
-        if state.policy.record_departure(delay, length, self.backlog.get_backlog(), now) {
+        if state.policy.record_departure(
+            delay,
+            length,
+            self.backlog.get_backlog(&self.runtime),
+            now,
+        ) {
             metrics::counter!("flotilla_overloads_total").increment(1);
             state.shed_waiters(now);
         }
