@@ -28,7 +28,10 @@ const REFUTATION_FACTOR: f64 = 2.5;
 /// The time between probes is multiplied by 3 with each one that confirms the capacity.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(8);
+/// Without demand no probe refutes a measurement, so it expires. It does so sooner if it is unconfirmed
+/// and the node sends less than a quarter of it.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(60);
+const IDLE_MEASUREMENT_LIFETIME: Duration = Duration::from_secs(3);
 /// Repeats of log entries are sent only while the recent rate is below this share of the limit.
 const MAX_REPEAT_UTILIZATION: f64 = 0.67;
 /// Unused capacity accumulates for this time, which covers a late wake-up.
@@ -205,11 +208,14 @@ impl UploadControl {
                 capacity.rate_limit = capacity.rate_limit.min(UTILIZATION * capacity.rate);
             }
         }
+        let is_idle =
+            !capacity.is_confirmed() && self.recent_rate.get_rate(now) < capacity.rate / 4.0;
+        let is_expired =
+            age > if is_idle { IDLE_MEASUREMENT_LIFETIME } else { MEASUREMENT_LIFETIME };
         if capacity.is_refuted() {
             capacity.probe_interval = Duration::ZERO;
         }
-        if capacity.is_refuted() && capacity.rate_limit > burst_limit || age > MEASUREMENT_LIFETIME
-        {
+        if capacity.is_refuted() && capacity.rate_limit > burst_limit || is_expired {
             self.capacity = None;
         }
     }
