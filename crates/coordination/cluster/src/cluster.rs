@@ -249,6 +249,7 @@ impl Cluster {
                 seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));
                 self.record_announcement(sender, announcement);
             }
+            ControlRequest::Failed(incarnation) => _ = self.record_failure(incarnation),
             ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),
         }
         encode_reply(&(), Bytes::new())

@@ -104,6 +104,16 @@ impl Directory {
         is_new
     }
 
+    /// Returns whether this is new.
+    pub(crate) fn record_failure(&self, incarnation: IncarnationId) -> bool {
+        let is_new =
+            incarnation != self.own.incarnation && self.view.write().record_failure(incarnation);
+        if is_new {
+            self.signal_change();
+        }
+        is_new
+    }
+
     pub fn record_seal(&self, incarnation: IncarnationId) {
         if incarnation == self.own.incarnation {
             return self.log.stop_as_fenced("its seal has been reported");

@@ -45,6 +45,8 @@ pub(crate) enum ControlRequest {
         seals: Vec<IncarnationId>,
     },
     Sealed(IncarnationId),
+    /// The sender has frozen this member's log, so its successors can start to replay its segments.
+    Failed(IncarnationId),
 }
 
 #[derive(Serialize, Deserialize)]

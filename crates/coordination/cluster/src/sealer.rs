@@ -100,6 +100,12 @@ impl Sealer {
         let record = sealed.run_until_cancelled(self.become_sealer(target)).await;
         let Some(record) = record.transpose()?.flatten() else { return Ok(()) };
         let _seal_marker = self.seal_marker.clone();
+        if self.directory.record_failure(target) {
+            let announcer = self.announcer.clone();
+            let broadcast =
+                async move { announcer.broadcast(ControlRequest::Failed(target)).await };
+            self.runtime.spawn(Pool::Foreground, broadcast);
+        }
         // A cancelled seal counts too: a peer can read and announce it before its write has returned.
         sealed.run_until_cancelled(seal_log(store, own, target, record)).await.transpose()?;
         let seal_time = self.runtime.get_elapsed_time(start_time);

@@ -119,6 +119,8 @@ impl Member {
 pub struct View {
     members: BTreeMap<IncarnationId, Arc<Member>>,
     sealed: BTreeSet<IncarnationId>,
+    /// The members whose logs are frozen, and are being sealed.
+    failed: BTreeSet<IncarnationId>,
     routes: Vec<Route>,
     owned_shards: BTreeMap<IncarnationId, BTreeSet<ShardId>>,
     /// The shards without a known live owner, and since when.
@@ -134,6 +136,7 @@ impl View {
         Self {
             members: BTreeMap::new(),
             sealed: BTreeSet::new(),
+            failed: BTreeSet::new(),
             routes: vec![Route::default(); shard_count as usize],
             owned_shards: BTreeMap::new(),
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
@@ -233,12 +236,28 @@ impl View {
 
     /// All nodes must agree without a message. So the only inputs are the weights, which are broadcast,
     /// and not counts and loads, of which their views differ.
-    fn assign_orphans(&mut self, shards: BTreeSet<ShardId>) {
+    fn choose_successors(&self, shards: &BTreeSet<ShardId>) -> Vec<(ShardId, IncarnationId)> {
         let remove_shards = |usage| Usage { shard_count: 0, load: 0.0, peak_load: 0.0, ..usage };
-        let usages = self.list_usages().into_iter().map(remove_shards).collect();
+        let usages = self.list_usages().into_iter().map(remove_shards);
+        let usages = usages.filter(|usage| !self.failed.contains(&usage.member)).collect();
         let placement = Placement::new(usages, self.routes.len() as u32, 1);
-        let shards = shards.into_iter().map(|shard| (shard, 0.0)).collect();
-        self.assignments.extend(placement.assign_shards(shards));
+        placement.assign_shards(shards.iter().map(|shard| (*shard, 0.0)).collect())
+    }
+
+    pub fn get_failed_members(&self) -> &BTreeSet<IncarnationId> {
+        &self.failed
+    }
+
+    /// Returns the shards that `successor` is likely to get once `owner` is sealed.
+    pub fn predict_orphans(&self, owner: IncarnationId, successor: IncarnationId) -> Vec<ShardId> {
+        let shards = self.owned_shards.get(&owner).map(|shards| self.choose_successors(shards));
+        let shards = shards.into_iter().flatten().filter(|(_, member)| *member == successor);
+        shards.map(|(shard, _)| shard).collect()
+    }
+
+    /// Returns whether this is new.
+    pub(crate) fn record_failure(&mut self, incarnation: IncarnationId) -> bool {
+        self.members.contains_key(&incarnation) && self.failed.insert(incarnation)
     }
 
     /// Returns whether at most `rank` accepting members rank before `incarnation` for `key`.
@@ -276,6 +295,7 @@ impl View {
         now: Duration,
     ) -> Option<usize> {
         self.sealed.insert(incarnation).then_some(())?;
+        self.failed.remove(&incarnation);
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
             if member.get_capacity().is_limited() {
@@ -289,7 +309,7 @@ impl View {
         self.orphans.extend(shards.iter().map(|&shard| (shard, now)));
         let unclaimed = self.assignments.extract_if(.., |_, member| *member == incarnation);
         shards.extend(unclaimed.map(|(shard, _)| shard));
-        self.assign_orphans(shards);
+        self.assignments.extend(self.choose_successors(&shards));
         Some(shard_count)
     }
 

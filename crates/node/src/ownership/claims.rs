@@ -1,6 +1,7 @@
 //! Claims the shards that have no live owner: this node's share at once, and others' when they are late.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -34,9 +35,13 @@ impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
         self.runtime.run_with_timeout(COLD_START_TIMEOUT, self.wait_for_joining_members()).await;
         self.ownership.first_sweep_time.get_or_init(|| self.runtime.get_monotonic_time());
+        let mut failed_members = BTreeSet::new();
         loop {
             let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
             self.claim_orphans(None);
+            let current_members = self.cluster.get_view().get_failed_members().clone();
+            current_members.difference(&failed_members).for_each(|id| self.prepare_orphans(*id));
+            failed_members = current_members;
             if self.cluster.own.is_accepting() && !self.ownership.has_known_all_owners() {
                 let view = self.cluster.get_view();
                 let failures = self.ownership.failures.lock();

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{Sequence, ShardId};
+use flotilla_format::{IncarnationId, Sequence, ShardId};
 use flotilla_log::LogExtent;
 use flotilla_runtime::Pool;
-use flotilla_shard::{Replica, prepare_shard};
+use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,26 @@ impl Node {
             Some(sequence)
         };
         self.runtime.run_on(Pool::Background, preparation).await
+    }
+
+    /// Starts to replay the shards that this node expects from `owner`, whose log is being sealed.
+    pub(super) fn prepare_orphans(&self, owner: IncarnationId) {
+        let shards = self.cluster.get_view().predict_orphans(owner, self.incarnation);
+        for id in shards {
+            let shared =
+                self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
+            let Ok(mut stored) = shared.try_lock_owned() else { continue };
+            let context = self.context.clone();
+            self.runtime.spawn(Pool::Background, async move {
+                // The claim reports any error.
+                let Ok(Some(replica)) = prepare_orphan(&context, id, owner).await else { return };
+                let versions = stored.insert(replica).list_changed_versions();
+                drop(stored);
+                for version in versions {
+                    context.page_store.prefetch_database(&version).await;
+                }
+            });
+        }
     }
 
     pub(crate) fn remove_unused_replicas(&self) {

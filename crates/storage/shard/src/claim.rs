@@ -9,7 +9,7 @@ use flotilla_log::{LogExtent, LogReader};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
-use futures::future::join;
+use futures::future::{join, try_join};
 
 use crate::snapshot::StoredSnapshot;
 use crate::{Grant, Replica, Shard, ShardContext};
@@ -43,6 +43,25 @@ pub async fn prepare_shard(
     load_replica(context, id, manifest, replica, Some(extent)).await.map(Some)
 }
 
+/// Replays the segments that `owner` has published, while its log is being sealed. Call it on
+/// `Pool::Background`.
+pub async fn prepare_orphan(
+    context: &ShardContext,
+    id: ShardId,
+    owner: IncarnationId,
+) -> Result<Option<Replica>, PageError> {
+    let (reader, key) = (context.log_readers.open_reader(owner), format_manifest_key(id));
+    let find_last_sequence =
+        async { reader.find_last_sequence(reader.read_record().await?, id).await };
+    let (manifest, last_sequence) =
+        try_join(context.store.read_value::<Manifest>(&key), find_last_sequence).await?;
+    if manifest.value.owner != Some(owner) {
+        return Ok(None);
+    }
+    let extent = InheritedLog { incarnation: owner, last_sequence, end_slot: 0 }.into();
+    load_replica(context, id, manifest, None, Some(&extent)).await.map(Some)
+}
+
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. Call it on
 /// `Pool::Background`.
 pub async fn claim_shard(
@@ -55,9 +74,9 @@ pub async fn claim_shard(
     let start_time = runtime.get_monotonic_time();
     let find_grant =
         |manifest: &Manifest| grant.as_ref().filter(|grant| grant.is_valid_for(manifest));
-    let prepared_manifest = replica.as_ref().map(|replica| &replica.manifest);
-    let mut current = match prepared_manifest.filter(|m| find_grant(&m.value).is_some()) {
-        Some(manifest) => manifest.clone(),
+    // If the replica's manifest is outdated, the swap fails and returns the current one.
+    let mut current = match &replica {
+        Some(replica) => replica.manifest.clone(),
         None => store.read_value::<Manifest>(&key).await?,
     };
     // This incarnation is the owner already if an earlier claim was stored but could not be loaded.
@@ -67,6 +86,10 @@ pub async fn claim_shard(
             (None, _) => None,
             (Some(_), Some(grant)) => Some(grant.extent.clone()),
             (Some(reader), None) => match locate_sealed_records(reader, id).await? {
+                None if replica.take().is_some() => {
+                    current = store.read_value(&key).await?;
+                    continue;
+                }
                 None => {
                     let (owner, epoch) = (reader.get_incarnation(), current.value.epoch);
                     return Ok(ClaimOutcome::Owned { owner, epoch });

@@ -20,7 +20,7 @@ mod snapshot;
 mod snapshot_policy;
 
 pub use activity::Activity;
-pub use claim::{ClaimOutcome, claim_shard, prepare_shard};
+pub use claim::{ClaimOutcome, claim_shard, prepare_orphan, prepare_shard};
 pub use collection::collect_sealed_log;
 pub use commit::{Commit, CommitTicket};
 pub use context::{ShardConfig, ShardContext};

@@ -1,5 +1,6 @@
 //! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use flotilla_format::{
     FormatError, LayerRef, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
 };
 use flotilla_log::{LogExtent, LogReader, LogReaders, read_record_bytes};
-use flotilla_pages::{PackSet, PageError, PageStore};
+use flotilla_pages::{PackSet, PageError, PageStore, Version};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, Versioned};
 use futures::{StreamExt, stream};
@@ -46,6 +47,14 @@ impl Replica {
     /// Returns the last record that has been replayed.
     pub fn get_sequence(&self) -> Sequence {
         self.contents.sequence
+    }
+
+    /// Returns the databases with replayed commits, the most recently written first.
+    pub fn list_changed_versions(&self) -> Vec<Arc<Version>> {
+        let mut databases: Vec<_> = self.contents.databases.values().collect();
+        databases.retain(|d| d.get_logged_version().transaction_id > d.layers_transaction_id);
+        databases.sort_by_key(|database| Reverse(database.metadata.last_commit_at_ms));
+        databases.into_iter().map(|database| database.get_logged_version().clone()).collect()
     }
 
     pub fn list_layers(&self) -> impl Iterator<Item = LayerRef> {
