@@ -59,6 +59,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         first_slot: 0,
         segmented_lsn: last_sequence,
         segments: vec![SegmentRef { id: 1, index_length }],
+        damaged_slot: None,
     };
     let metadata = DatabaseMetadata {
         id: database_id,

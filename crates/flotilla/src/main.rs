@@ -31,6 +31,8 @@ enum Command {
     Export(commands::BucketExportArguments),
     /// Check a bucket's references and checksums, without a node
     Verify(commands::BucketArguments),
+    /// Report or give up the records that damaged objects held, so that their shards serve again
+    Repair(commands::RepairArguments),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  source <(flotilla completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -50,6 +52,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Client(command) => commands::run_client_command(command),
         Command::Export(arguments) => commands::export_from_bucket(&arguments),
         Command::Verify(arguments) => commands::verify_bucket(&arguments),
+        Command::Repair(arguments) => commands::repair_bucket(&arguments),
         Command::Completions { shell } => commands::print_completions(shell, Arguments::command()),
         Command::TestStore(arguments) => dev::run_test_store(arguments),
     }

@@ -35,7 +35,7 @@ define_mutation_tests! {
     acknowledging_before_the_upload_is_caught:
         AcknowledgeBeforeUpload in StalledUpload violates P1Durability,
     acknowledging_out_of_order_is_caught:
-        AcknowledgeOutOfOrder in StalledUpload violates P1Durability,
+        AcknowledgeOutOfOrder in StalledUpload violates Availability,
     skipping_read_confirmation_is_caught:
         SkipReadConfirmation in PausedOwner violates P2Serializability,
     skipping_the_lease_wait_is_caught:

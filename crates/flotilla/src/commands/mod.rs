@@ -14,7 +14,10 @@ mod token;
 use anyhow::{Result, bail};
 
 use api::ApiArguments;
-pub use bucket::{BucketArguments, BucketExportArguments, export_from_bucket, verify_bucket};
+pub use bucket::{
+    BucketArguments, BucketExportArguments, RepairArguments, export_from_bucket, repair_bucket,
+    verify_bucket,
+};
 pub use exit::{EXIT_CODE_HELP, report_error};
 
 #[derive(clap::Subcommand)]

@@ -40,7 +40,7 @@ fn generate_content(database: &str, row_id: u64) -> Vec<u8> {
     states.take(length as usize).map(|state| (state >> 56) as u8).collect()
 }
 
-fn connect_bucket(harness: &Harness) -> StoreBackends {
+pub fn connect_bucket(harness: &Harness) -> StoreBackends {
     let endpoint = harness.cluster.get_store_endpoint("fixture");
     let credentials = S3Credentials::Static {
         access_key_id: endpoint.access_key_id,

@@ -4,5 +4,6 @@ mod admin;
 mod bucket;
 mod fixture;
 mod harness;
+mod repair;
 mod shell;
 mod transfer;

@@ -88,9 +88,10 @@ impl Node {
             let snapshot = async move { shard.write_last_snapshot().await };
             runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, snapshot)).await;
         }
-        let snapshot_lock = shard.suspend_snapshots();
-        let snapshot_lock =
-            runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, snapshot_lock).await;
+        let suspend_snapshots = || {
+            runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, shard.suspend_snapshots())
+        };
+        let mut snapshot_lock = suspend_snapshots().await;
         let warming = Warming { blocks: self.list_hot_blocks(&shard), timeout };
         let mut sequence = self.prepare_target(&shard, target, 0, Some(warming)).await?;
 
@@ -117,8 +118,10 @@ impl Node {
             } else if is_last_attempt {
                 return None;
             }
-            drop(permit);
+            // A running request may wait for the write budget, and so for a snapshot.
+            drop((permit, snapshot_lock));
             runtime.sleep(retry_delay).await;
+            snapshot_lock = suspend_snapshots().await;
         };
         let grant = shard.create_grant(sequence).await;
         shard.retain_records();

@@ -37,36 +37,55 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
     }
 
     fn encode(&self) -> Bytes {
-        let mut bytes = serialize_after(
-            &[&MAGIC[..], &Self::KIND, &FORMAT_VERSION.to_le_bytes()].concat(),
-            self,
-        );
-        bytes.extend_from_slice(&xxh3_64(&bytes).to_le_bytes());
-        bytes.into()
+        encode_envelope_after(&[], self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (content, checksum) = bytes
-            .split_last_chunk::<CHECKSUM_LENGTH>()
-            .filter(|(content, _)| content.len() >= HEADER_LENGTH && content.starts_with(&MAGIC))
-            .ok_or_else(|| create_corruption_error("the magic number is missing"))?;
-        if xxh3_64(content).to_le_bytes() != *checksum {
-            return Err(create_corruption_error("the checksum does not match"));
-        }
-        let decode_payload = match get_format_version(content).unwrap_or_default() {
-            1 => Self::decode_v1,
-            FORMAT_VERSION => decode_extensible,
-            version => return Err(FormatError::UnsupportedVersion(version)),
-        };
-        if content[4..8] != Self::KIND {
-            let (actual, expected) = (content[4..8].escape_ascii(), Self::KIND);
-            let expected = expected.escape_ascii();
-            return Err(create_corruption_error(format!(
-                "the kind is {actual}, expected {expected}"
-            )));
-        }
-        decode_payload(&content[HEADER_LENGTH..])
+        decode_envelope(bytes)
     }
+
+    /// Decodes the envelope without tagged fields at the start of `bytes`, and returns its length too.
+    fn decode_prefix(bytes: &[u8]) -> Result<(Self, usize), FormatError> {
+        let payload = bytes.get(HEADER_LENGTH..).filter(|_| has_kind::<Self>(bytes));
+        let (_, remainder) = postcard::take_from_bytes::<Self>(payload.unwrap_or_default())
+            .map_err(create_corruption_error)?;
+        let length = bytes.len().min(bytes.len() - remainder.len() + CHECKSUM_LENGTH);
+        Ok((decode_envelope(&bytes[..length])?, length))
+    }
+}
+
+/// Returns `prefix`, which the checksum does not cover, followed by the envelope of `value`.
+pub(crate) fn encode_envelope_after<T: StoredFormat>(prefix: &[u8], value: &T) -> Bytes {
+    let header = [prefix, &MAGIC, &T::KIND, &FORMAT_VERSION.to_le_bytes()].concat();
+    let mut bytes = serialize_after(&header, value);
+    bytes.extend_from_slice(&xxh3_64(&bytes[prefix.len()..]).to_le_bytes());
+    bytes.into()
+}
+
+/// Returns whether `bytes` start with the magic number and the kind of `T`.
+pub(crate) fn has_kind<T: StoredFormat>(bytes: &[u8]) -> bool {
+    bytes.strip_prefix(&MAGIC).is_some_and(|bytes| bytes.starts_with(&T::KIND))
+}
+
+pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, FormatError> {
+    let (content, checksum) = bytes
+        .split_last_chunk::<CHECKSUM_LENGTH>()
+        .filter(|(content, _)| content.len() >= HEADER_LENGTH && content.starts_with(&MAGIC))
+        .ok_or_else(|| create_corruption_error("the magic number is missing"))?;
+    if xxh3_64(content).to_le_bytes() != *checksum {
+        return Err(create_corruption_error("the checksum does not match"));
+    }
+    let decode_payload = match get_format_version(content).unwrap_or_default() {
+        1 => T::decode_v1,
+        FORMAT_VERSION => decode_extensible,
+        version => return Err(FormatError::UnsupportedVersion(version)),
+    };
+    if !has_kind::<T>(content) {
+        let (actual, expected) = (content[4..8].escape_ascii(), T::KIND);
+        let expected = expected.escape_ascii();
+        return Err(create_corruption_error(format!("the kind is {actual}, expected {expected}")));
+    }
+    decode_payload(&content[HEADER_LENGTH..])
 }
 
 /// Returns the format version in the header of an envelope.

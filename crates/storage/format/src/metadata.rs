@@ -55,10 +55,16 @@ pub struct NodeRecord {
     /// Records up to this one are in `segments` or in snapshots.
     pub segmented_lsn: Lsn,
     pub segments: Vec<SegmentRef>,
+    /// A slot that the sealer could not read, and that may have held further records of any shard.
+    pub damaged_slot: Option<Slot>,
 }
 
 impl StoredFormat for NodeRecord {
     const KIND: [u8; 4] = *b"NODE";
+
+    fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible::<v1::NodeRecord>(payload).map(Self::from)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +108,24 @@ pub struct InheritedLog {
     pub end_slot: Slot,
 }
 
+/// The inherited records that an operator has given up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRecords {
+    /// The first and last of each run, ascending.
+    pub ranges: Vec<(Sequence, Sequence)>,
+    /// Up to this one, replay also skips the records that depend on a lost one.
+    pub last_sequence: Sequence,
+}
+
+impl LostRecords {
+    /// Returns the first record from `sequence` on that is not lost.
+    pub fn skip_from(&self, sequence: Sequence) -> Sequence {
+        let index = self.ranges.partition_point(|(_, last)| *last < sequence);
+        let range = self.ranges.get(index).filter(|(first, _)| *first <= sequence);
+        range.map_or(sequence, |(_, last)| last.saturating_add(1))
+    }
+}
+
 /// The owner of a shard, and the shard's state after record `checkpoint`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -113,6 +137,7 @@ pub struct Manifest {
     pub checkpoint: Sequence,
     /// The logs of earlier owners with records after `checkpoint`, from oldest to newest.
     pub inherited: Vec<InheritedLog>,
+    pub lost: LostRecords,
     pub databases: Vec<DatabaseEntry>,
     /// The size of every pack that `databases` and `receipt_files` refer to.
     pub pack_sizes: Vec<(PackId, u32)>,

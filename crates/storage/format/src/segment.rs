@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{IncarnationId, LogEntry, Sequence, ShardId, StoredFormat};
+use crate::envelope::create_corruption_error;
+use crate::{FormatError, IncarnationId, LogEntry, Sequence, ShardId, StoredFormat};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentRef {
@@ -53,6 +54,23 @@ impl SectionRef {
 }
 
 impl SegmentIndex {
+    /// Replaces a damaged index. `bytes` are the rest of its segment, which must be intact.
+    pub fn rebuild(mut bytes: &[u8]) -> Result<Self, FormatError> {
+        let mut index = Vec::new();
+        while index.is_empty() || !bytes.is_empty() {
+            let (Section(entries), length) = Section::decode_prefix(bytes)?;
+            let last =
+                entries.last().ok_or_else(|| create_corruption_error("a section is empty"))?;
+            index.push(IndexEntry {
+                shard: last.shard,
+                last_sequence: last.sequence,
+                length: length as u32,
+            });
+            bytes = &bytes[length..];
+        }
+        Ok(Self(index))
+    }
+
     pub fn locate_sections(
         self,
         incarnation: IncarnationId,

@@ -6,8 +6,8 @@
 use serde::Deserialize;
 
 use crate::{
-    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog, PackId,
-    Receipt, SectionRef, Sequence,
+    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog,
+    LostRecords, Lsn, NodeStatus, PackId, Receipt, SectionRef, SegmentRef, Sequence, Slot,
 };
 
 #[derive(Deserialize)]
@@ -39,6 +39,7 @@ impl From<Manifest> for crate::Manifest {
             epoch: manifest.epoch,
             checkpoint: manifest.checkpoint,
             inherited: inherited.collect(),
+            lost: LostRecords::default(),
             databases: manifest.databases,
             pack_sizes: manifest.pack_sizes,
             receipts: manifest.receipts,
@@ -59,5 +60,35 @@ pub(crate) struct Record {
 impl From<Record> for crate::Record {
     fn from(Record { name, database_id, unix_time_ms, change, receipt }: Record) -> Self {
         Self { name, database_id, unix_time_ms, change, receipt }
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) struct NodeRecord {
+    version: u64,
+    writer: IncarnationId,
+    status: NodeStatus,
+    peer_address: String,
+    read_lease_ms: u64,
+    slot_window: u64,
+    first_slot: Slot,
+    segmented_lsn: Lsn,
+    segments: Vec<SegmentRef>,
+}
+
+impl From<NodeRecord> for crate::NodeRecord {
+    fn from(record: NodeRecord) -> Self {
+        Self {
+            version: record.version,
+            writer: record.writer,
+            status: record.status,
+            peer_address: record.peer_address,
+            read_lease_ms: record.read_lease_ms,
+            slot_window: record.slot_window,
+            first_slot: record.first_slot,
+            segmented_lsn: record.segmented_lsn,
+            segments: record.segments,
+            damaged_slot: None,
+        }
     }
 }

@@ -105,6 +105,7 @@ fn create_manifest() -> Manifest {
         epoch: 3,
         checkpoint: 10,
         inherited: vec![InheritedLog { incarnation: INCARNATION, last_sequence: 12, end_slot: 0 }],
+        lost: LostRecords::default(),
         databases: vec![DatabaseEntry {
             name: "app".parse().unwrap(),
             metadata,
@@ -130,6 +131,7 @@ fn create_node_record() -> NodeRecord {
         first_slot: 300,
         segmented_lsn: 4000,
         segments: vec![SegmentRef { id: 8, index_length: 40 }],
+        damaged_slot: None,
     }
 }
 
@@ -174,6 +176,11 @@ fn check_golden_files(version: u16) {
     check_golden_file("heartbeat", version, Heartbeat(42));
     check_golden_file("node", version, create_node_record());
     check_golden_file("batch", version, SlotContent::Batch((20..).zip(create_entries()).collect()));
+    if version >= 2 {
+        let summary =
+            BatchSummary { durable_lsn: 19, last_lsn: 21, entries: vec![(ShardId(5), 11)] };
+        check_golden_file("summary", version, summary);
+    }
     check_golden_file("seal", version, SlotContent::Seal);
     check_golden_file("blob", version, BlobPart(Bytes::from_static(b"part")));
     let (segment, index_length) = encode_segments(create_entries(), 1 << 20).next().unwrap();
@@ -340,6 +347,10 @@ proptest! {
         let mut entries: Vec<_> = (1..).zip(entries).map(create_entry).collect();
         let segments = encode_segments(entries.clone(), segment_bytes);
         let decoded: Vec<_> = segments.flat_map(|(bytes, length)| read_segment(&bytes, length)).collect();
+        for (bytes, length) in encode_segments(entries.clone(), segment_bytes) {
+            let (index, sections) = bytes.split_at(length as usize);
+            prop_assert_eq!(SegmentIndex::rebuild(sections), SegmentIndex::decode(index));
+        }
         entries.sort_by_key(|entry| (entry.shard, entry.sequence));
         prop_assert_eq!(decoded, entries);
     }

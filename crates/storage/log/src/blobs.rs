@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::format_blob_keys;
-use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, StoredFormat};
+use flotilla_format::keys::{format_blob_keys, format_slot_key};
+use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, SlotContent, StoredFormat};
 use flotilla_store::{ObjectError, Store, TrafficClass};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -80,6 +80,19 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
                 store.read_large_value::<BlobPart>(&key, part_size).await.map(|part| part.0)
             });
             Ok(try_join_all(parts).await?.concat().into())
+        }
+        // An operator may have restored the slot.
+        &Payload::Lost { incarnation, slot, lsn } => {
+            let key = format_slot_key(incarnation, slot);
+            let SlotContent::Batch(batch) = store.read_value(&key).await?.value else {
+                return Err(ObjectError::Missing(key));
+            };
+            match batch.into_iter().find(|(entry_lsn, _)| *entry_lsn == lsn) {
+                Some((_, entry)) if !matches!(entry.payload, Payload::Lost { .. }) => {
+                    Box::pin(read_record_bytes(store, &entry.payload)).await
+                }
+                _ => Err(ObjectError::Missing(key)),
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use flotilla_format::{InheritedLog, LogEntry, Lsn, Sequence, ShardId, Slot};
+use flotilla_format::{BatchSummary, InheritedLog, LogEntry, Lsn, Sequence, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Log;
@@ -36,6 +36,8 @@ pub(crate) struct Locations {
     entries: VecDeque<Location>,
     /// Above every stored slot.
     end_slot: Slot,
+    /// The last LSN that was sent before the latest batch with new entries, and with that batch.
+    sent_lsns: (Lsn, Lsn),
 }
 
 impl Locations {
@@ -45,6 +47,18 @@ impl Locations {
             sequence: entry.sequence,
             slot: None,
         });
+    }
+
+    /// Call it once for each slot, in order. `last_lsn` is the highest in its batch.
+    pub fn summarize_batch(&mut self, last_lsn: Lsn, durable_lsn: Lsn) -> BatchSummary {
+        let first_index = self.sent_lsns.0.saturating_sub(self.removed_lsn) as usize;
+        if last_lsn > self.sent_lsns.1 {
+            self.sent_lsns = (self.sent_lsns.1, last_lsn);
+        }
+        let last_lsn = self.sent_lsns.1;
+        let entries = self.entries.range(first_index..(last_lsn - self.removed_lsn) as usize);
+        let entries = entries.map(|entry| (entry.shard, entry.sequence)).collect();
+        BatchSummary { durable_lsn, last_lsn, entries }
     }
 
     pub fn record_upload(&mut self, slot: Slot, lsns: &[Lsn]) {
@@ -70,7 +84,7 @@ impl Log {
         appended_sequence: Sequence,
     ) -> LogExtent {
         let state = self.state.lock();
-        let Locations { removed_lsn, entries, end_slot } = &state.locations;
+        let Locations { removed_lsn, entries, end_slot, .. } = &state.locations;
         let durable_count = (state.batcher.get_durable_lsn() - removed_lsn) as usize;
         let first_pending = entries.range(durable_count..).find(|entry| entry.shard == shard);
         let last_sequence = first_pending

@@ -87,6 +87,7 @@ impl Log {
                 first_slot: 0,
                 segmented_lsn: 0,
                 segments: Vec::new(),
+                damaged_slot: None,
             };
             let outcome = log_store.swap_value(&format_node_key(incarnation), None, record).await;
             if let Ok(SwapOutcome::Stored(record)) = outcome {

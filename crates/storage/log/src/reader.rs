@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
 use flotilla_format::{
-    FormatError, IncarnationId, LogEntry, NodeRecord, NodeStatus, SectionRef, SegmentIndex,
-    SegmentRef, Sequence, ShardId, Slot, SlotContent,
+    FormatError, IncarnationId, LogEntry, LostRecords, NodeRecord, NodeStatus, SectionRef,
+    SegmentIndex, SegmentRef, Sequence, ShardId, Slot, SlotContent,
 };
 use flotilla_store::{ObjectError, Store, decode_object};
 use futures::future::join_all;
@@ -75,9 +75,10 @@ impl LogReaders {
     }
 }
 
-/// The records of one shard from `first_sequence` to `last_sequence`, as they arrive.
-struct Collector {
+/// The records of one shard up to `last_sequence`, as they arrive.
+struct Collector<'a> {
     shard: ShardId,
+    lost: &'a LostRecords,
     /// The first record that is missing.
     next_sequence: Sequence,
     last_sequence: Sequence,
@@ -85,7 +86,7 @@ struct Collector {
     error: Option<ObjectError>,
 }
 
-impl Collector {
+impl Collector<'_> {
     fn is_complete(&self) -> bool {
         self.next_sequence > self.last_sequence
     }
@@ -95,10 +96,12 @@ impl Collector {
         // A slot may also hold later records, which are not durable.
         let sequences = self.next_sequence..=self.last_sequence;
         for entry in entries.into_iter().filter(|entry| sequences.contains(&entry.sequence)) {
-            self.entries.insert(entry.sequence, entry);
+            if self.lost.skip_from(entry.sequence) == entry.sequence {
+                self.entries.insert(entry.sequence, entry);
+            }
         }
         while self.entries.contains_key(&self.next_sequence) {
-            self.next_sequence += 1;
+            self.next_sequence = self.lost.skip_from(self.next_sequence + 1);
         }
     }
 
@@ -162,7 +165,20 @@ impl LogReader {
         let read_index = async || {
             let key = format_segment_key(self.incarnation, segment.id);
             let bytes = self.store.read_range(&key, 0..segment.index_length.into()).await?;
-            let index = decode_object::<SegmentIndex>(&key, &bytes)?;
+            let index = match decode_object::<SegmentIndex>(&key, &bytes) {
+                Ok(index) => index,
+                Err(error) => {
+                    let bytes = self
+                        .store
+                        .get(&key, None)
+                        .await
+                        .map(|object| object.bytes)
+                        .unwrap_or_default();
+                    let sections = bytes.get(segment.index_length as usize..).unwrap_or_default();
+                    tracing::error!(%error, "rebuilding the index of a segment from its sections");
+                    SegmentIndex::rebuild(sections).map_err(|_| error)?
+                }
+            };
             Ok(Arc::new(index.locate_sections(self.incarnation, segment).collect()))
         };
         let read = self.indexes.lock().entry(segment.id).or_default().clone();
@@ -188,37 +204,47 @@ impl LogReader {
         shard: ShardId,
     ) -> Result<Sequence, ObjectError> {
         loop {
-            match self.list_sections(&record, shard).await.pop().transpose() {
+            let last_section = match record.damaged_slot {
+                None => self.list_sections(&record, shard).await.pop().transpose(),
+                Some(slot) => {
+                    let cause =
+                        "it may have held the last records of any shard of its node".to_owned();
+                    let key = format_slot_key(self.incarnation, slot);
+                    Err(ObjectError::Unreadable(key, FormatError::Corrupt(cause)))
+                }
+            };
+            match last_section {
                 Ok(section) => return Ok(section.map_or(0, |section| section.last_sequence)),
-                // The segment may have been deleted since the record was read.
+                // The segment may have been deleted, or the log repaired, since the record was read.
                 Err(error) => record = self.read_changed_record(&record).await?.ok_or(error)?,
             }
         }
     }
 
-    /// Returns the records of `shard` after `known_sequence` up to the end of `extent`, in order. If one
-    /// cannot be read, it returns those before it, and the error.
+    /// Returns the records of `shard` after `known_sequence` up to the end of `extent`, in order and
+    /// without the `lost` ones. If some cannot be read, it returns the others, and an error.
     pub async fn read_entries(
         &self,
         shard: ShardId,
         known_sequence: Sequence,
         extent: &LogExtent,
+        lost: &LostRecords,
     ) -> (Vec<LogEntry>, Result<(), ObjectError>) {
         let mut collector = Collector {
             shard,
-            next_sequence: known_sequence.saturating_add(1),
+            lost,
+            next_sequence: lost.skip_from(known_sequence.saturating_add(1)),
             last_sequence: extent.log.last_sequence,
             entries: BTreeMap::new(),
             error: None,
         };
         let result = self.collect_entries(&mut collector, extent).await;
-        collector.entries.split_off(&collector.next_sequence);
         (collector.entries.into_values().collect(), result)
     }
 
     async fn collect_entries(
         &self,
-        collector: &mut Collector,
+        collector: &mut Collector<'_>,
         extent: &LogExtent,
     ) -> Result<(), ObjectError> {
         if let Some(slots) = collector.find_slots(extent) {
@@ -257,7 +283,7 @@ impl LogReader {
             .unwrap_or_else(|| ObjectError::Unreadable(format_node_key(self.incarnation), cause)))
     }
 
-    async fn collect_sections(&self, collector: &mut Collector, record: &NodeRecord) {
+    async fn collect_sections(&self, collector: &mut Collector<'_>, record: &NodeRecord) {
         let (mut reads, mut previous_sequence) = (Vec::new(), 0);
         for section in self.list_sections(record, collector.shard).await {
             if previous_sequence >= collector.last_sequence {
@@ -276,7 +302,7 @@ impl LogReader {
 
     async fn collect_slots(
         &self,
-        collector: &mut Collector,
+        collector: &mut Collector<'_>,
         slots: impl IntoIterator<Item = Slot, IntoIter: Send>,
     ) {
         let shard = collector.shard;

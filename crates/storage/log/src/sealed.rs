@@ -7,11 +7,15 @@ use flotilla_format::keys::{
     parse_key_id,
 };
 use flotilla_format::{
-    IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat,
+    IncarnationId, LogEntry, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat,
 };
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectEntry, ObjectError, Store};
+use flotilla_store::{ObjectEntry, ObjectError, Store, Versioned};
 use futures::{StreamExt, stream};
+
+use crate::recovery::{Recovery, SlotObject, recover_entries};
+use crate::sealing::LAST_SEGMENT_BYTES;
+use crate::segments::write_segments;
 
 const MAX_CONCURRENT_READS: usize = 96;
 
@@ -26,20 +30,62 @@ pub async fn read_log_tail(
     if record.status == NodeStatus::Sealed {
         return Ok((record, Vec::new()));
     }
-    let slots = list_slots(store, incarnation, record.first_slot).await;
-    let reads = stream::iter(slots).map(|(slot, entry)| async move {
-        (slot, store.read_value::<SlotContent>(&entry.key).await.map(|content| content.value))
-    });
-    let mut contents: BTreeMap<_, _> = reads.buffer_unordered(MAX_CONCURRENT_READS).collect().await;
+    let mut slots = read_slots(store, incarnation, record.first_slot).await;
     // The segments of this later record have the entries of all slots that were deleted meanwhile.
     let record = store.read_value::<NodeRecord>(&key).await?.value;
     if record.status == NodeStatus::Sealed {
         return Ok((record, Vec::new()));
     }
-    let contents =
-        contents.split_off(&record.first_slot).into_values().collect::<Result<_, _>>()?;
-    let entries = take_gap_free_entries(contents, record.segmented_lsn);
-    Ok((record, entries))
+    let slots = slots.split_off(&record.first_slot);
+    let Recovery { entries, damaged_slot, .. } =
+        recover_entries(incarnation, slots, record.segmented_lsn, false);
+    Ok((NodeRecord { damaged_slot, ..record }, entries))
+}
+
+/// Returns the entries after the segments of a sealed log with a `damaged_slot`, and whether that slot is
+/// still damaged. If so, the entries have gaps, and may include some that were never acknowledged.
+pub async fn salvage_entries(
+    store: &Store,
+    incarnation: IncarnationId,
+    record: &NodeRecord,
+) -> (Vec<LogEntry>, bool) {
+    let slots = read_slots(store, incarnation, record.first_slot).await;
+    let Recovery { mut entries, damaged_slot, entries_after_gap } =
+        recover_entries(incarnation, slots, record.segmented_lsn, true);
+    let has_loss = damaged_slot.is_some() || entries.is_empty();
+    entries.extend(entries_after_gap.into_iter().filter(|_| has_loss));
+    (entries, has_loss)
+}
+
+/// Stores the result of `salvage_entries`, after which the shards of the log can be claimed.
+pub async fn append_salvaged_entries(
+    store: &Store,
+    incarnation: IncarnationId,
+    Versioned { value: record, version }: &Versioned<NodeRecord>,
+    entries: Vec<LogEntry>,
+) -> Result<(), ObjectError> {
+    let mut record =
+        NodeRecord { version: record.version + 1, damaged_slot: None, ..record.clone() };
+    record
+        .segments
+        .extend(write_segments(store, incarnation, entries, LAST_SEGMENT_BYTES, drop).await);
+    store.swap_value(&format_node_key(incarnation), Some(version), record).await.map(drop)
+}
+
+async fn read_slots(
+    store: &Store,
+    incarnation: IncarnationId,
+    first_slot: Slot,
+) -> BTreeMap<Slot, SlotObject> {
+    let reads = stream::iter(list_slots(store, incarnation, first_slot).await).map(
+        |(slot, entry)| async move {
+            Some((
+                slot,
+                SlotObject::decode(&store.get_sized(&entry.key, None, entry.size).await?.bytes),
+            ))
+        },
+    );
+    reads.buffer_unordered(MAX_CONCURRENT_READS).filter_map(std::future::ready).collect().await
 }
 
 /// Deletes the batches, segments and blobs of a sealed incarnation whose record lists no segment.
@@ -76,19 +122,4 @@ pub(crate) async fn list_slots(
 
 pub(crate) fn is_batch_size(slot_size: u64) -> bool {
     slot_size > SlotContent::Seal.encode().len() as u64
-}
-
-/// Returns the entries after `segmented_lsn` up to the first gap. Those behind a gap were never
-/// acknowledged, and may depend on the missing ones.
-pub(crate) fn take_gap_free_entries(slots: Vec<SlotContent>, segmented_lsn: Lsn) -> Vec<LogEntry> {
-    let mut entries = BTreeMap::new();
-    for content in slots {
-        if let SlotContent::Batch(batch) = content {
-            entries.extend(batch);
-        }
-    }
-    if is_mutated(Mutation::RecoverPastGap) {
-        return entries.split_off(&(segmented_lsn + 1)).into_values().collect();
-    }
-    (segmented_lsn + 1..).map_while(|lsn| entries.remove(&lsn)).collect()
 }

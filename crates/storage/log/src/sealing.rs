@@ -5,19 +5,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flotilla_format::keys::{format_node_key, format_slot_key};
-use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, SlotContent, StoredFormat};
+use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{
-    ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned, decode_object,
-};
+use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::sealed::{is_batch_size, list_slots, take_gap_free_entries};
+use crate::recovery::{Recovery, SlotObject, recover_entries};
+use crate::sealed::{is_batch_size, list_slots};
 use crate::segments::write_segments;
 
 /// Smaller than other segments, because a takeover waits for their upload.
-const LAST_SEGMENT_BYTES: usize = 1 << 20;
+pub(crate) const LAST_SEGMENT_BYTES: usize = 1 << 20;
 /// More would open connections and queue up until the requests are hedged.
 const MAX_CONCURRENT_SLOTS: usize = 96;
 /// Without the listing, a second of log takes about as many further round trips.
@@ -67,7 +66,8 @@ pub async fn seal_log(
     let lease_timer =
         store.get_runtime().sleep(Duration::from_millis(record.read_lease_ms) * 9 / 8);
     let slots = resolve_slots(store, target, &record).await?;
-    let entries = take_gap_free_entries(slots, record.segmented_lsn);
+    let Recovery { entries, damaged_slot, .. } =
+        recover_entries(target, slots, record.segmented_lsn, true);
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments =
         [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]
@@ -76,7 +76,8 @@ pub async fn seal_log(
         lease_timer.await;
     }
     let (version, status) = (record.version + 1, NodeStatus::Sealed);
-    let sealed = NodeRecord { version, writer, status, segmented_lsn, segments, ..record };
+    let sealed =
+        NodeRecord { version, writer, status, segmented_lsn, segments, damaged_slot, ..record };
     if is_mutated(Mutation::SkipFreeze) {
         store.put(&format_node_key(target), sealed.encode()).await;
     }
@@ -91,7 +92,7 @@ async fn resolve_slots(
     store: &Store,
     target: IncarnationId,
     record: &NodeRecord,
-) -> Result<Vec<SlotContent>, ObjectError> {
+) -> Result<BTreeMap<Slot, SlotObject>, ObjectError> {
     // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
     let timeout = store.get_typical_latency() * LISTING_TIMEOUT_ROUND_TRIPS;
     let listing = list_slots(store, target, record.first_slot);
@@ -99,7 +100,7 @@ async fn resolve_slots(
     let listed_slots = listed_slots.unwrap_or_default();
     let mut last_batch_slot =
         listed_slots.iter().rfind(|(_, entry)| is_batch_size(entry.size)).map(|s| *s.0);
-    let mut contents = Vec::new();
+    let mut contents = BTreeMap::new();
     loop {
         let next_slot = record.first_slot + contents.len() as u64;
         let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
@@ -117,17 +118,20 @@ async fn resolve_slots(
                 && listed_size.is_none()
                 && slot < first_seal_slot;
             store.get_runtime().run_on(Pool::Background, async move {
-                let content = if is_skipped { SlotContent::Seal } else { resolution.await? };
+                let content = if is_skipped { SlotObject::SEAL } else { resolution.await? };
                 Ok::<_, ObjectError>((slot, content))
             })
         });
         let resolved_slots: BTreeMap<_, _> =
             resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect().await?;
-        for (slot, content) in resolved_slots {
-            if content != SlotContent::Seal {
+        for (slot, object) in resolved_slots {
+            if object.content.is_none() {
+                tracing::error!("object {} is damaged", format_slot_key(target, slot));
+            }
+            if object.content != Some(SlotContent::Seal) {
                 last_batch_slot = last_batch_slot.max(Some(slot));
             }
-            contents.push(content);
+            contents.insert(slot, object);
         }
     }
 }
@@ -136,15 +140,15 @@ async fn resolve_slot(
     store: Store,
     key: String,
     listed_size: Option<u64>,
-) -> Result<SlotContent, ObjectError> {
+) -> Result<SlotObject, ObjectError> {
     if let Some(size) = listed_size
         && let Some(object) = store.get_sized(&key, None, size).await
     {
-        return decode_object(&key, &object.bytes);
+        return Ok(SlotObject::decode(&object.bytes));
     }
     match store.put_if(&key, SlotContent::Seal.encode(), PutCondition::Absent).await {
-        PutOutcome::Stored(_) => Ok(SlotContent::Seal),
-        PutOutcome::Superseded(Some(object)) => decode_object(&key, &object.bytes),
+        PutOutcome::Stored(_) => Ok(SlotObject::SEAL),
+        PutOutcome::Superseded(Some(object)) => Ok(SlotObject::decode(&object.bytes)),
         PutOutcome::Superseded(None) => Err(ObjectError::Missing(key)),
     }
 }

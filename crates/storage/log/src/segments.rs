@@ -201,7 +201,7 @@ impl Log {
     ) -> SegmentGroup {
         let get_blob = |entry: &LogEntry| match entry.payload {
             Payload::Blob(blob) => Some(blob),
-            Payload::Inline(_) => None,
+            Payload::Inline(_) | Payload::Lost { .. } => None,
         };
         let blobs = entries.iter().filter_map(get_blob).collect();
         if self.is_checkpointed(&lsns) {

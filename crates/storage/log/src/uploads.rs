@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::format_slot_key;
-use flotilla_format::{Lsn, Slot, SlotContent, StoredFormat};
+use flotilla_format::{Lsn, Slot};
 use flotilla_runtime::Pool;
 use flotilla_store::{PutCondition, PutOutcome};
 use futures::future::select;
@@ -63,8 +63,10 @@ impl Log {
     }
 
     fn prepare_upload(&self, Batch { slot, entries }: Batch) -> Upload {
-        let lsns = entries.iter().map(|(lsn, _)| *lsn).collect();
-        let bytes = SlotContent::Batch(entries).encode();
+        let lsns: Vec<_> = entries.iter().map(|(lsn, _)| *lsn).collect();
+        let last_lsn = lsns.last().copied().unwrap_or_default();
+        let summary = self.state.lock().locations.summarize_batch(last_lsn, self.get_durable_lsn());
+        let bytes = summary.encode_batch(entries);
         metrics::counter!("flotilla_log_batches_total").increment(1);
         metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
         Upload { slot, lsns, bytes, ticket: self.confirmations.take_request_ticket() }

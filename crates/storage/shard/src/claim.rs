@@ -31,13 +31,8 @@ pub async fn prepare_shard(
     replica: Option<Replica>,
     extent: &LogExtent,
 ) -> Result<Option<Replica>, PageError> {
-    let is_owner = |manifest: &Manifest| manifest.owner == Some(extent.log.incarnation);
-    let replica = replica.filter(|replica| is_owner(&replica.manifest.value));
-    let manifest = match &replica {
-        Some(replica) => replica.manifest.clone(),
-        None => context.store.read_value(&format_manifest_key(id)).await?,
-    };
-    if !is_owner(&manifest.value) {
+    let manifest = context.store.read_value::<Manifest>(&format_manifest_key(id)).await?;
+    if manifest.value.owner != Some(extent.log.incarnation) {
         return Ok(None);
     }
     load_replica(context, id, manifest, replica, Some(extent)).await.map(Some)
@@ -79,7 +74,7 @@ pub async fn claim_shard(
         Some(replica) => replica.manifest.clone(),
         None => store.read_value::<Manifest>(&key).await?,
     };
-    // This incarnation is the owner already if an earlier claim was stored but could not be loaded.
+    // This incarnation is the owner already if an earlier claim was stored but not completed.
     while current.value.owner != Some(context.incarnation) {
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
         let extent = match (&reader, find_grant(&current.value)) {
@@ -107,13 +102,27 @@ pub async fn claim_shard(
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
-        // All that `current` needs exists as long as it is stored, so the load need not await the swap.
         let swap = store.swap_value(&key, Some(&current.version), manifest);
         let load = load_replica(context, id, current.clone(), replica.take(), extent.as_ref());
-        let (outcome, loaded) = join(swap, load).await;
-        match outcome? {
-            SwapOutcome::Stored(manifest) => {
-                let replica = loaded?;
+        let (outcome, loaded) = if current.value.owner.is_some() {
+            // All that `current` needs exists as long as it is stored, so neither need await the other.
+            join(swap, load).await
+        } else {
+            // A shard that cannot be loaded stays released, so that `Repairer` may change it.
+            match load.await {
+                Err(error) if store.read_value::<Manifest>(&key).await?.value == current.value => {
+                    return Err(error);
+                }
+                loaded => (swap.await, loaded),
+            }
+        };
+        match (outcome?, loaded) {
+            (SwapOutcome::Stored(Versioned { value, version }), Err(error)) => {
+                let released = Manifest { version: value.version + 1, owner: None, ..value };
+                store.swap_value(&key, Some(&version), released).await?;
+                return Err(error);
+            }
+            (SwapOutcome::Stored(manifest), Ok(replica)) => {
                 if grant.is_none() && !manifest.value.inherited.is_empty() {
                     let load_time = runtime.get_elapsed_time(start_time) - claim_time;
                     let replay_time = load_time.saturating_sub(replica.read_time);
@@ -129,7 +138,9 @@ pub async fn claim_shard(
                 }
                 return Ok(start_shard(context, &manifest, replica));
             }
-            SwapOutcome::Superseded(manifest) => (current, replica) = (manifest, loaded.ok()),
+            (SwapOutcome::Superseded(manifest), loaded) => {
+                (current, replica) = (manifest, loaded.ok())
+            }
         }
     }
     let replica = load_replica(context, id, current.clone(), replica, None).await?;

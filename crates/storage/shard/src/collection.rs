@@ -18,7 +18,7 @@ pub async fn collect_sealed_log(
 ) -> Result<bool, ObjectError> {
     let key = format_node_key(target);
     let mut record = store.read_value::<NodeRecord>(&key).await?;
-    if record.value.status != NodeStatus::Sealed {
+    if record.value.status != NodeStatus::Sealed || record.value.damaged_slot.is_some() {
         return Ok(false);
     }
     let reader = LogReaders::new(store.clone()).open_reader(target);

@@ -47,6 +47,24 @@ impl ShardContents {
         }
     }
 
+    /// Returns why `record` cannot be the next one of its database.
+    pub fn find_conflict(&self, record: &Record) -> Option<&'static str> {
+        match (&record.change, self.databases.get(&record.name)) {
+            (Change::Create { .. }, database) => database.map(|_| "it already exists"),
+            (_, None) => Some("it does not exist"),
+            (_, Some(database)) if database.metadata.id != record.database_id => {
+                Some("it has another id")
+            }
+            (Change::Commit { transaction_id, .. }, Some(database))
+                if transaction_id.checked_sub(1)
+                    != Some(database.get_logged_version().transaction_id) =>
+            {
+                Some("the previous transaction is missing")
+            }
+            _ => None,
+        }
+    }
+
     /// Applies the next record. The owner's own commits take the shorter path of `Shard::commit`.
     pub fn apply_record(
         &mut self,
@@ -55,6 +73,12 @@ impl ShardContents {
         record_bytes: usize,
         kind: Kind,
     ) -> Result<(), FormatError> {
+        if let Some(cause) = self.find_conflict(&record) {
+            let (sequence, name) = (self.sequence + 1, record.name);
+            return Err(FormatError::Corrupt(format!(
+                "record {sequence} for database {name}: {cause}"
+            )));
+        }
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         self.sequence += 1;
         let receipt_bytes = receipt.as_ref().map_or(0, |receipt| receipt.response.len());
@@ -64,9 +88,6 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
-        let report = |cause: &str| {
-            FormatError::Corrupt(format!("record {sequence} for database {name}: {cause}"))
-        };
         match (change, self.databases.get_mut(&name)) {
             (Change::Create { settings, page_size, page_count, layers }, None) => {
                 let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
@@ -82,21 +103,16 @@ impl ShardContents {
                 let account = self.account.get_budget().create_account();
                 self.databases.insert(name, Database::new(metadata, version, account));
             }
-            (Change::Create { .. }, Some(_)) => return Err(report("it already exists")),
-            (_, None) => return Err(report("it does not exist")),
-            (_, Some(database)) if database.metadata.id != database_id => {
-                return Err(report("it has another id"));
+            (Change::Create { .. }, Some(_)) | (_, None) => {
+                unreachable!("`find_conflict` found none")
             }
             (Change::Configure { settings }, Some(database)) => {
                 database.metadata.settings = settings;
             }
             (Change::Unchanged, Some(_)) => {}
             (Change::Delete, Some(_)) => drop(self.databases.remove(&name)),
-            (Change::Commit { transaction_id, page_count, diffs }, Some(database)) => {
+            (Change::Commit { page_count, diffs, .. }, Some(database)) => {
                 let version = database.get_version_for_replay();
-                if transaction_id.checked_sub(1) != Some(version.transaction_id) {
-                    return Err(report("the previous transaction is missing"));
-                }
                 let previous_bytes = version.get_changed_bytes();
                 version.apply_diffs(page_count, diffs, &self.account)?;
                 page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);

@@ -13,6 +13,7 @@ pub mod inspect;
 mod pins;
 mod receipts;
 mod release;
+pub mod repair;
 mod replica;
 mod scheduler;
 mod shard;

@@ -1,12 +1,13 @@
 //! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::{
-    FormatError, LayerRef, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
+    DatabaseName, FormatError, LayerRef, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
 };
 use flotilla_log::{LogExtent, LogReader, LogReaders, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore, Version};
@@ -26,6 +27,8 @@ pub struct Replica {
     pub(crate) contents: ShardContents,
     /// The time spent in reading logs.
     pub(crate) read_time: Duration,
+    /// The number of skipped records that depend on lost ones.
+    pub(crate) dropped_changes: BTreeMap<DatabaseName, u64>,
     store: Store,
     /// Keeps what has been read for the next step, and for other shards.
     reader: Option<Arc<LogReader>>,
@@ -41,7 +44,16 @@ impl Replica {
     ) -> Self {
         let packs = PackSet::new(id, page_store);
         let contents = ShardContents::load_snapshot(&packs, budget, &manifest.value);
-        Self { id, manifest, packs, contents, read_time: Duration::ZERO, store, reader: None }
+        Self {
+            id,
+            manifest,
+            packs,
+            contents,
+            read_time: Duration::ZERO,
+            dropped_changes: BTreeMap::new(),
+            store,
+            reader: None,
+        }
     }
 
     /// Returns the last record that has been replayed.
@@ -70,7 +82,7 @@ impl Replica {
     }
 
     /// Reads the records that the replica lacks: those of the inherited logs, and then those of `extent`.
-    /// If one cannot be read, it returns those before it, and the error.
+    /// If some cannot be read, it returns the others, and an error.
     pub(crate) async fn read_entries(
         &mut self,
         readers: &LogReaders,
@@ -79,34 +91,35 @@ impl Replica {
         let runtime = self.store.get_runtime();
         let start_time = runtime.get_monotonic_time();
         let inherited = self.manifest.value.inherited.iter().map(|log| LogExtent::from(*log));
-        let mut entries: Vec<LogEntry> = Vec::new();
+        let (mut entries, mut result, mut sequence) = (Vec::new(), Ok(()), self.contents.sequence);
+        if is_mutated(Mutation::ReplayBeforeCheckpoint) {
+            sequence = sequence.saturating_sub(1);
+        }
         for extent in inherited.chain(extent.cloned()) {
-            let mut sequence =
-                entries.last().map_or(self.contents.sequence, |entry| entry.sequence);
-            if is_mutated(Mutation::ReplayBeforeCheckpoint) {
-                sequence = sequence.saturating_sub(1);
-            }
             let reader = self.reader.insert(readers.open_reader(extent.log.incarnation));
-            let (log_entries, result) = reader.read_entries(self.id, sequence, &extent).await;
+            let (log_entries, log_result) =
+                reader.read_entries(self.id, sequence, &extent, &self.manifest.value.lost).await;
             entries.extend(log_entries);
-            if let Err(error) = result {
-                return (entries, Err(error.into()));
-            }
+            result = result.and(log_result);
+            sequence = sequence.max(extent.log.last_sequence);
         }
         self.read_time = runtime.get_elapsed_time(start_time);
-        (entries, Ok(()))
+        (entries, result.map_err(PageError::from))
     }
 
     /// Applies `entries`, which must be the next records in order.
     pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
         let store = &self.store;
         let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
-            .filter(|payload| matches!(payload, Payload::Blob(_)))
+            .filter(|payload| !matches!(payload, Payload::Inline(_)))
             .cloned()
             .collect();
         let mut blobs = stream::iter(blobs)
             .map(|payload| async move { read_record_bytes(store, &payload).await })
             .buffered(MAX_CONCURRENT_BLOB_READS);
+        let lost = &self.manifest.value.lost;
+        let skip_lost = |sequence: Sequence| lost.skip_from(sequence.saturating_add(1)) - 1;
+        self.contents.sequence = skip_lost(self.contents.sequence);
         for entry in entries {
             let expected = self.contents.sequence + 1;
             if entry.sequence != expected {
@@ -115,10 +128,17 @@ impl Replica {
             }
             let bytes = match entry.payload {
                 Payload::Inline(bytes) => bytes,
-                Payload::Blob(_) => blobs.next().await.expect("each blob entry has a read")?,
+                _ => blobs.next().await.expect("each blob entry has a read")?,
             };
             let record = Record::decode(&bytes)?;
-            self.contents.apply_record(&self.packs, record, bytes.len(), Kind::Inherited)?;
+            if entry.sequence <= lost.last_sequence
+                && self.contents.find_conflict(&record).is_some()
+            {
+                *self.dropped_changes.entry(record.name).or_default() += 1;
+            } else {
+                self.contents.apply_record(&self.packs, record, bytes.len(), Kind::Inherited)?;
+            }
+            self.contents.sequence = skip_lost(entry.sequence);
             // The last records of another shard, which is stopped, must not wait for a long replay.
             tokio::task::coop::consume_budget().await;
         }

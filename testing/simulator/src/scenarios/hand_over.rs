@@ -90,11 +90,14 @@ async fn pass_on_shards(cluster: &Rc<Cluster>, machine: &Rc<Machine>) -> Result<
     let _slow_log = random::generate_bool(0.5).then(|| {
         cluster.intercept_store(
             Phase::Request,
-            Effect::Delay(Duration::from_millis(60)),
+            Effect::Delay(random::generate_duration(
+                Duration::from_millis(60)..Duration::from_secs(1),
+            )),
             move |request| request.machine == index && request.is_request_for(Method::Put, "log/"),
         )
     });
     cluster.add_pending_operations(cluster.run_burst(Target::Any, 60, Duration::from_secs(2)));
+    sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(1))).await;
     match random::generate_integer(0..4) {
         0 => machine.shut_down().await,
         1 => {

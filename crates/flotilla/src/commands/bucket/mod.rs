@@ -1,7 +1,8 @@
-//! The commands that read the bucket itself. They need no node, and send only GET and LIST.
+//! The commands that read the bucket itself. They need no node, and only `repair --yes` writes.
 
 mod export;
 mod node_records;
+mod repair;
 mod verify;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use flotilla_store::{Store, StoreError};
 use flotilla_system::SystemPlatform;
 
 pub use export::{BucketExportArguments, export_from_bucket};
+pub use repair::{RepairArguments, repair_bucket};
 pub use verify::verify_bucket;
 
 use super::run_until_signal;
@@ -33,7 +35,7 @@ const MAX_ATTEMPT_COUNT: u32 = 3;
 #[command(after_help = "\
 Environment:
   AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
-  configure the store, as for `flotilla node`. Read permission is enough.")]
+  configure the store, as for `flotilla node`. Only `repair --yes` needs write permission.")]
 pub struct BucketArguments {
     /// Location of the cluster
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]

@@ -132,7 +132,7 @@ impl Verifier {
 }
 
 /// Separates damage, as the inner error, from a failure to reach the store.
-fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+pub(super) fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(error) => match error.downcast_ref() {

@@ -1,0 +1,162 @@
+//! Turns the slots of a log into its entries, also if some slots are damaged or deleted.
+
+use std::collections::BTreeMap;
+
+use flotilla_format::{
+    BatchSummary, IncarnationId, LogEntry, Lsn, Payload, Slot, SlotContent, StoredFormat,
+};
+use flotilla_runtime::mutation::{Mutation, is_mutated};
+
+/// The parts of a slot's object that are intact.
+pub(crate) struct SlotObject {
+    pub summary: Option<BatchSummary>,
+    pub content: Option<SlotContent>,
+}
+
+impl SlotObject {
+    pub const SEAL: Self = Self { summary: None, content: Some(SlotContent::Seal) };
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        let summary = BatchSummary::decode_prefix(bytes).ok().map(|(summary, _)| summary);
+        Self { summary, content: SlotContent::decode(bytes).ok() }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Recovery {
+    /// The entries up to the first gap. Those that only a damaged slot held have `Payload::Lost`.
+    pub entries: Vec<LogEntry>,
+    /// A slot that may have held acknowledged entries of any shard, the first of which is the gap.
+    pub damaged_slot: Option<Slot>,
+    /// Without `damaged_slot`, these were never acknowledged, and may depend on the missing ones.
+    pub entries_after_gap: Vec<LogEntry>,
+}
+
+/// Recovers the entries after `segmented_lsn`. `is_complete` states that `slots` has every slot that was
+/// ever stored after the segments, so that a durable entry in none of them has been deleted.
+pub(crate) fn recover_entries(
+    incarnation: IncarnationId,
+    slots: BTreeMap<Slot, SlotObject>,
+    segmented_lsn: Lsn,
+    is_complete: bool,
+) -> Recovery {
+    let (mut intact_entries, mut summaries, mut damaged_slots) =
+        (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    for (slot, SlotObject { summary, content }) in slots {
+        summaries.extend(summary.map(|summary| (slot, summary)));
+        match content {
+            Some(SlotContent::Batch(batch)) => intact_entries.extend(batch),
+            Some(SlotContent::Seal) => {}
+            None => damaged_slots.push(slot),
+        }
+    }
+    let durable_lsn = summaries.values().map(|summary| summary.durable_lsn).max();
+    let find_losing_slot = |lsn: Lsn| {
+        let may_hold = |slot: &Slot| {
+            summaries.range(slot..).next().is_none_or(|(_, summary)| summary.last_lsn >= lsn)
+        };
+        damaged_slots.iter().copied().find(may_hold).or_else(|| {
+            let (next_slot, _) = summaries.iter().find(|(_, summary)| summary.last_lsn >= lsn)?;
+            (is_complete && Some(lsn) <= durable_lsn).then_some(next_slot.saturating_sub(1))
+        })
+    };
+    let mut intact_entries = intact_entries.split_off(&(segmented_lsn + 1));
+    let (mut entries, mut damaged_slot) = (Vec::new(), None);
+    if is_mutated(Mutation::RecoverPastGap) {
+        entries.extend(std::mem::take(&mut intact_entries).into_values());
+    }
+    for lsn in segmented_lsn + 1.. {
+        let entry = intact_entries.remove(&lsn).or_else(|| {
+            let slot = find_losing_slot(lsn)?;
+            let position = summaries.values().find_map(|summary| summary.find_entry(lsn));
+            damaged_slot = position.is_none().then_some(slot);
+            let (shard, sequence) = position?;
+            Some(LogEntry { shard, sequence, payload: Payload::Lost { incarnation, slot, lsn } })
+        });
+        let Some(entry) = entry else { break };
+        entries.push(entry);
+    }
+    Recovery { entries, damaged_slot, entries_after_gap: intact_entries.into_values().collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_format::ShardId;
+
+    use super::*;
+
+    const INCARNATION: IncarnationId = IncarnationId(7);
+
+    fn create_entry(lsn: Lsn) -> LogEntry {
+        let payload = Payload::Inline(vec![lsn as u8; 100].into());
+        LogEntry { shard: ShardId(lsn as u32), sequence: 10 * lsn, payload }
+    }
+
+    fn create_lost_entry(lsn: Lsn, slot: Slot) -> LogEntry {
+        LogEntry {
+            payload: Payload::Lost { incarnation: INCARNATION, slot, lsn },
+            ..create_entry(lsn)
+        }
+    }
+
+    /// Slot `n` is the first with entry `n + 1`. With `has_repeats` it has entry `n` too, which otherwise
+    /// was durable when the slot was sent.
+    fn recover(has_repeats: bool, damaged_slot: Slot, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
+        let create_slot = |slot: Slot| {
+            let (first_lsn, last_lsn) = (slot.max(1), slot + 1);
+            let summary = BatchSummary {
+                durable_lsn: slot.saturating_sub(has_repeats.into()),
+                last_lsn,
+                entries: (first_lsn..=last_lsn)
+                    .map(|lsn| (ShardId(lsn as u32), 10 * lsn))
+                    .collect(),
+            };
+            let lsns = if has_repeats { first_lsn } else { last_lsn }..=last_lsn;
+            let mut bytes =
+                summary.encode_batch(lsns.map(|lsn| (lsn, create_entry(lsn))).collect()).to_vec();
+            if slot == damaged_slot {
+                damage(&mut bytes);
+            }
+            (slot, SlotObject::decode(&bytes))
+        };
+        recover_entries(INCARNATION, (0..3).map(create_slot).collect(), 0, true)
+    }
+
+    fn expect_entries(entries: impl Into<Vec<LogEntry>>, damaged_slot: Option<Slot>) -> Recovery {
+        Recovery { entries: entries.into(), damaged_slot, entries_after_gap: Vec::new() }
+    }
+
+    #[test]
+    fn repeated_copies_replace_a_destroyed_batch() {
+        assert_eq!(recover(true, 1, Vec::clear), expect_entries([1, 2, 3].map(create_entry), None));
+    }
+
+    #[test]
+    fn next_summary_names_the_entry_of_a_destroyed_or_deleted_batch() {
+        let expected =
+            expect_entries([create_entry(1), create_lost_entry(2, 1), create_entry(3)], None);
+        assert_eq!(recover(false, 1, Vec::clear), expected);
+        assert_eq!(
+            recover(false, 1, |bytes| *bytes = SlotContent::Seal.encode().to_vec()),
+            expected
+        );
+    }
+
+    #[test]
+    fn flipped_byte_in_the_last_batch_loses_at_most_its_own_entry() {
+        let expected_results = [create_entry(3), create_lost_entry(3, 2)]
+            .map(|last_entry| expect_entries([create_entry(1), create_entry(2), last_entry], None));
+        for offset in 0..200 {
+            let recovery = recover(false, 2, |bytes| {
+                let index = offset % bytes.len();
+                bytes[index] ^= 1;
+            });
+            assert!(expected_results.contains(&recovery), "offset {offset}: {recovery:?}");
+        }
+    }
+
+    #[test]
+    fn destroyed_last_batch_leaves_the_end_of_the_log_unknown() {
+        assert_eq!(recover(true, 2, Vec::clear), expect_entries([1, 2].map(create_entry), Some(2)));
+    }
+}
