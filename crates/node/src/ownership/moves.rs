@@ -2,6 +2,7 @@
 //! then stops the shard, and sends a grant with which the receiver claims it. It uploads nothing else.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use flotilla_engine::VolumeId;
 use flotilla_format::{Sequence, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 
 use super::replicas::{Preparation, Warming};
 use crate::Node;
@@ -28,6 +29,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const SUSPENSION_LOG_LATENCIES: u32 = 10;
 const SUSPENSION_TIME_RANGE: Range<Duration> =
     Duration::from_millis(50)..Duration::from_millis(200);
+const WEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,7 +163,18 @@ impl Node {
         let extent = shard.locate_records(known_sequence);
         let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, extent, warming });
         let call = self.cluster.call::<Option<Sequence>>(target, &request, Bytes::new());
-        self.runtime.run_with_timeout(timeout, call).await?.ok()?.0
+        // A target that turns out to be slow would keep the shard from another one for the whole timeout.
+        let get_weight = || target.get_capacity().get_weight();
+        let (initial_weight, call) = (get_weight(), self.runtime.run_with_timeout(timeout, call));
+        let slowdown = async {
+            while get_weight() >= initial_weight {
+                self.runtime.sleep(WEIGHT_POLL_INTERVAL).await;
+            }
+        };
+        match select(pin!(call), pin!(slowdown)).await {
+            Either::Left((reply, _)) => reply?.ok()?.0,
+            Either::Right(_) => None,
+        }
     }
 
     /// Suspends new requests until all transactions have ended, or until `deadline`. Returns whether it has
