@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use flotilla_runtime::{MemoryPressure, set_memory_pressure};
 use flotilla_system::ThreadCache;
 use mimalloc::MiMalloc;
 use mimalloc::sys::{
@@ -15,17 +16,17 @@ static ALLOCATOR: ThreadCache<MiMalloc> = ThreadCache(MiMalloc);
 /// Snapshots free memory that commits need again within a snapshot period.
 const PURGE_DELAY_MS: i64 = 60_000;
 const NEVER_PURGE_IMMEDIATELY_KIB: i64 = 1 << 30;
-/// Below this resident size, a node keeps its freed memory.
-const MIN_PURGED_RESIDENT_BYTES: u64 = 1536 << 20;
+/// Below this percentage of its memory bound, a node keeps its freed memory.
+const MIN_PURGED_PERCENT: u64 = 40;
 /// The most freed memory that a node above that size keeps.
 const MAX_GROWTH_BYTES: u64 = 128 << 20;
 /// Without growth, memory that was freed since the last purge is returned after this time.
 const PURGE_PERIOD: Duration = Duration::from_secs(20);
-/// Above this resident size, a purge also splits huge pages, which slows the memory that remains.
-const MAX_HUGE_PAGE_RESIDENT_BYTES: u64 = 2560 << 20;
+/// Above this percentage, a purge also splits huge pages, which slows the memory that remains.
+const MAX_HUGE_PAGE_PERCENT: u64 = 65;
 const HUGE_PAGE_KIB: i64 = 2048;
 const ALLOCATOR_SLICE_KIB: i64 = 64;
-const CHECK_PERIOD: Duration = Duration::from_millis(100);
+const CHECK_PERIOD: Duration = Duration::from_millis(50);
 
 /// Keeps freed memory in the process. Returning it to the kernel and faulting it in again stalls
 /// threads for milliseconds, above all in a virtual machine: see `journal/commit-path.md`.
@@ -38,27 +39,36 @@ pub fn configure_allocator() {
     }
 }
 
-/// Starts a thread that returns freed memory to the kernel while the process is large. Otherwise the
-/// peaks of different pools would add up, since freed memory often has the wrong size to be reused.
-pub fn start_purging() -> std::io::Result<()> {
-    let purge_when_large = || {
-        let (mut purge_time, mut purged_resident_bytes) = (Instant::now(), 0);
-        while let Some(resident_bytes) = read_resident_bytes() {
-            let is_due = resident_bytes > purged_resident_bytes + MAX_GROWTH_BYTES
-                || purge_time.elapsed() > PURGE_PERIOD;
-            if is_due && resident_bytes > MIN_PURGED_RESIDENT_BYTES {
-                let is_near_bound = resident_bytes > MAX_HUGE_PAGE_RESIDENT_BYTES;
-                let min_size_kib = if is_near_bound { ALLOCATOR_SLICE_KIB } else { HUGE_PAGE_KIB };
-                mimalloc::option_set(mi_option_arena_purge_min_size, min_size_kib);
-                mimalloc::collect(true);
-                metrics::counter!("flotilla_allocator_purges_total").increment(1);
-                purge_time = Instant::now();
-                purged_resident_bytes = read_resident_bytes().unwrap_or(0);
+/// Starts a thread that keeps the resident size below `max_bytes`. It returns freed memory to the kernel,
+/// or the peaks of different pools would add up. If that is not enough, it raises the memory pressure.
+pub fn start_memory_monitor(max_bytes: u64) -> std::io::Result<()> {
+    let monitor_memory = move || {
+        let (mut purge_time, mut purged_bytes) = (Instant::now(), 0);
+        while let Some(mut resident_bytes) = read_resident_bytes() {
+            let percent = resident_bytes * 100 / max_bytes;
+            let is_due = resident_bytes > purged_bytes + MAX_GROWTH_BYTES
+                || purge_time.elapsed() > PURGE_PERIOD
+                || MemoryPressure::from_usage(resident_bytes, max_bytes) > MemoryPressure::Normal;
+            if is_due && percent >= MIN_PURGED_PERCENT {
+                purge_memory(percent >= MAX_HUGE_PAGE_PERCENT);
+                resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
+                (purge_time, purged_bytes) = (Instant::now(), resident_bytes);
             }
+            let pressure = MemoryPressure::from_usage(resident_bytes, max_bytes);
+            set_memory_pressure(pressure);
+            metrics::gauge!("flotilla_memory_pressure").set(f64::from(pressure as u8));
+            metrics::gauge!("flotilla_memory_bound_bytes").set(max_bytes as f64);
             std::thread::sleep(CHECK_PERIOD);
         }
     };
-    std::thread::Builder::new().name("purge".to_owned()).spawn(purge_when_large).map(drop)
+    std::thread::Builder::new().name("memory".to_owned()).spawn(monitor_memory).map(drop)
+}
+
+fn purge_memory(splits_huge_pages: bool) {
+    let min_size_kib = if splits_huge_pages { ALLOCATOR_SLICE_KIB } else { HUGE_PAGE_KIB };
+    mimalloc::option_set(mi_option_arena_purge_min_size, min_size_kib);
+    mimalloc::collect(true);
+    metrics::counter!("flotilla_allocator_purges_total").increment(1);
 }
 
 /// Returns `None` on a system other than Linux.

@@ -46,7 +46,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Node(arguments) => {
-            allocator::start_purging()?;
+            allocator::start_memory_monitor(arguments.tuning.compute_memory_bound())?;
             node::run_node(*arguments)
         }
         Command::Client(command) => commands::run_client_command(command),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
+use flotilla_runtime::{MemoryPressure, get_memory_pressure};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -132,7 +133,12 @@ impl MemoryBudget {
             database_bytes + byte_count <= limit.database_bytes
                 && usage.node_bytes + byte_count <= limit.node_bytes
         };
-        if !is_within(&limit) || !FAIRNESS_TIERS.iter().any(is_within) {
+        let tier_count = match get_memory_pressure() {
+            MemoryPressure::Normal => FAIRNESS_TIERS.len(),
+            MemoryPressure::High => 2,
+            MemoryPressure::Critical => 0,
+        };
+        if !is_within(&limit) || !FAIRNESS_TIERS[..tier_count].iter().any(is_within) {
             return None;
         }
         usage.node_bytes += byte_count;

@@ -159,6 +159,15 @@ pub struct TuningArguments {
 }
 
 impl TuningArguments {
+    /// Returns the limit on the resident size. It grows with the options that exceed their defaults.
+    pub fn compute_memory_bound(&self) -> u64 {
+        let defaults = get_defaults();
+        let backlog_bytes = self.max_backlog.as_u64().saturating_sub(defaults.max_backlog_bytes);
+        let cache_bytes = self.memory_cache.as_u64().saturating_sub(defaults.memory_cache_bytes);
+        let added_bytes = backlog_bytes.saturating_add(cache_bytes).saturating_mul(2);
+        added_bytes.saturating_add(ByteSize::gb(4).as_u64())
+    }
+
     pub fn build_config(&self, peer_address: String, client_url: String) -> Result<NodeConfig> {
         ensure!(self.max_backlog.as_u64() > 0, "--max-backlog must be greater than 0");
         let mut defaults = NodeConfig::new(peer_address);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use flotilla_runtime::{MemoryPressure, get_memory_pressure};
 use parking_lot::Mutex;
 
 const MIB: usize = 1 << 20;
@@ -156,7 +157,12 @@ impl MemoryAccount {
         }
         let (old_base, old_burst) = self.split_usage(*used_bytes);
         let (new_base, new_burst) = self.split_usage(new_used_bytes);
-        let burst_limit = limits.burst_pool_bytes / if self.is_throttled() { 2 } else { 1 };
+        let burst_limit = match get_memory_pressure() {
+            MemoryPressure::Normal => {
+                limits.burst_pool_bytes / if self.is_throttled() { 2 } else { 1 }
+            }
+            _ => 0,
+        };
         let try_add = |pool: &AtomicUsize, increase: usize, limit: usize| {
             let add =
                 |used: usize| Some(used + increase).filter(|&sum| !is_enforced || sum <= limit);

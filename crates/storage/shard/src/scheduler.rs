@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_format::ShardId;
-use flotilla_runtime::Pool;
+use flotilla_runtime::{MemoryPressure, Pool, get_memory_pressure};
 use parking_lot::{Mutex, RwLock};
 
 use crate::pins::revoke_largest_pins;
@@ -83,11 +83,16 @@ impl OwnedShards {
         loop {
             runtime.sleep(TICK).await;
             let now = runtime.get_monotonic_time();
-            budget.set_paused(log.get_free_bytes() == 0);
+            let pressure = get_memory_pressure();
+            budget.set_paused(log.get_free_bytes() == 0 || pressure == MemoryPressure::Critical);
             budget.export_gauges();
             let mut shards = self.inspect_shards();
             let budget_status = BudgetStatus {
-                share_bytes: budget.get_share_bytes(),
+                share_bytes: if pressure == MemoryPressure::Normal {
+                    budget.get_share_bytes()
+                } else {
+                    0
+                },
                 shortage_bytes: budget.get_shortage_bytes(),
             };
             let record_bytes = self.context.new_record_bytes.swap(0, Ordering::Relaxed);
