@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use bytes::{BufMut, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use flotilla_runtime::Pool;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -134,7 +134,9 @@ impl FrameReader {
             self.fill_buffer(&mut buffer).await?;
             if kind != FrameKind::KeepAlive {
                 let mut body = buffer.into_inner().freeze();
-                let header = body.split_to(header_length);
+                // A copy, since a handler keeps the header for longer than the body, which can be large.
+                let header = Bytes::copy_from_slice(&body[..header_length]);
+                body.advance(header_length);
                 return Ok(Frame { kind, call_id, message: Message { header, body } });
             }
         }
