@@ -7,6 +7,7 @@ use std::fmt;
 use std::io::Write;
 
 use bytes::Bytes;
+use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -89,27 +90,26 @@ pub struct PipelineOutcome {
 }
 
 /// Returns the result at `index`, or `None` if `body` is not a pipeline response that has one.
+///
+/// Parsing the rows would add half to a large request's cost. It searches for the start of each result instead,
+/// as `ResponseWriter` writes it. No nested object starts like that, and a string has its quotes escaped.
 pub fn decode_pipeline(body: &Bytes, index: usize) -> Option<PipelineOutcome> {
-    #[derive(Deserialize)]
-    struct ResponseFields<'a> {
-        baton: Option<Box<RawValue>>,
-        #[serde(borrow)]
-        results: Vec<ResultFields<'a>>,
-    }
+    const RESPONSE_PREFIX: &str = r#"{"type":"ok","response":"#;
+    const ERROR_PREFIX: &str = r#"{"type":"error","error":"#;
+    const BATON_PREFIX: &str = r#"],"baton":"#;
 
-    #[derive(Deserialize)]
-    struct ResultFields<'a> {
-        #[serde(borrow)]
-        response: Option<&'a RawValue>,
-        #[serde(borrow)]
-        error: Option<&'a RawValue>,
-    }
-
-    let ResponseFields { baton, results } = serde_json::from_slice(body).ok()?;
-    let slice_value = |value: &RawValue| body.slice_ref(value.get().as_bytes());
-    let result = match results.get(index)? {
-        ResultFields { error: Some(error), .. } => Err(ErrorJson(slice_value(error))),
-        ResultFields { response, .. } => Ok(slice_value((*response)?)),
+    let results_end = memmem::rfind(body, BATON_PREFIX.as_bytes())?;
+    let tail = serde_json::Deserializer::from_slice(&body[results_end + BATON_PREFIX.len()..]);
+    let baton = Option::deserialize(&mut { tail }).ok()?;
+    let find_results = |prefix| memmem::find_iter(&body[..results_end], prefix);
+    let mut starts: Vec<_> =
+        find_results(RESPONSE_PREFIX).chain(find_results(ERROR_PREFIX)).collect();
+    starts.sort_unstable();
+    let end = starts.get(index + 1).map_or(results_end, |next_start| next_start - ",".len());
+    let text = body.get(*starts.get(index)?..end)?.strip_suffix(b"}")?;
+    let result = match text.strip_prefix(RESPONSE_PREFIX.as_bytes()) {
+        Some(response) => Ok(body.slice_ref(response)),
+        None => Err(ErrorJson(body.slice_ref(text.strip_prefix(ERROR_PREFIX.as_bytes())?))),
     };
     Some(PipelineOutcome { baton, result })
 }

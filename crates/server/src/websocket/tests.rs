@@ -1,5 +1,6 @@
 //! Tests of the frame and message formats. The process tests cover sessions and streams.
 
+use flotilla_hrana::{Error, ResponseWriter, ValueRef};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use tungstenite::protocol::frame::coding::Data;
@@ -8,7 +9,7 @@ use tungstenite::protocol::frame::{Frame, FrameSocket};
 use super::cursor::Cursor;
 use super::frames::Received;
 use super::messages::{ClientMessage, JsonText, SocketRequest, encode_response, parse_message};
-use super::pipeline::{SqlWork, decode_cursor};
+use super::pipeline::{SqlWork, decode_cursor, decode_pipeline};
 use super::*;
 use crate::body::RequestBuffer;
 
@@ -103,6 +104,43 @@ proptest! {
         prop_assert_eq!(pipeline, json!({"baton": null, "requests": expected_requests}));
         let cursor: Value = serde_json::from_slice(&SqlWork { is_cursor: true, ..work }.encode_body(None, false))?;
         prop_assert_eq!(cursor, json!({"baton": null, "stored_sql": [expected_requests[0]], "batch": request["batch"]}));
+    }
+
+    #[test]
+    fn each_result_of_a_pipeline_is_found(
+        results in prop::collection::vec((0..3, r#"(\{"type":"ok","response":|\{"type":"error","error":|\],"baton":|\\|.){0,4}"#), 1..5),
+        baton: Option<String>,
+    ) {
+        let mut writer = ResponseWriter::for_pipeline();
+        for (kind, text) in &results {
+            let error = Error::new("SQLITE_ERROR", text);
+            match kind {
+                0 => writer.write_error(&error),
+                1 => writer.write_empty_result("close_sql"),
+                _ => {
+                    writer.begin_batch();
+                    for error in [None, Some(&error)] {
+                        writer.begin_step(0);
+                        writer.begin_statement(&[]);
+                        writer.begin_row();
+                        writer.write_value(ValueRef::Text(text.as_bytes()));
+                        writer.end_row();
+                        writer.end_statement(0, None);
+                        writer.end_step(error);
+                    }
+                    writer.end_batch();
+                }
+            }
+        }
+        let body = writer.finish(baton.as_deref()).into();
+        prop_assert!(decode_pipeline(&body, results.len()).is_none());
+        let expected: Value = serde_json::from_slice(&body)?;
+        for index in 0..results.len() {
+            let outcome = decode_pipeline(&body, index).unwrap();
+            let (field, text) = outcome.result.map_or_else(|error| ("error", error.0), |text| ("response", text));
+            prop_assert_eq!(&serde_json::from_slice::<Value>(&text)?, &expected["results"][index][field]);
+            prop_assert_eq!(json!(outcome.baton), json!(baton));
+        }
     }
 
     #[test]
