@@ -8,6 +8,8 @@ use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
 
+use crate::ErrorCode;
+
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
 pub const MAX_SIZE_BYTES_RANGE: RangeInclusive<u64> = 64 << 10..=100 << 30;
 
@@ -147,22 +149,20 @@ pub struct DatabaseInfo {
     pub written_bytes: u64,
 }
 
-/// A failed request. Unless `code` is `OUTCOME_UNKNOWN`, it has had no effect.
+/// A failed request. Unless `code` is `OutcomeUnknown`, it has had no effect.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct NodeError {
-    /// The HTTP status.
-    pub status: u16,
-    pub code: String,
+    pub code: ErrorCode,
     pub message: String,
 }
 
 impl NodeError {
-    pub fn new(status: u16, code: &str, message: impl Into<String>) -> Self {
-        Self { status, code: code.to_owned(), message: message.into() }
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
     }
 
     pub fn is_outcome_unknown(&self) -> bool {
-        self.code == "OUTCOME_UNKNOWN"
+        self.code == ErrorCode::OutcomeUnknown
     }
 }

@@ -1,7 +1,7 @@
 use flotilla_format::DatabaseName;
 use flotilla_shard::ShardError;
 
-use crate::NodeError;
+use crate::{ErrorCode, NodeError};
 
 /// Why an owner did not execute a request. In both cases the attempt has had no effect.
 pub(crate) enum Failure {
@@ -20,7 +20,7 @@ impl Failure {
     /// For a failure after which an earlier attempt may have had an effect.
     pub fn into_unknown_outcome(self) -> Self {
         match self {
-            Self::Refused(error) if error.code != "OUTCOME_UNKNOWN" => {
+            Self::Refused(error) if !error.is_outcome_unknown() => {
                 report_unknown_outcome(&error.message).into()
             }
             failure => failure,
@@ -28,39 +28,39 @@ impl Failure {
     }
 
     pub fn from_shard_error(error: ShardError, name: &DatabaseName) -> Self {
-        let (status, code, cause) = match error {
+        let (code, message) = match error {
             ShardError::Stopped => return Self::Moved,
-            ShardError::Overloaded { .. } => {
-                return NodeError::new(429, "OVERLOADED", error.to_string()).into();
+            ShardError::Overloaded { .. } => (ErrorCode::Overloaded, error.to_string()),
+            ShardError::ReceiptLimit { .. } => (ErrorCode::IdempotencyLimit, error.to_string()),
+            ShardError::NotFound => {
+                (ErrorCode::DatabaseNotFound, format!("database {name} does not exist"))
             }
-            ShardError::ReceiptLimit { .. } => {
-                return NodeError::new(429, "IDEMPOTENCY_LIMIT", error.to_string()).into();
+            ShardError::AlreadyExists => {
+                (ErrorCode::DatabaseExists, format!("database {name} already exists"))
             }
-            ShardError::NotFound => (404, "DATABASE_NOT_FOUND", "does not exist"),
-            ShardError::AlreadyExists => (400, "DATABASE_EXISTS", "already exists"),
             ShardError::Unauthorized => {
                 let message =
                     "the token is revoked, or was issued for an earlier database of this name";
-                return NodeError::new(401, "UNAUTHORIZED", message).into();
+                (ErrorCode::Unauthorized, message.to_owned())
             }
         };
-        NodeError::new(status, code, format!("database {name} {cause}")).into()
+        NodeError::new(code, message).into()
     }
 }
 
 pub(crate) fn report_unknown_outcome(cause: &str) -> NodeError {
     let message = format!("{cause}; the request may or may not have taken effect");
-    NodeError::new(504, "OUTCOME_UNKNOWN", message)
+    NodeError::new(ErrorCode::OutcomeUnknown, message)
 }
 
 pub(crate) fn report_unavailability(cause: &str) -> NodeError {
-    NodeError::new(503, "UNAVAILABLE", format!("{cause}; the request has had no effect"))
+    NodeError::new(ErrorCode::Unavailable, format!("{cause}; the request has had no effect"))
 }
 
 pub(crate) fn report_storage_failure(cause: impl ToString) -> NodeError {
-    NodeError::new(500, "STORAGE_ERROR", cause.to_string())
+    NodeError::new(ErrorCode::StorageError, cause.to_string())
 }
 
 pub(crate) fn report_bad_request(message: impl Into<String>) -> NodeError {
-    NodeError::new(400, "BAD_REQUEST", message)
+    NodeError::new(ErrorCode::BadRequest, message)
 }

@@ -16,6 +16,7 @@ mod status;
 pub use api::*;
 pub use bootstrap::{StartError, open_cluster};
 pub use config::NodeConfig;
+pub use flotilla_engine::ErrorCode;
 pub use listing::{DatabasePage, ListQuery};
 pub use node::{Node, NodeServices};
 pub use status::{ClusterStatus, MemberHealth, MemberStatus};

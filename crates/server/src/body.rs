@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
+use flotilla_node::ErrorCode;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -78,7 +79,7 @@ impl<'a> RequestBuffer<'a> {
 fn check_length(length: u64, max_bytes: usize) -> Result<usize, ApiError> {
     usize::try_from(length).ok().filter(|length| *length <= max_bytes).ok_or_else(|| {
         let message = format!("the request is larger than the limit of {max_bytes} bytes");
-        ApiError::new(413, "REQUEST_TOO_LARGE", message)
+        ApiError::new(ErrorCode::RequestTooLarge, message)
     })
 }
 
@@ -101,7 +102,7 @@ impl BodyReader {
         let deadline = self.start_time + get_transfer_timeout(self.byte_count);
         let frame = timeout_at(deadline, self.body.frame()).await.map_err(|_| {
             let message = format!("the request body timed out after {} bytes", self.byte_count);
-            ApiError::new(408, "REQUEST_TIMEOUT", message)
+            ApiError::new(ErrorCode::RequestTimeout, message)
         })?;
         let frame = frame.transpose().map_err(|error| {
             ApiError::from_invalid_request(format!("the request body is incomplete: {error}"))
@@ -230,7 +231,7 @@ mod tests {
         let mut chunks = vec![Bytes::from(vec![0; MAX_REQUEST_BYTES / 32]); 32];
         assert_eq!(read_chunks(chunks.clone(), true).await.unwrap().len(), MAX_REQUEST_BYTES);
         chunks.push("x".into());
-        assert_eq!(read_chunks(chunks, false).await.unwrap_err().0.status, 413);
+        assert_eq!(read_chunks(chunks, false).await.unwrap_err().get_status(), 413);
     }
 
     #[tokio::test(start_paused = true)]
@@ -249,6 +250,6 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stalled_body_times_out() {
-        assert_eq!(read_chunks(vec!["{".into()], false).await.unwrap_err().0.status, 408);
+        assert_eq!(read_chunks(vec!["{".into()], false).await.unwrap_err().get_status(), 408);
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
+use flotilla_node::ErrorCode;
 use flotilla_runtime::{MemoryPressure, get_memory_pressure};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -81,7 +82,7 @@ impl MemoryBudget {
                 "no buffer is free for a request of {body_bytes} bytes to database {database}: \
                  too many requests or unread responses are in progress"
             );
-            ApiError::new(429, "TOO_MANY_REQUESTS", message)
+            ApiError::new(ErrorCode::TooManyRequests, message)
         })
     }
 
@@ -101,7 +102,7 @@ impl MemoryBudget {
                  too many unread responses are in progress",
                 body.len()
             );
-            return Err(ApiError::new(503, "OUTCOME_UNKNOWN", message));
+            return Err(ApiError::new(ErrorCode::OutcomeUnknown, message));
         };
         Ok(attach_reservation(body, reservation))
     }
@@ -201,7 +202,7 @@ mod tests {
         let mut reservations = exhaust_budget(&budget, 0, MAX_REQUEST_BYTES);
         assert_eq!(reservations.len(), 3);
         let error = budget.reserve_request(&database, MAX_REQUEST_BYTES).await.err().unwrap();
-        assert_eq!(error.0.status, 429);
+        assert_eq!(error.get_status(), 429);
 
         let mut waiter = Box::pin(budget.reserve_request(&database, MAX_REQUEST_BYTES));
         assert!((&mut waiter).now_or_never().is_none());
@@ -249,7 +250,7 @@ mod tests {
         let body = Bytes::from(vec![0; 16 << 20]);
         let hold_body = || budget.hold_response(&database, body.clone());
         let slices: Vec<_> = (0..12).map(|_| hold_body().unwrap().slice(..1)).collect();
-        assert_eq!(hold_body().unwrap_err().0.code, "OUTCOME_UNKNOWN");
+        assert_eq!(hold_body().unwrap_err().0.code, ErrorCode::OutcomeUnknown);
         drop(slices);
         assert_eq!(hold_body().unwrap(), body);
     }

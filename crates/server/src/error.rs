@@ -1,7 +1,7 @@
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
 use flotilla_format::InvalidNameError;
-use flotilla_node::NodeError;
+use flotilla_node::{ErrorCode, NodeError};
 use serde::Serialize;
 
 /// An invalid setting, found at start.
@@ -14,16 +14,43 @@ pub struct SetupError(pub(crate) String);
 pub struct ApiError(pub NodeError);
 
 impl ApiError {
-    pub fn new(status: u16, code: &str, message: impl Into<String>) -> Self {
-        Self(NodeError::new(status, code, message))
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self(NodeError::new(code, message))
+    }
+
+    pub fn get_status(&self) -> StatusCode {
+        use ErrorCode::*;
+        match self.0.code {
+            BadRequest | BatonInvalid | CursorNotOpen | DatabaseExists | DatabaseNotSelected
+            | NameInvalid | StreamExpired | TransferInvalid | Unsupported => {
+                StatusCode::BAD_REQUEST
+            }
+            AuthExpired | AuthInvalid | AuthMissing | Unauthorized => StatusCode::UNAUTHORIZED,
+            Forbidden => StatusCode::FORBIDDEN,
+            DatabaseNotFound | RouteNotFound => StatusCode::NOT_FOUND,
+            MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            RequestTimeout | TransferTimeout => StatusCode::REQUEST_TIMEOUT,
+            DatabaseTooLarge | RequestTooLarge | ResponseTooLarge | TransferTooLarge => {
+                StatusCode::PAYLOAD_TOO_LARGE
+            }
+            IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
+            IdempotencyLimit | OutOfMemory | Overloaded | TooManyRequests | TooManyStreams
+            | TooManyTransfers => StatusCode::TOO_MANY_REQUESTS,
+            InternalError | StorageError | TransferFailed => StatusCode::INTERNAL_SERVER_ERROR,
+            NotReady | QueueTimeout | TransferCancelled | TransferLost | Unavailable => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
+            OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            DiskFull => StatusCode::INSUFFICIENT_STORAGE,
+        }
     }
 
     pub fn from_invalid_request(message: impl Into<String>) -> Self {
-        Self::new(400, "BAD_REQUEST", message)
+        Self::new(ErrorCode::BadRequest, message)
     }
 
     pub fn from_unexpected_reply() -> Self {
-        Self::new(500, "OUTCOME_UNKNOWN", "the owner's reply does not match the operation")
+        Self::new(ErrorCode::OutcomeUnknown, "the owner's reply does not match the operation")
     }
 }
 
@@ -35,7 +62,7 @@ impl From<NodeError> for ApiError {
 
 impl From<InvalidNameError> for ApiError {
     fn from(error: InvalidNameError) -> Self {
-        Self::new(400, "NAME_INVALID", error.to_string())
+        Self::new(ErrorCode::NameInvalid, error.to_string())
     }
 }
 
@@ -47,17 +74,18 @@ struct ErrorBody<'a> {
 }
 
 impl IntoResponse for ApiError {
-    /// Hrana clients read `message` and `code`, and only if the content type has no charset. Tools
-    /// written for sqld's admin API read `error`.
     fn into_response(self) -> Response {
-        let NodeError { status, code, message } = self.0;
-        let status = StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let body = Json(ErrorBody { error: &message, message: &message, code: &code });
-        let mut response = (status, body).into_response();
-        if status == StatusCode::UNAUTHORIZED {
-            let challenge = HeaderValue::from_static("Bearer");
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
-        }
-        response
+        build_error_response(self.get_status(), self.0.code.get_name(), &self.0.message)
     }
+}
+
+/// Hrana clients read `message` and `code`, and only if the content type has no charset. Tools written
+/// for sqld's admin API read `error`.
+pub fn build_error_response(status: StatusCode, code: &str, message: &str) -> Response {
+    let mut response = (status, Json(ErrorBody { error: message, message, code })).into_response();
+    if status == StatusCode::UNAUTHORIZED {
+        let challenge = HeaderValue::from_static("Bearer");
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
+    }
+    response
 }

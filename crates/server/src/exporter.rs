@@ -94,8 +94,11 @@ impl RequestMetrics {
         error: Option<&ApiError>,
     ) {
         self.durations[interface as usize].record(duration);
-        if let Some(ApiError(error)) = error {
-            let labels = [("status", error.status.to_string()), ("code", error.code.clone())];
+        if let Some(error) = error {
+            let labels = [
+                ("status", error.get_status().as_str().to_owned()),
+                ("code", error.0.code.get_name().to_owned()),
+            ];
             counter!("flotilla_request_errors_total", &labels).increment(1);
         }
     }

@@ -2,6 +2,7 @@
 
 use axum::http::{HeaderMap, Uri, header};
 use flotilla_format::DatabaseName;
+use flotilla_node::ErrorCode;
 
 use crate::error::ApiError;
 
@@ -26,7 +27,7 @@ pub fn select_database(
         "the request selects no database: use the path prefix /db/NAME/{host_form} or the header \
          x-namespace"
     );
-    Err(ApiError::new(400, "DATABASE_NOT_SELECTED", message))
+    Err(ApiError::new(ErrorCode::DatabaseNotSelected, message))
 }
 
 fn find_host_label<'a>(host: &'a str, domain: &str) -> Option<&'a str> {
@@ -44,7 +45,7 @@ mod tests {
             headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
         select_database(&path.parse().unwrap(), &headers.collect(), Some("db.example.com"))
             .map(|name| name.to_string())
-            .map_err(|error| error.0.code)
+            .map_err(|error| error.0.code.get_name().to_owned())
     }
 
     #[test]

@@ -1,8 +1,8 @@
 use std::io;
 use std::time::Duration;
 
-use flotilla_node::NodeError;
-use rusqlite::ErrorCode;
+use flotilla_node::{ErrorCode, NodeError};
+use rusqlite::ErrorCode as SqliteCode;
 
 use crate::sandbox::{BASE_HEAP_BYTES, SHARED_HEAP_BYTES};
 
@@ -65,13 +65,13 @@ impl From<rusqlite::Error> for TransferError {
         };
         let message: String = full_message.chars().take(300).collect();
         match error.sqlite_error_code() {
-            Some(ErrorCode::DiskFull) => Self::DiskFull,
-            Some(ErrorCode::TooBig) => Self::TooLarge(message),
-            Some(ErrorCode::OutOfMemory) => Self::TooLarge(format!(
+            Some(SqliteCode::DiskFull) => Self::DiskFull,
+            Some(SqliteCode::TooBig) => Self::TooLarge(message),
+            Some(SqliteCode::OutOfMemory) => Self::TooLarge(format!(
                 "{message}: a row, a statement or the schema is too deeply nested, or needs more than \
                  {BASE_HEAP_BYTES} bytes plus what other transfers leave of {SHARED_HEAP_BYTES}"
             )),
-            Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => {
+            Some(SqliteCode::SystemIoFailure | SqliteCode::CannotOpen) => {
                 Self::Io(io::Error::other(message))
             }
             _ => Self::Invalid(message),
@@ -81,15 +81,15 @@ impl From<rusqlite::Error> for TransferError {
 
 impl From<TransferError> for NodeError {
     fn from(error: TransferError) -> Self {
-        let (status, code) = match error {
-            TransferError::Invalid(_) => (400, "TRANSFER_INVALID"),
-            TransferError::TooLarge(_) => (413, "TRANSFER_TOO_LARGE"),
-            TransferError::Timeout(_) | TransferError::Idle(_) => (408, "TRANSFER_TIMEOUT"),
-            TransferError::Busy => return Self::from_transfer_limit(error.to_string()),
-            TransferError::Cancelled => (503, "TRANSFER_CANCELLED"),
-            TransferError::DiskFull => (507, "DISK_FULL"),
-            TransferError::Io(_) => (500, "TRANSFER_FAILED"),
+        let code = match error {
+            TransferError::Invalid(_) => ErrorCode::TransferInvalid,
+            TransferError::TooLarge(_) => ErrorCode::TransferTooLarge,
+            TransferError::Timeout(_) | TransferError::Idle(_) => ErrorCode::TransferTimeout,
+            TransferError::Busy => ErrorCode::TooManyTransfers,
+            TransferError::Cancelled => ErrorCode::TransferCancelled,
+            TransferError::DiskFull => ErrorCode::DiskFull,
+            TransferError::Io(_) => ErrorCode::TransferFailed,
         };
-        Self::new(status, code, error.to_string())
+        Self::new(code, error.to_string())
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use flotilla_checker::{Action, Client, OperationKind, Outcome, Request, Response};
 use flotilla_engine::{Endpoint, build_aborting_response};
 use flotilla_format::DatabaseId;
-use flotilla_node::{Credential, DatabaseInfo, NodeError, Operation, Reply, TokenScope};
+use flotilla_node::{Credential, DatabaseInfo, ErrorCode, NodeError, Operation, Reply, TokenScope};
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot};
 
@@ -16,7 +16,6 @@ use crate::cluster::Cluster;
 use crate::executor::{self, random, sleep};
 use crate::machine::ConnectionError;
 
-pub const UNKNOWN_CODE: &str = "OUTCOME_UNKNOWN";
 const ONE_WAY_LATENCY: std::ops::Range<Duration> =
     Duration::from_micros(50)..Duration::from_micros(1000);
 
@@ -83,8 +82,15 @@ impl Cluster {
     pub async fn send_checked_request(&self, target: Target, request: Request) -> Response {
         let (action, selector) = (request.action.clone(), request.node_selector);
         let result = match convert_request(request) {
-            Ok(request) => self.send_request(target, selector, request).await,
-            Err(error) => Err(error),
+            Ok(request) => self.exchange_messages(target, selector, request).await,
+            Err(error) => Ok(Err(error)),
+        };
+        let result = match result {
+            Ok(result) => result,
+            Err(error) if error.is_outcome_unknown() => {
+                return Response::from_error(0, error.code.get_name(), &error.message);
+            }
+            Err(error) => return Response::from_connect_error(&error.message),
         };
         let error = match result {
             Ok(Reply::Body(body)) => return Response::Success(body),
@@ -95,20 +101,20 @@ impl Cluster {
             Ok(_) => return Response::Success(Bytes::new()),
             Err(error) => error,
         };
-        let NodeError { status, code, message } = error;
+        let (status, code, message) =
+            (get_checked_status(&error), error.code.get_name(), error.message);
         if let Action::Pipeline { body, idempotency_key } = action
-            && status != 0
             && let Some(body) = build_aborting_response(
                 Endpoint::Pipeline,
                 &body,
                 idempotency_key.is_some(),
-                &code,
+                code,
                 &message,
             )
         {
             return Response::Success(body.into());
         }
-        Response::from_error(status, &code, &message)
+        Response::from_error(status, code, &message)
     }
 
     /// Starts an operation of `kind` at once, and returns its outcome.
@@ -148,6 +154,16 @@ impl Cluster {
         selector: usize,
         request: flotilla_node::Request,
     ) -> Result<Reply, NodeError> {
+        self.exchange_messages(target, selector, request).await?
+    }
+
+    /// The outer error is that of the connection.
+    async fn exchange_messages(
+        &self,
+        target: Target,
+        selector: usize,
+        request: flotilla_node::Request,
+    ) -> Result<Result<Reply, NodeError>, NodeError> {
         let mut machines = self.get_running_machines();
         machines.retain(|machine| match target {
             Target::Any => true,
@@ -157,7 +173,7 @@ impl Cluster {
         });
         sleep(random::generate_duration(ONE_WAY_LATENCY)).await;
         let Some(index) = selector.checked_rem(machines.len()) else {
-            return Err(NodeError::new(0, "NOT_SENT", "no node is running"));
+            return Err(NodeError::new(ErrorCode::Unavailable, "no node is running"));
         };
         let machine = &machines[index];
         let request_id = random::generate_u64() as u32;
@@ -168,19 +184,34 @@ impl Cluster {
         );
         let exchange = machine.send_request(async move |node| node.execute(request).await);
         let result = match executor::run_with_timeout(self.client_timeout.get(), exchange).await {
-            Some(Ok(result)) => result,
-            Some(Err(ConnectionError::Refused)) => Err(NodeError::new(0, "NOT_SENT", "refused")),
-            Some(Err(ConnectionError::Reset)) => Err(NodeError::new(0, UNKNOWN_CODE, "reset")),
-            None => Err(NodeError::new(0, UNKNOWN_CODE, "the client timed out")),
+            Some(Ok(result)) => Ok(result),
+            Some(Err(ConnectionError::Refused)) => {
+                Err(NodeError::new(ErrorCode::Unavailable, "refused"))
+            }
+            Some(Err(ConnectionError::Reset)) => {
+                Err(NodeError::new(ErrorCode::OutcomeUnknown, "reset"))
+            }
+            None => Err(NodeError::new(ErrorCode::OutcomeUnknown, "the client timed out")),
         };
         tracing::debug!("response {request_id:08x}: {:.300}", format!("{result:?}"));
         match &result {
-            Ok(Reply::Body(body)) => executor::record_event(body),
-            Err(error) if error.status == 500 => drop(self.first_server_error.set(error.clone())),
+            Ok(Ok(Reply::Body(body))) => executor::record_event(body),
+            Ok(Err(error)) if get_checked_status(error) == 500 => {
+                drop(self.first_server_error.set(error.clone()))
+            }
             _ => {}
         }
         sleep(random::generate_duration(ONE_WAY_LATENCY)).await;
         result
+    }
+}
+
+/// The checker tells only these statuses apart.
+fn get_checked_status(error: &NodeError) -> u16 {
+    match error.code {
+        ErrorCode::DatabaseNotFound => 404,
+        ErrorCode::InternalError | ErrorCode::StorageError => 500,
+        _ => 400,
     }
 }
 
@@ -204,7 +235,7 @@ fn convert_request(request: Request) -> Result<flotilla_node::Request, NodeError
     };
     let credential = request.token.as_deref().map_or(Some(Credential::Admin), decode_token);
     let credential =
-        credential.ok_or_else(|| NodeError::new(401, "AUTH_INVALID", "the token is invalid"))?;
+        credential.ok_or_else(|| NodeError::new(ErrorCode::AuthInvalid, "the token is invalid"))?;
     let request = create_request(&request.database, operation, body);
     Ok(flotilla_node::Request { credential, idempotency_key, ..request })
 }

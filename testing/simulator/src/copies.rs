@@ -7,11 +7,11 @@ use std::rc::Rc;
 use bytes::Bytes;
 use flotilla_checker::{Outcome, get_database_name};
 use flotilla_format::ShardId;
-use flotilla_node::{NodeError, Operation, Reply};
+use flotilla_node::{ErrorCode, NodeError, Operation, Reply};
 use flotilla_pages::PageError;
 use flotilla_shard::inspect::BucketReader;
 
-use crate::client::{Target, UNKNOWN_CODE, create_request};
+use crate::client::{Target, create_request};
 use crate::cluster::Cluster;
 use crate::executor::{random, sleep, start_task};
 use crate::failure::{Failure, require};
@@ -66,7 +66,7 @@ impl Cluster {
         let finish = Operation::FinishImport { transfer, page_count, max_size_bytes: None };
         let outcome = match self.execute(&name, finish, Bytes::new()).await {
             Ok(_) => Outcome::Succeeded,
-            Err(error) if error.code == UNKNOWN_CODE => Outcome::Unknown,
+            Err(error) if error.is_outcome_unknown() => Outcome::Unknown,
             Err(_) => Outcome::Failed,
         };
         count_event(&format!("import.{outcome:?}").to_lowercase());
@@ -77,7 +77,7 @@ impl Cluster {
     pub async fn export_file(&self, name: &str) -> Result<Option<Bytes>, Failure> {
         match self.export_database(name, false).await {
             Ok((_, file)) => Ok(Some(file)),
-            Err(error) if error.status == 404 => Ok(None),
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(None),
             Err(error) => Err(format!("cannot export {name}: {error}").into()),
         }
     }
@@ -114,7 +114,7 @@ impl Cluster {
             match result {
                 Ok(Reply::Body(file)) => return Ok((page_size, file)),
                 Ok(reply) => panic!("got {reply:?}"),
-                Err(error) if error.code == "TRANSFER_LOST" && !is_slow => {}
+                Err(error) if error.code == ErrorCode::TransferLost && !is_slow => {}
                 Err(error) => return Err(error),
             }
         }

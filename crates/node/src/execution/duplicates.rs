@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::attempts::KeyLock;
 use super::{Execution, Executor, Origin};
 use crate::errors::{Failure, report_unknown_outcome};
-use crate::{NodeError, Operation, Reply};
+use crate::{ErrorCode, NodeError, Operation, Reply};
 
 /// A longer body takes over 30 µs to hash, and is hashed in a blocking job.
 const MAX_INLINE_HASH_BYTES: usize = 256 << 10;
@@ -63,7 +63,7 @@ impl Execution {
             Check::Repeated(receipt) if receipt.request_hash != request_hash => {
                 self.wait_until_shard_is_visible().await?;
                 let message = "the Idempotency-Key was used before with another request body";
-                Err(NodeError::new(422, "IDEMPOTENCY_KEY_REUSED", message).into())
+                Err(NodeError::new(ErrorCode::IdempotencyKeyReused, message).into())
             }
             _ => Ok(check),
         }

@@ -26,7 +26,7 @@ use self::transfers::Transfers;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
 use crate::protocol::Attempt;
-use crate::{Credential, NodeConfig, NodeError, Operation, Reply, Request};
+use crate::{Credential, ErrorCode, NodeConfig, NodeError, Operation, Reply, Request};
 
 pub(crate) struct Executor {
     pub runtime: Runtime,
@@ -156,7 +156,7 @@ impl Execution {
         };
         if !is_allowed(&self.request) {
             let message = "this operation requires the admin token";
-            return Err(NodeError::new(403, "FORBIDDEN", message).into());
+            return Err(NodeError::new(ErrorCode::Forbidden, message).into());
         }
         match self.request.operation {
             Operation::Pipeline | Operation::Cursor => self.execute_sql(&executor, origin).await,

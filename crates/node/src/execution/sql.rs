@@ -15,7 +15,7 @@ use super::duplicates::Check;
 use super::volume::{ShardVolume, create_volume_id};
 use super::{Execution, Executor, Origin};
 use crate::errors::Failure;
-use crate::{Credential, NodeError, Operation, Reply};
+use crate::{Credential, ErrorCode, NodeError, Operation, Reply};
 
 impl Execution {
     pub(super) async fn execute_sql(
@@ -171,20 +171,18 @@ impl Execution {
 
     async fn convert_error(&mut self, error: SqlError) -> Failure {
         match error {
-            SqlError::Refused { status, code, message } => {
-                NodeError::new(status, code, message).into()
-            }
+            SqlError::Refused { code, message } => NodeError::new(code, message).into(),
             SqlError::Volume(VolumeError::Closed)
                 if self.request.credential.is_expired(&self.executor.runtime) =>
             {
                 let message = "the token expired before the request's statements had started";
-                NodeError::new(401, "AUTH_EXPIRED", message).into()
+                NodeError::new(ErrorCode::AuthExpired, message).into()
             }
             SqlError::Volume(VolumeError::Closed) => {
                 self.open_database().await.err().unwrap_or(Failure::Moved)
             }
             SqlError::Volume(VolumeError::Overloaded(message)) => {
-                NodeError::new(429, "OVERLOADED", message).into()
+                NodeError::new(ErrorCode::Overloaded, message).into()
             }
             SqlError::Volume(VolumeError::Failed(cause)) => self.report_page_failure(cause).await,
         }

@@ -13,12 +13,10 @@ use parking_lot::Mutex;
 use super::Execution;
 use super::admin::validate_size_limit;
 use crate::errors::{Failure, report_bad_request};
-use crate::{Credential, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
+use crate::{Credential, ErrorCode, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
 
 const MAX_TRANSFER_COUNT: usize = 256;
 const MAX_TOKEN_TRANSFERS_PER_DATABASE: usize = 8;
-const LOST_TRANSFER_CODE: &str = "TRANSFER_LOST";
-const TRANSFER_LIMIT_CODE: &str = "TOO_MANY_TRANSFERS";
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Holding a version or a layer keeps its packs from being deleted.
@@ -44,27 +42,9 @@ impl Transfers {
     }
 }
 
-/// The errors on which the sender of a transfer's requests acts.
-impl NodeError {
-    pub fn from_lost_transfer(message: impl Into<String>) -> Self {
-        Self::new(409, LOST_TRANSFER_CODE, message)
-    }
-
-    pub fn is_lost_transfer(&self) -> bool {
-        self.code == LOST_TRANSFER_CODE
-    }
-
-    pub fn from_transfer_limit(message: impl Into<String>) -> Self {
-        Self::new(429, TRANSFER_LIMIT_CODE, message)
-    }
-
-    pub fn is_transfer_limit(&self) -> bool {
-        self.code == TRANSFER_LIMIT_CODE
-    }
-}
-
 fn report_lost_transfer() -> Failure {
-    NodeError::from_lost_transfer("the transfer has expired, or the database has moved").into()
+    NodeError::new(ErrorCode::TransferLost, "the transfer has expired, or the database has moved")
+        .into()
 }
 
 impl Execution {
@@ -161,7 +141,7 @@ impl Execution {
         if size > max_size_bytes {
             let message =
                 format!("the database has {size} bytes, above the limit of {max_size_bytes}");
-            return Err(NodeError::new(413, "DATABASE_TOO_LARGE", message).into());
+            return Err(NodeError::new(ErrorCode::DatabaseTooLarge, message).into());
         }
         let layers: Vec<_> = pinned_layers.iter().map(|layer| layer.reference).collect();
         let region_page_count = REGION_BYTES / page_size;
@@ -207,7 +187,7 @@ impl Execution {
                 "the owner of database {database} is at its limit of {MAX_TRANSFER_COUNT} transfers, \
                  or of {MAX_TOKEN_TRANSFERS_PER_DATABASE} exports with that database's tokens"
             );
-            return Err(NodeError::from_transfer_limit(message).into());
+            return Err(NodeError::new(ErrorCode::TooManyTransfers, message).into());
         }
         let id = TransferId(runtime.generate_random_u64());
         let last_use_time = runtime.get_monotonic_time();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, DatabaseInfo, TokenScope};
+use flotilla_node::{Credential, DatabaseInfo, ErrorCode, TokenScope};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::build_token_error;
@@ -135,7 +135,7 @@ impl VerifiedClaims {
         }
         let access = claims.find_access(database).ok_or_else(|| {
             let message = format!("the token grants no access to database {database}");
-            ApiError::new(403, "FORBIDDEN", message)
+            ApiError::new(ErrorCode::Forbidden, message)
         })?;
         Ok(Grant { access, scope, expiry_time: claims.expiry_time.unwrap_or(f64::INFINITY) })
     }
@@ -155,7 +155,7 @@ impl Grant {
 pub fn check_expiry(expiry_time: f64, unix_time: Duration) -> Result<(), ApiError> {
     if unix_time.as_secs_f64() >= expiry_time {
         let message = format!("the token expired at Unix time {expiry_time}");
-        return Err(ApiError::new(401, "AUTH_EXPIRED", message));
+        return Err(ApiError::new(ErrorCode::AuthExpired, message));
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use aws_lc_rs::{constant_time, digest};
 use axum::http::{HeaderMap, header};
 use flotilla_format::{ClusterRecord, DatabaseName};
-use flotilla_node::{Credential, DatabaseInfo};
+use flotilla_node::{Credential, DatabaseInfo, ErrorCode};
 use quick_cache::sync::Cache;
 
 pub use claims::Access;
@@ -96,7 +96,7 @@ impl Authenticator {
             return Ok(());
         }
         self.verify_token(token)?;
-        Err(ApiError::new(403, "FORBIDDEN", "this route requires the admin token"))
+        Err(ApiError::new(ErrorCode::Forbidden, "this route requires the admin token"))
     }
 
     pub(crate) fn issue_token(
@@ -117,7 +117,7 @@ impl Authenticator {
     fn verify_token(&self, token: &str) -> Result<claims::VerifiedClaims, ApiError> {
         if token.is_empty() {
             let message = "the request has no token: send the header Authorization: Bearer TOKEN";
-            return Err(ApiError::new(401, "AUTH_MISSING", message));
+            return Err(ApiError::new(ErrorCode::AuthMissing, message));
         }
         if token.len() > MAX_TOKEN_BYTES {
             return Err(build_token_error(format!("it is longer than {MAX_TOKEN_BYTES} bytes")));
@@ -127,7 +127,7 @@ impl Authenticator {
 }
 
 fn build_token_error(reason: impl std::fmt::Display) -> ApiError {
-    ApiError::new(401, "AUTH_INVALID", format!("the token is invalid: {reason}"))
+    ApiError::new(ErrorCode::AuthInvalid, format!("the token is invalid: {reason}"))
 }
 
 fn compute_cache_key(database: &DatabaseName, token: &str) -> [u8; 16] {

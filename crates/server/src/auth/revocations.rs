@@ -4,12 +4,11 @@
 use std::sync::Arc;
 
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, NodeError, TokenScope};
+use flotilla_node::{Credential, ErrorCode, NodeError, TokenScope};
 use quick_cache::sync::Cache;
 
 use crate::error::ApiError;
 
-const REVOKED_CODE: &str = "UNAUTHORIZED";
 const CACHED_DATABASE_COUNT: usize = 50_000;
 /// One scope for each deleted database of a name, and two for the current one.
 const MAX_SCOPES_PER_DATABASE: usize = 16;
@@ -34,7 +33,7 @@ impl Revocations {
         {
             let message =
                 "the token is revoked, or was issued for an earlier database of this name";
-            return Err(ApiError::new(401, REVOKED_CODE, message));
+            return Err(ApiError::new(ErrorCode::Unauthorized, message));
         }
         Ok(())
     }
@@ -46,7 +45,8 @@ impl Revocations {
         credential: &Credential,
         error: &NodeError,
     ) -> bool {
-        let (Credential::Token { scope, .. }, REVOKED_CODE) = (credential, &*error.code) else {
+        let (Credential::Token { scope, .. }, ErrorCode::Unauthorized) = (credential, error.code)
+        else {
             return false;
         };
         // A concurrent update may be lost, which costs one more request to the owner.

@@ -50,7 +50,7 @@ fn get_access(authenticator: &Authenticator, token: &str, name: &str, time: Dura
     match authenticator.authenticate(token, &name.parse().unwrap(), time) {
         Ok(Credential::Admin) => "admin".into(),
         Ok(Credential::Token { is_read_only, .. }) => if is_read_only { "ro" } else { "rw" }.into(),
-        Err(error) => error.0.code,
+        Err(error) => error.0.code.get_name().to_owned(),
     }
 }
 
@@ -73,7 +73,7 @@ fn cached_token_expires_and_opens_no_other_database() {
     assert_eq!(get_access(&authenticator, &token, "other", NOW), "FORBIDDEN");
     let expiry_time = NOW + Duration::from_secs(60);
     assert_eq!(get_access(&authenticator, &token, "app", expiry_time), "AUTH_EXPIRED");
-    assert_eq!(authenticator.authenticate_admin(&token).unwrap_err().0.status, 403);
+    assert_eq!(authenticator.authenticate_admin(&token).unwrap_err().get_status(), 403);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{Endpoint, build_aborting_response, is_stream_close};
 use flotilla_format::DatabaseName;
-use flotilla_node::{NodeError, Operation, Request};
+use flotilla_node::{ErrorCode, NodeError, Operation, Request};
 
 use super::cors;
 use super::stateless::StatelessEndpoint::{self, Batch, Execute};
@@ -141,7 +141,9 @@ async fn execute_request(
     drop(parts);
     let refusal = state.wait_until_refused(&database, &credential);
     let body = match (body.read_all(&state.budget, &database, refusal).await, route) {
-        (Err(error), SqlRoute::Stream(Endpoint::Pipeline)) if error.0.status == 429 => {
+        (Err(error), SqlRoute::Stream(Endpoint::Pipeline))
+            if error.0.code == ErrorCode::TooManyRequests =>
+        {
             Box::pin(read_stream_close(body)).await.ok_or(error)?
         }
         (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
@@ -179,9 +181,10 @@ async fn abort_transaction(
     has_key: bool,
     ApiError(error): &ApiError,
 ) -> Option<Vec<u8>> {
-    let (bytes, NodeError { code, message, .. }) = (body.recover_bytes().await, error.clone());
+    let (bytes, NodeError { code, message }) = (body.recover_bytes().await, error.clone());
     let byte_count = bytes.len();
-    let build = move || build_aborting_response(endpoint, &bytes, has_key, &code, &message);
+    let build =
+        move || build_aborting_response(endpoint, &bytes, has_key, code.get_name(), &message);
     state.process_bytes(byte_count, build).await
 }
 

@@ -14,6 +14,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
+use flotilla_node::ErrorCode;
 use tower::ServiceExt;
 
 use crate::error::ApiError;
@@ -67,7 +68,7 @@ async fn refuse_path(method: Method, uri: Uri) -> Response {
                 "the path {path} has no database name: the client's URL must end in a slash, as in \
                  /db/NAME/"
             );
-            ApiError::new(400, "DATABASE_NOT_SELECTED", message)
+            ApiError::new(ErrorCode::DatabaseNotSelected, message)
         }
         ["db", _, route, ..] | [route, ..] => match route {
             // gRPC has its error in headers, and code 12 is UNIMPLEMENTED.
@@ -77,7 +78,7 @@ async fn refuse_path(method: Method, uri: Uri) -> Response {
                     .into_response();
             }
             "info" | "export" | "sync" | "pull-updates" => {
-                ApiError::new(400, "UNSUPPORTED", UNSUPPORTED)
+                ApiError::new(ErrorCode::Unsupported, UNSUPPORTED)
             }
             _ => report_missing_route(path),
         },
@@ -87,12 +88,12 @@ async fn refuse_path(method: Method, uri: Uri) -> Response {
 }
 
 fn report_missing_route(path: &str) -> ApiError {
-    ApiError::new(404, "ROUTE_NOT_FOUND", format!("no route has the path {path:.200}"))
+    ApiError::new(ErrorCode::RouteNotFound, format!("no route has the path {path:.200}"))
 }
 
 async fn refuse_method(method: Method, uri: Uri) -> ApiError {
     let message = format!("the path {:.200} does not accept the method {method}", uri.path());
-    ApiError::new(405, "METHOD_NOT_ALLOWED", message)
+    ApiError::new(ErrorCode::MethodNotAllowed, message)
 }
 
 #[cfg(test)]

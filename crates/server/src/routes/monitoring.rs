@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use flotilla_node::ErrorCode;
 use metrics::gauge;
 
 use super::extract::Admin;
@@ -26,7 +27,7 @@ fn is_ready(state: &ServerState) -> bool {
 
 async fn check_health(State(state): State<Arc<ServerState>>) -> Result<&'static str, ApiError> {
     let message = "the node is joining or draining, or does not reach the store or its peers";
-    is_ready(&state).then_some("ok\n").ok_or_else(|| ApiError::new(503, "NOT_READY", message))
+    is_ready(&state).then_some("ok\n").ok_or_else(|| ApiError::new(ErrorCode::NotReady, message))
 }
 
 async fn render_metrics(

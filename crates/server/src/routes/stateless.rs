@@ -1,10 +1,12 @@
 //! Version 1 of Hrana over HTTP, in which a request is a pipeline of one request on its own stream.
 
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::error::ApiError;
+use crate::error::{ApiError, build_error_response};
 use crate::websocket::pipeline::decode_pipeline;
 
 #[derive(Clone, Copy)]
@@ -38,16 +40,19 @@ impl StatelessEndpoint {
 }
 
 /// Returns the response to the pipeline's first request, whose field `result` is what version 1 defines.
-pub fn decode_response(body: &Bytes) -> Result<Bytes, ApiError> {
+pub fn decode_response(body: &Bytes) -> Response {
     #[derive(Deserialize)]
     struct ErrorFields {
         code: String,
         message: String,
     }
 
-    let outcome = decode_pipeline(body, 0).ok_or_else(ApiError::from_unexpected_reply)?;
-    outcome.result.map_err(|error| match serde_json::from_slice(&error.0) {
-        Ok(ErrorFields { code, message }) => ApiError::new(400, &code, message),
-        Err(_) => ApiError::from_unexpected_reply(),
-    })
+    let result = decode_pipeline(body, 0).map(|outcome| outcome.result);
+    match result.map(|result| result.map_err(|error| serde_json::from_slice(&error.0))) {
+        Some(Ok(response)) => response.into_response(),
+        Some(Err(Ok(ErrorFields { code, message }))) => {
+            build_error_response(StatusCode::BAD_REQUEST, &code, &message)
+        }
+        _ => ApiError::from_unexpected_reply().into_response(),
+    }
 }

@@ -5,6 +5,7 @@
 
 use std::io::{self, Cursor};
 
+use flotilla_node::ErrorCode;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 use tungstenite::protocol::frame::FrameHeader;
@@ -46,7 +47,11 @@ impl From<io::Error> for CloseReason {
 
 impl From<ApiError> for CloseReason {
     fn from(ApiError(error): ApiError) -> Self {
-        let code = if error.status == 413 { CloseCode::Size } else { CloseCode::Again };
+        let code = if error.code == ErrorCode::RequestTooLarge {
+            CloseCode::Size
+        } else {
+            CloseCode::Again
+        };
         Self::new(code, error.message)
     }
 }

@@ -227,9 +227,15 @@ impl JsonText {
 #[derive(Clone)]
 pub struct ErrorJson(pub Bytes);
 
+impl ErrorJson {
+    pub fn new(code: &str, message: &str) -> Self {
+        Self(json!({ "message": message, "code": code }).to_string().into())
+    }
+}
+
 impl From<ApiError> for ErrorJson {
     fn from(ApiError(error): ApiError) -> Self {
-        Self(json!({ "message": error.message, "code": error.code }).to_string().into())
+        Self::new(error.code.get_name(), &error.message)
     }
 }
 

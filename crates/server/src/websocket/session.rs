@@ -15,7 +15,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::SocketContext;
 use super::frames::{CloseReason, FrameReader, Received};
 use super::messages::{
-    ClientMessage, SocketRequest, SqlSource, encode_hello_response, parse_message,
+    ClientMessage, ErrorJson, SocketRequest, SqlSource, encode_hello_response, parse_message,
 };
 use super::outbox::{Outbox, Responder};
 use super::pipeline::SqlWork;
@@ -47,7 +47,7 @@ struct Message {
 enum Dispatch {
     Confirm(&'static str),
     Queue(mpsc::UnboundedSender<Command>, Action),
-    Refuse(ApiError),
+    Refuse(ErrorJson),
 }
 
 pub struct Session {
@@ -135,7 +135,7 @@ impl Session {
                 let responder = Responder { request_id, slot };
                 match self.handle_request(request, Message { bytes, reservation }).await? {
                     Dispatch::Confirm(name) => responder.confirm_request(name),
-                    Dispatch::Refuse(error) => responder.send_result(Err(error.into())),
+                    Dispatch::Refuse(error) => responder.send_result(Err(error)),
                     // A stream stops receiving only when the socket is abandoned.
                     Dispatch::Queue(stream, action) => {
                         drop(stream.send(Command { action, responder }));
@@ -209,7 +209,7 @@ impl Session {
         let SocketContext { state, database, .. } = &*self.context;
         let reservation = match state.budget.reserve_request(database, 0).await {
             Ok(reservation) => reservation,
-            Err(error) => return Ok(Dispatch::Refuse(error)),
+            Err(error) => return Ok(Dispatch::Refuse(error.into())),
         };
         let (commands, receiver) = mpsc::unbounded_channel();
         let stream = Stream::new(self.context.clone(), reservation);
@@ -269,5 +269,5 @@ impl Session {
 }
 
 fn build_refusal(code: &str, message: String) -> Dispatch {
-    Dispatch::Refuse(ApiError::new(400, code, message))
+    Dispatch::Refuse(ErrorJson::new(code, &message))
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use bytes::Bytes;
-use flotilla_node::{Credential, Operation, Request};
+use flotilla_node::{Credential, ErrorCode, Operation, Request};
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
 
@@ -126,7 +126,7 @@ impl Stream {
 
     fn record_failure(&mut self, cause: &str) {
         let message = format!("the stream is closed, so this request was not executed: {cause}");
-        self.failure = Some(ApiError::new(400, "STREAM_EXPIRED", message).into());
+        self.failure = Some(ApiError::new(ErrorCode::StreamExpired, message).into());
     }
 
     async fn send_pipeline(
@@ -183,7 +183,7 @@ impl Stream {
     }
 
     fn fetch_entries(&mut self, max_count: u32) -> RequestResult {
-        let build_error = || ApiError::new(400, "CURSOR_NOT_OPEN", "the cursor failed to open");
+        let build_error = || ApiError::new(ErrorCode::CursorNotOpen, "the cursor failed to open");
         Ok(self.cursor.as_mut().ok_or_else(build_error)?.fetch_entries(max_count))
     }
 

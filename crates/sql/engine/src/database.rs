@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use crate::admission::{BacklogCounters, Permit, Queue};
 use crate::connection_pool::PoolKey;
 use crate::stream_table::StreamTable;
-use crate::{EngineConfig, SqlError, Volume, VolumeError};
+use crate::{EngineConfig, ErrorCode, SqlError, Volume, VolumeError};
 
 /// The number of live `CounterGuard`s.
 #[derive(Default)]
@@ -96,7 +96,7 @@ impl Database {
         let permit = self.acquire_permit(queue, may_be_shed, deadline, "the write lock").await?;
         if !self.wait_until(deadline, "write capacity", volume.wait_for_write_capacity()).await? {
             let message = "checkpoints are behind, and too many writes are waiting; retry later";
-            return Err(SqlError::refuse(429, "OVERLOADED", message));
+            return Err(SqlError::refuse(ErrorCode::Overloaded, message));
         }
         Ok(WriteLock { _permit: permit, acquisition_time: self.runtime.get_monotonic_time() })
     }
@@ -127,7 +127,7 @@ impl Database {
             self.runtime.run_until_cancelled(self.runtime.run_with_timeout(timeout, future));
         output.await.ok_or(VolumeError::Closed)?.ok_or_else(|| {
             let message = format!("the request timed out while it waited for {resource_name}");
-            SqlError::refuse(503, "QUEUE_TIMEOUT", message)
+            SqlError::refuse(ErrorCode::QueueTimeout, message)
         })
     }
 }

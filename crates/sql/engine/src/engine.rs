@@ -8,6 +8,7 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
 
+use crate::ErrorCode;
 use crate::admission::BacklogCounters;
 use crate::baton::{ABORT_PREFIX, Baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
@@ -88,7 +89,7 @@ impl Engine {
             self.admit_request(&database, &job, &mut stream, &mut reservation, deadline);
         // A transaction that began for a caller that has left would block writers until its timeout.
         let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
-            Err(SqlError::refuse(503, "QUEUE_TIMEOUT", "the caller has stopped waiting"))
+            Err(SqlError::refuse(ErrorCode::QueueTimeout, "the caller has stopped waiting"))
         });
         let admission = match admission {
             Ok(admission) => admission,
@@ -208,7 +209,7 @@ fn accept_baton(
     let baton = Baton::decode(aborted_text.unwrap_or(text), volume_id.database_id, access);
     let baton = baton.ok_or_else(|| {
         let message = "the baton was not issued for this database and access level";
-        SqlError::refuse(400, "BATON_INVALID", message)
+        SqlError::refuse(ErrorCode::BatonInvalid, message)
     })?;
     if aborted_text.is_none() {
         return Ok(baton);

@@ -10,7 +10,7 @@ use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
 use crate::stream::Stream;
-use crate::{Access, Endpoint, Engine, SqlError, SqlOutcome, Volume, VolumeError};
+use crate::{Access, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError};
 
 pub(crate) struct Job {
     pub volume: Arc<dyn Volume>,
@@ -42,7 +42,7 @@ impl Job {
         let Some(baton) = &self.baton else { return Err(error) };
         let statement_error = match &error {
             _ if !baton.has_transaction => None,
-            SqlError::Refused { code, message, .. } => Some(Error::new(code, message)),
+            SqlError::Refused { code, message } => Some(Error::new(code.get_name(), message)),
             SqlError::Volume(VolumeError::Failed(message)) => {
                 Some(Error::new("SQLITE_IOERR", message))
             }
@@ -73,7 +73,7 @@ impl Job {
         for _ in requests {
             writer.write_error(error);
             if writer.get_size() > engine.config.max_response_bytes {
-                return Err(SqlError::refuse(400, error.code, &*error.message));
+                return Err(SqlError::refuse(ErrorCode::ResponseTooLarge, &*error.message));
             }
         }
         let is_closed = requests.iter().any(|request| matches!(request, StreamRequest::Close));

@@ -23,6 +23,7 @@ mod volume;
 pub use admission::PageWait;
 pub use config::EngineConfig;
 pub use engine::Engine;
+pub use flotilla_hrana::ErrorCode;
 pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
 pub use plan::is_stream_close;
 pub use refusal::{build_aborting_response, continues_transaction};

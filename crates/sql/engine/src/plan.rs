@@ -6,7 +6,7 @@ use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, S
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
-use crate::{Endpoint, SqlError, sql};
+use crate::{Endpoint, ErrorCode, SqlError, sql};
 
 /// A longer body is an ordinary request, whatever it contains.
 const MAX_STREAM_CLOSE_BYTES: usize = 4 << 10;
@@ -35,7 +35,7 @@ impl Plan {
 
     pub fn decode(endpoint: Endpoint, body: &[u8]) -> Result<Self, SqlError> {
         let pipeline = decode_pipeline(endpoint, body).map_err(|error| {
-            SqlError::refuse(400, "BAD_REQUEST", format!("invalid Hrana request: {error}"))
+            SqlError::refuse(ErrorCode::BadRequest, format!("invalid Hrana request: {error}"))
         })?;
         let mut analysis = Analysis::default();
         for request in &pipeline.requests {

@@ -3,7 +3,7 @@ use flotilla_hrana::ResponseWriter;
 use flotilla_runtime::CancellationToken;
 use flotilla_sqlite::MemoryLimitError;
 
-use crate::VolumeError;
+use crate::{ErrorCode, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -62,21 +62,24 @@ pub struct SqlOutcome {
 pub enum SqlError {
     /// The request is malformed or passes a limit.
     #[error("{message}")]
-    Refused { status: u16, code: &'static str, message: String },
+    Refused { code: ErrorCode, message: String },
     #[error(transparent)]
     Volume(#[from] VolumeError),
 }
 
 impl SqlError {
-    pub(crate) fn refuse(status: u16, code: &'static str, message: impl Into<String>) -> Self {
-        metrics::counter!("flotilla_sql_refused_total", "code" => code).increment(1);
+    pub(crate) fn refuse(code: ErrorCode, message: impl Into<String>) -> Self {
+        metrics::counter!("flotilla_sql_refused_total", "code" => code.get_name()).increment(1);
         // A decoder's message may quote input of any length.
-        Self::Refused { status, code, message: flotilla_hrana::Error::new(code, message).message }
+        Self::Refused {
+            code,
+            message: flotilla_hrana::Error::new(code.get_name(), message).message,
+        }
     }
 }
 
 impl From<MemoryLimitError> for SqlError {
     fn from(error: MemoryLimitError) -> Self {
-        Self::refuse(429, "OUT_OF_MEMORY", error.to_string())
+        Self::refuse(ErrorCode::OutOfMemory, error.to_string())
     }
 }

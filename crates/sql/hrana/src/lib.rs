@@ -1,10 +1,12 @@
 //! The JSON encoding of Hrana over HTTP, libSQL's client protocol, in versions 2 and 3.
 
+mod error_code;
 mod request;
 mod response;
 mod surrogates;
 mod value;
 
+pub use error_code::ErrorCode;
 pub use request::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, NodeError, Operation, Reply, Request};
+use flotilla_node::{Credential, ErrorCode, NodeError, Operation, Reply, Request};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::MemoryBudget;
 use tokio::sync::OwnedSemaphorePermit;
@@ -109,11 +109,11 @@ impl Job {
             match self.send_request(database, operation.clone(), body.clone()).await {
                 Err(error) if error.is_outcome_unknown() => {
                     let cause = format!("the transfer lost contact with the owner of {database}");
-                    return Err(NodeError { status: 503, ..NodeError::from_lost_transfer(cause) });
+                    return Err(NodeError::new(ErrorCode::TransferLost, cause));
                 }
                 // Transfers through other nodes occupy the owner. The limit on a tenant's is final.
                 Err(error)
-                    if error.is_transfer_limit()
+                    if error.code == ErrorCode::TooManyTransfers
                         && matches!(self.credential, Credential::Admin) =>
                 {
                     self.runtime.sleep_with_jitter(RETRY_DELAY).await;
@@ -133,7 +133,7 @@ impl Job {
     {
         for _ in 1..MAX_ATTEMPT_COUNT {
             match attempt().await {
-                Err(error) if error.is_lost_transfer() => {
+                Err(error) if error.code == ErrorCode::TransferLost => {
                     tracing::info!(%error, "restarting a transfer");
                     self.runtime.sleep(RETRY_DELAY).await;
                 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_format::{DatabaseName, REGION_BYTES};
-use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, TransferId};
+use flotilla_node::{DatabaseInfo, ErrorCode, NodeError, Operation, Reply, TransferId};
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
@@ -198,8 +198,7 @@ pub(super) fn extract_info(reply: Reply) -> Result<DatabaseInfo, NodeError> {
 
 fn create_reply_error(operation: &str) -> NodeError {
     NodeError::new(
-        500,
-        "TRANSFER_FAILED",
+        ErrorCode::TransferFailed,
         format!("the owner sent an invalid reply to {operation}"),
     )
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_format::{DatabaseId, DatabaseName, REGION_BYTES};
-use flotilla_node::{DatabaseInfo, NodeError, Operation, Reply, Request, TransferId};
+use flotilla_node::{DatabaseInfo, ErrorCode, NodeError, Operation, Reply, Request, TransferId};
 use flotilla_transfer::RequestExecutor;
 
 #[derive(Default)]
@@ -38,13 +38,16 @@ impl OwnerState {
     ) -> Result<&mut BTreeMap<u32, Bytes>, NodeError> {
         if self.failing_region.take_if(|failing_region| *failing_region == region).is_some() {
             self.transfers.clear();
-            return Err(NodeError::new(503, "OUTCOME_UNKNOWN", "the owner died"));
+            return Err(NodeError::new(ErrorCode::OutcomeUnknown, "the owner died"));
         }
-        self.transfers.get_mut(&transfer).ok_or(NodeError::new(503, "TRANSFER_LOST", "lost"))
+        self.transfers.get_mut(&transfer).ok_or(NodeError::new(ErrorCode::TransferLost, "lost"))
     }
 
     fn get_file(&self, name: &DatabaseName) -> Result<Bytes, NodeError> {
-        self.files.get(name).cloned().ok_or(NodeError::new(404, "NOT_FOUND", "not found"))
+        self.files
+            .get(name)
+            .cloned()
+            .ok_or(NodeError::new(ErrorCode::DatabaseNotFound, "not found"))
     }
 
     fn describe_database(&self, name: DatabaseName) -> Result<Reply, NodeError> {
@@ -81,7 +84,7 @@ impl MemoryOwner {
             Operation::Describe => state.describe_database(name)?,
             Operation::BeginExport | Operation::BeginImport { .. } if state.refusal_count > 0 => {
                 state.refusal_count -= 1;
-                return Err(NodeError::from_transfer_limit("busy"));
+                return Err(NodeError::new(ErrorCode::TooManyTransfers, "busy"));
             }
             Operation::BeginExport => {
                 let file = state.get_file(&name)?;
@@ -93,7 +96,7 @@ impl MemoryOwner {
                 Reply::Body(state.get_regions(transfer, region)?[&region].clone())
             }
             Operation::BeginImport { .. } if state.files.contains_key(&name) => {
-                return Err(NodeError::new(400, "EXISTS", "exists"));
+                return Err(NodeError::new(ErrorCode::DatabaseExists, "exists"));
             }
             Operation::BeginImport { .. } => {
                 Reply::Import { transfer: state.begin_transfer(BTreeMap::new()) }

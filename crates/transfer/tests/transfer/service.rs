@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, NodeError, TokenScope};
+use flotilla_node::{Credential, ErrorCode, NodeError, TokenScope};
 use flotilla_runtime::Runtime;
 use flotilla_system::SystemPlatform;
 use flotilla_transfer::{Export, ExportFormat, ImportOptions, TransferConfig, Transfers};
@@ -353,7 +353,7 @@ fn lost_transfers_restart_unless_bytes_were_sent() {
             assert!(dump == dump_database(save_file(&bytes).path()).as_bytes());
             fixture.fail_region(2);
             let result = fixture.export_bytes("fork", ExportFormat::Sqlite).await;
-            assert_eq!(result.map(drop).unwrap_err().code, "TRANSFER_LOST");
+            assert_eq!(result.map(drop).unwrap_err().code, ErrorCode::TransferLost);
         },
     );
 }
@@ -391,7 +391,7 @@ fn tokens_cannot_occupy_all_transfers() {
             let stalled_export = begin_token_export().await.unwrap();
             let mut waiting_export = Box::pin(begin_token_export());
             assert!((&mut waiting_export).now_or_never().is_none());
-            assert_eq!(begin_token_export().await.err().unwrap().code, "TOO_MANY_TRANSFERS");
+            assert_eq!(begin_token_export().await.err().unwrap().code, ErrorCode::TooManyTransfers);
             fixture.export_bytes("app", ExportFormat::Sqlite).await.unwrap();
             assert!((&mut waiting_export).now_or_never().is_none());
             drop(stalled_export);
@@ -412,7 +412,7 @@ fn stalled_clients_time_out() {
                 Default::default(),
                 input,
             );
-            assert_eq!(import.await.unwrap_err().code, "TRANSFER_TIMEOUT");
+            assert_eq!(import.await.unwrap_err().code, ErrorCode::TransferTimeout);
 
             let file = create_file_bytes(LARGE_SQL).into();
             fixture.owner.0.lock().unwrap().files.insert(parse_name("app"), file);
@@ -421,7 +421,7 @@ fn stalled_clients_time_out() {
                 fixture.runtime.sleep(Duration::from_millis(5)).await;
             }
             let result = export.chunks.try_for_each(async |_| Ok(())).await;
-            assert_eq!(result.unwrap_err().code, "TRANSFER_TIMEOUT");
+            assert_eq!(result.unwrap_err().code, ErrorCode::TransferTimeout);
         },
     );
 }

@@ -11,7 +11,7 @@ use futures::future::join;
 use super::script::{
     Owner, measure_duration, require_duration, require_success, run_script, wait_for_match,
 };
-use crate::client::{Target, UNKNOWN_CODE, create_request};
+use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Interception, Method, Phase};
 use crate::executor::{random, sleep};
@@ -78,7 +78,7 @@ pub async fn run_deletion_before_repeat() -> Result<(), Failure> {
         let write = cluster.send_request(Target::AnyExcept(owner.index), 0, write);
         let (result, deletion) = join(write, delete_meanwhile).await;
         deletion?;
-        let is_unknown = result.as_ref().is_err_and(|error| error.code == UNKNOWN_CODE);
+        let is_unknown = result.as_ref().is_err_and(|error| error.is_outcome_unknown());
         require(is_unknown, || format!("the repeated write returned {result:?}"))
     })
     .await

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{ReceiptFileRef, StoredFormat};
-use flotilla_node::{NodeError, Operation, Reply};
+use flotilla_node::{ErrorCode, NodeError, Operation, Reply};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -127,9 +127,7 @@ async fn require_row_id(cluster: &Cluster, key: usize, expected: usize) -> Resul
 
 async fn require_limit_error(cluster: &Cluster, key: usize) -> Result<(), Failure> {
     let result = insert_row(cluster, key).await;
-    let is_refused = result
-        .as_ref()
-        .is_err_and(|error| error.status == 429 && error.code == "IDEMPOTENCY_LIMIT");
+    let is_refused = result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyLimit);
     require(is_refused, || format!("key {key} returned {result:?}, expected IDEMPOTENCY_LIMIT"))
 }
 

@@ -16,7 +16,7 @@ pub(crate) use self::queue::{BacklogCounters, Permit, Queue};
 use crate::database::{CounterGuard, Database};
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Engine, SqlError, VolumeId};
+use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
 
 /// What a request holds from its admission to its end.
 pub(crate) struct Admission {
@@ -55,7 +55,7 @@ impl Engine {
         let is_write = job.plan.contains_write(&stream.stored_sql);
         if is_write && job.access == Access::ReadOnly && stream.is_autocommit() {
             let message = "the token is read-only, and the request contains a write";
-            return Err(SqlError::refuse(403, "FORBIDDEN", message));
+            return Err(SqlError::refuse(ErrorCode::Forbidden, message));
         }
         let mut admission = Admission { _request_guard: None, _thread_permit: None };
         if is_new_work {
@@ -63,7 +63,7 @@ impl Engine {
             let max_count = self.config.max_requests_per_database;
             if database.request_count.get_value() > max_count {
                 let message = format!("the database already has {max_count} requests in progress");
-                return Err(SqlError::refuse(429, "TOO_MANY_REQUESTS", message));
+                return Err(SqlError::refuse(ErrorCode::TooManyRequests, message));
             }
             reservation.resize(job.plan.size_bytes)?;
             if !is_write && job.plan.has_statement {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::policy::{INTERVAL, NodeBacklog, SheddingPolicy, TARGET_DELAY};
-use crate::SqlError;
+use crate::{ErrorCode, SqlError};
 
 /// The node's threads are saturated if work waits this long for one.
 const SATURATED_SCHEDULING_DELAY: Duration = Duration::from_millis(5);
@@ -151,7 +151,7 @@ impl Queue {
             "the database gets more requests than it can run, and they wait for over \
              {TARGET_DELAY:?}; retry later"
         );
-        SqlError::refuse(429, "OVERLOADED", message)
+        SqlError::refuse(ErrorCode::Overloaded, message)
     }
 
     pub fn pause_clock(self: &Arc<Self>) -> ClockPause {

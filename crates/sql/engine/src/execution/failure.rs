@@ -1,7 +1,7 @@
 use flotilla_hrana::Error;
 use flotilla_sqlite::Error as SqliteError;
 
-use crate::SqlError;
+use crate::{ErrorCode, SqlError};
 
 pub(super) enum Failure {
     /// Fails one statement.
@@ -51,7 +51,7 @@ pub(super) fn convert_to_request_error(error: SqliteError) -> SqlError {
         SqliteError::Volume(error) => error.into(),
         error => {
             let message = format!("the stream's connection failed with {}", error.get_code_name());
-            SqlError::refuse(500, "INTERNAL_ERROR", message)
+            SqlError::refuse(ErrorCode::InternalError, message)
         }
     }
 }

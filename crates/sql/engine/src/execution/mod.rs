@@ -17,7 +17,7 @@ use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Committer, Engine, SqlError, SqlOutcome, Volume, VolumeError, sql};
+use crate::{Access, Committer, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql};
 
 struct Execution<'a> {
     engine: &'a Engine,
@@ -254,7 +254,7 @@ impl Execution<'_> {
                     "the database already has {} streams with a transaction or temporary objects",
                     self.engine.config.max_streams_per_database
                 );
-                SqlError::refuse(429, "TOO_MANY_STREAMS", message)
+                SqlError::refuse(ErrorCode::TooManyStreams, message)
             });
             stream.permit = Some(permit?);
         }

@@ -7,7 +7,7 @@ use flotilla_sqlite::{Reservation, Statement};
 
 use super::failure::Failure;
 use crate::database::Database;
-use crate::{Endpoint, SqlError};
+use crate::{Endpoint, ErrorCode, SqlError};
 
 /// The first chunk is not reserved. The limit on threads bounds its total.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -93,8 +93,8 @@ impl Output {
     pub fn check_total_size(&mut self) -> Result<(), SqlError> {
         let size_bytes = self.writer.get_size();
         if size_bytes > self.max_bytes + ERROR_ALLOWANCE_BYTES {
-            let Error { code, message } = self.create_size_error();
-            return Err(SqlError::refuse(413, code, message));
+            let message = self.create_size_error().message;
+            return Err(SqlError::refuse(ErrorCode::ResponseTooLarge, message));
         }
         if size_bytes > self.reservation.get_size() + 2 * CHUNK_BYTES {
             self.reservation.resize(size_bytes)?;

@@ -63,10 +63,7 @@ fn oversized_result_fails_its_statement_and_undoes_its_write() {
     assert_transaction_is_aborted(&mut client, "RESPONSE_TOO_LARGE");
 
     let statements = [&[INSERT][..], &["SELECT missing"; 30_000]].concat();
-    assert_eq!(
-        get_refusal(client.try_send(build_requests(&statements))),
-        (413, "RESPONSE_TOO_LARGE")
-    );
+    assert_eq!(get_refusal(client.try_send(build_requests(&statements))), "RESPONSE_TOO_LARGE");
     assert_eq!(client.execute(COUNT), "0");
 }
 
@@ -141,7 +138,7 @@ fn waiting_request_times_out() {
     client.volume.has_write_capacity.send_replace(false);
     let writer = client.start(build_requests(&[INSERT]));
     client.platform.advance_clock(EngineConfig::default().queue_timeout);
-    assert_eq!(get_refusal(wait_for(writer)), (503, "QUEUE_TIMEOUT"));
+    assert_eq!(get_refusal(wait_for(writer)), "QUEUE_TIMEOUT");
 }
 
 #[test]
@@ -151,7 +148,7 @@ fn abandoned_request_leaves_the_queue() {
     let other_client = Client { abandonment: Default::default(), ..client.open_stream() };
     let writer = other_client.start(build_requests(&["BEGIN IMMEDIATE"]));
     other_client.abandonment.cancel();
-    assert_eq!(get_refusal(wait_for(writer)), (503, "QUEUE_TIMEOUT"));
+    assert_eq!(get_refusal(wait_for(writer)), "QUEUE_TIMEOUT");
 }
 
 #[test]
@@ -177,7 +174,7 @@ fn every_kind_of_memory_counts_against_the_database() {
         client.send(json!([{"type": "close"}]));
     }
     let request = build_requests(&[&format!("SELECT '{}'", "x".repeat(9 * MIB))]);
-    assert_eq!(get_refusal(client.try_send(request)), (429, "OUT_OF_MEMORY"));
+    assert_eq!(get_refusal(client.try_send(request)), "OUT_OF_MEMORY");
     assert_starts_with(client.execute_error("SELECT zeroblob(40000000)"), "SQLITE_TOOBIG");
     assert!(client.engine.get_memory_bytes() < MIB);
 }
@@ -254,7 +251,7 @@ fn streams_with_connections_are_limited() {
     let mut streams = [client.open_stream(), client.open_stream()];
     streams.iter_mut().for_each(|stream| stream.execute_all(&["BEGIN", COUNT]));
     let result = client.open_stream().try_send(build_requests(&[INSERT, "BEGIN"]));
-    assert_eq!(get_refusal(result), (429, "TOO_MANY_STREAMS"));
+    assert_eq!(get_refusal(result), "TOO_MANY_STREAMS");
     assert_eq!(client.open_stream().execute(COUNT), "0");
     streams[0].execute("COMMIT");
     client.open_stream().execute("BEGIN");

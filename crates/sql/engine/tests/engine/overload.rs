@@ -16,7 +16,7 @@ fn full_queue_refuses_new_requests_but_not_the_open_transaction() {
     client.execute("BEGIN IMMEDIATE");
     let start_writer = || client.open_stream().start(build_requests(&[INSERT]));
     let writers = [start_writer(), start_writer(), start_writer()];
-    assert_eq!(get_refusal(wait_for(start_writer())), (429, "TOO_MANY_REQUESTS"));
+    assert_eq!(get_refusal(wait_for(start_writer())), "TOO_MANY_REQUESTS");
     client.open_database(2).create_table();
     client.execute("COMMIT");
     wait_for(futures::future::try_join_all(writers)).unwrap();
@@ -38,7 +38,7 @@ fn full_queue_does_not_refuse_the_close_of_a_stream() {
     writer.execute("BEGIN IMMEDIATE");
     let waiting_writer = writer.open_stream().start(build_requests(&[INSERT]));
     let (close, query) = (json!({"type": "close"}), &build_requests(&[COUNT])[0]);
-    let refusal = (429, "TOO_MANY_REQUESTS");
+    let refusal = "TOO_MANY_REQUESTS";
     assert_eq!(get_refusal(writer.open_stream().try_send(json!([close]))), refusal);
     for stream in &mut streams {
         assert_eq!(get_refusal(stream.try_send(json!([query, close]))), refusal);
@@ -81,7 +81,7 @@ fn waiting_writers_run_in_order() {
 
 /// In each 50 ms, three transactions arrive and one ends, which has waited for a page for `page_wait_ms`.
 /// Returns the first refusal, or `None` once 200 wait.
-fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<(u16, &'static str)> {
+fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<&'static str> {
     let mut writers = VecDeque::new();
     client.execute("BEGIN IMMEDIATE");
     while writers.len() < 200 {
@@ -104,7 +104,7 @@ fn grow_queue(client: &mut Client, page_wait_ms: u64) -> Option<(u16, &'static s
 #[test]
 fn growing_queue_is_refused() {
     let mut client = Client::with_table();
-    assert_eq!(grow_queue(&mut client, 0), Some((429, "OVERLOADED")));
+    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
     client.open_database(2).create_table();
     assert_eq!(client.open_stream().execute(COUNT), "0");
 }
@@ -121,7 +121,7 @@ fn start_query(client: &Client) -> BoxFuture<'static, Result<Response, SqlError>
 fn count_refusals(requests: Vec<BoxFuture<Result<Response, SqlError>>>) -> usize {
     let results = wait_for(futures::future::join_all(requests));
     let refusals = results.into_iter().filter(Result::is_err).map(get_refusal);
-    refusals.inspect(|refusal| assert_eq!(*refusal, (429, "OVERLOADED"))).count()
+    refusals.inspect(|refusal| assert_eq!(*refusal, "OVERLOADED")).count()
 }
 
 #[test]

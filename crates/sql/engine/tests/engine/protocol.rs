@@ -224,7 +224,7 @@ fn malformed_request_runs_nothing() {
         let body = format!(r#"{{"requests":[{insert},{request}]}}"#);
         let result = wait_for(client.start_body(Endpoint::Pipeline, body));
         let result = result.and_then(|outcome| outcome.response);
-        assert_eq!(get_refusal(result), (400, "BAD_REQUEST"));
+        assert_eq!(get_refusal(result), "BAD_REQUEST");
     }
     assert_eq!(client.volume.get_transaction_id(), 1);
 }

@@ -162,7 +162,7 @@ fn baton_is_bound_to_its_database_and_access() {
         Client { baton: json!("invalid"), ..client.clone() },
     ] {
         let result = other_client.try_send(build_requests(&["COMMIT"]));
-        assert_eq!(get_refusal(result), (400, "BATON_INVALID"));
+        assert_eq!(get_refusal(result), "BATON_INVALID");
     }
     client.execute("ROLLBACK");
 }
@@ -171,7 +171,7 @@ fn baton_is_bound_to_its_database_and_access() {
 fn refused_request_does_not_consume_its_baton() {
     let mut client = Client { access: Access::ReadOnly, ..Client::with_table() };
     client.send(json!([{"type": "store_sql", "sql_id": 1, "sql": COUNT}]));
-    assert_eq!(get_refusal(client.try_send(build_requests(&[INSERT]))).0, 403);
+    assert_eq!(get_refusal(client.try_send(build_requests(&[INSERT]))), "FORBIDDEN");
     let response = client.send(json!([{"type": "execute", "stmt": {"sql_id": 1}}]));
     assert_eq!(format_rows(&response.results[0]), "0");
 }

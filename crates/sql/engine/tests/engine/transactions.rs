@@ -175,7 +175,7 @@ fn read_only_token_refuses_writes() {
     let mut reader = Client { access: Access::ReadOnly, ..client.open_stream() };
     for sql in [INSERT, "BEGIN IMMEDIATE", "PRAGMA user_version = 1", "VACUUM", "DROP TABLE items"]
     {
-        assert_eq!(get_refusal(reader.try_send(build_requests(&[sql]))), (403, "FORBIDDEN"));
+        assert_eq!(get_refusal(reader.try_send(build_requests(&[sql]))), "FORBIDDEN");
     }
     assert_starts_with(
         reader.execute_error("SELECT * FROM pragma_optimize(0x10002)"),

@@ -208,9 +208,9 @@ pub fn format_error(result: &Value) -> String {
 }
 
 #[track_caller]
-pub fn get_refusal<T>(result: Result<T, SqlError>) -> (u16, &'static str) {
+pub fn get_refusal<T>(result: Result<T, SqlError>) -> &'static str {
     match result {
-        Err(SqlError::Refused { status, code, .. }) => (status, code),
+        Err(SqlError::Refused { code, .. }) => code.get_name(),
         Err(error) => panic!("expected a refusal, got {error}"),
         Ok(_) => panic!("expected a refusal, got a response"),
     }
