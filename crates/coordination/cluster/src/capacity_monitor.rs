@@ -15,7 +15,8 @@ use tokio::sync::Notify;
 
 use crate::announcer::Announcer;
 use crate::control::{
-    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, compute_limit,
+    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, ProbeResult, Resource,
+    compute_limit, compute_link_delay,
 };
 use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
 use crate::messenger::Messenger;
@@ -100,9 +101,15 @@ impl CapacityMonitor {
             let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
             let log_latency = (log.get_last_lsn() > previous_lsn).then(|| log.get_latency());
             let heartbeat_latency = self.health_monitor.heartbeat_latency.lock().take();
+            let link = self.store.get_link_status();
+            let link_delay = compute_link_delay(
+                link.upload_capacity.filter(|_| link.is_saturated),
+                self.estimate_upload_demand(),
+            );
             let delays = {
                 let mut controller = self.controller.lock();
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
+                controller.record_delay(Resource::Link, link_delay, now);
                 if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);
                 }
@@ -111,7 +118,7 @@ impl CapacityMonitor {
                 }
                 controller.get_delays()
             };
-            let upload_rate = self.store.get_link_status().upload_rate;
+            let upload_rate = link.upload_rate;
             self.directory
                 .own
                 .update_state(|state| state.report = PeerReport { delays, upload_rate });
@@ -134,8 +141,8 @@ impl CapacityMonitor {
                     self.runtime.sleep(COMPARISON_INTERVAL).await;
                 }
             } else if self.controller.lock().is_probe_due(self.runtime.get_monotonic_time()) {
-                let has_passed = self.probe_capacity().await == Some(true);
-                self.update_capacity(|controller, now| controller.record_probe(has_passed, now));
+                let result = self.probe_capacity().await;
+                self.update_capacity(|controller, now| controller.record_probe(result, now));
             }
         }
     }
@@ -163,15 +170,29 @@ impl CapacityMonitor {
         peers.iter().filter(|peer| peer.is_accepting()).map(|peer| peer.get_capacity()).collect()
     }
 
-    /// Returns the lowest delays of the watched members, whose reports come with each ping.
-    fn get_watched_delays(&self) -> Option<Delays> {
+    /// Returns the latest reports of the watched members, which come with each ping.
+    fn list_watched_reports(&self) -> Vec<PeerReport> {
         let view = self.directory.get_view();
         let watched =
             view.get_successors(self.directory.own.incarnation).take(WATCHED_MEMBER_COUNT);
-        let delays = watched.map(|member| member.state.lock().report.delays);
-        delays.reduce(|left, right| {
-            Delays::from_fn(|resource| left.get_delay(resource).min(right.get_delay(resource)))
-        })
+        watched.map(|member| member.state.lock().report).collect()
+    }
+
+    /// Returns their lowest delays, so that slow neighbors do not hide this node's slowness.
+    fn get_watched_delays(&self) -> Option<Delays> {
+        let reports = self.list_watched_reports();
+        let get_delay =
+            |resource| reports.iter().map(|report| report.delays.get_delay(resource)).min();
+        (!reports.is_empty())
+            .then(|| Delays::from_fn(|resource| get_delay(resource).unwrap_or_default()))
+    }
+
+    /// Returns the bytes per second that this node's share of the load would upload.
+    fn estimate_upload_demand(&self) -> f64 {
+        let rate = PeerReport::compute_median(&self.list_watched_reports())
+            .unwrap_or_default()
+            .upload_rate;
+        rate as f64 * self.directory.own.get_capacity().get_weight()
     }
 
     pub fn is_slowing_down(&self) -> bool {
@@ -210,7 +231,7 @@ impl CapacityMonitor {
             let is_limited = controller.record_slowness(slowness, &peers, now);
             tracing::warn!(
                 ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0, is_limited,
-                "this node is slower than its peers in store, processor or network delay"
+                "this node is slower than its peers in store, link, processor or network delay"
             );
             metrics::counter!("flotilla_capacity_reductions_total").increment(is_limited.into());
             is_limited.then_some(())
@@ -246,21 +267,25 @@ impl CapacityMonitor {
         Some(report)
     }
 
-    /// Returns whether this node has its peers' delays, and its link carries their upload rate.
-    async fn probe_capacity(&self) -> Option<bool> {
-        let report = self.fetch_peer_report().await?;
+    /// Tests whether this node has its peers' delays, and its link carries their upload rate.
+    async fn probe_capacity(&self) -> ProbeResult {
+        let Some(report) = self.fetch_peer_report().await else { return ProbeResult::NoReport };
         let (is_fast, delays) = {
             let controller = self.controller.lock();
             let now = self.runtime.get_monotonic_time();
             (controller.is_fast(&report.delays, now), controller.get_delays())
         };
         let (rate, latency) = report.compute_probe_target();
-        let has_passed = is_fast && self.probe_link(rate, latency).await;
+        let result = match is_fast {
+            true if self.probe_link(rate, latency).await => ProbeResult::Passed,
+            true => ProbeResult::SlowLink,
+            false => ProbeResult::SlowDelays,
+        };
         tracing::info!(
-            has_passed, is_fast, delays = ?delays.0, peer_delays = ?report.delays.0, rate,
+            ?result, delays = ?delays.0, peer_delays = ?report.delays.0, rate,
             "probed this node's delays and its link"
         );
-        Some(has_passed)
+        result
     }
 
     /// Returns whether the link carries `rate` bytes a second with the requests in flight that this

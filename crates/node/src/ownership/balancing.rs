@@ -91,7 +91,7 @@ impl Balancer {
             member: self.cluster.own.incarnation,
             weight: self.cluster.own.get_capacity().get_weight(),
             shard_count: shards.len() as u32,
-            load: loads.clone().sum(),
+            load: loads.clone().fold(0.0, |sum, load| sum + load),
             peak_load: loads.fold(0.0, f64::max),
         }
     }

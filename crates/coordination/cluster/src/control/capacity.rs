@@ -12,14 +12,22 @@ use super::delays::{DelayWindow, Delays, Resource, WINDOW_DURATION};
 /// A resource is slow if the samples above the limit stand for this much of `WINDOW_DURATION`. That is
 /// twice the share above a peer's reported delay, so the reports rise first if the store slows down.
 const SLOW_DURATION: Duration = Duration::from_millis(800);
-/// A delay may exceed the peers' by half the sum of their delays, plus this.
+/// The same for `Resource::Link`. A busy processor can look like a slow link for seconds, and
+/// checkpoints can wait that long.
+const SLOW_LINK_DURATION: Duration = Duration::from_secs(6);
+/// A delay may exceed the peers' by a third of the sum of their delays, plus this.
 const MIN_MARGIN: Duration = Duration::from_millis(2);
+/// Peers with a longer processor delay have no room for more load, so the rest of it widens the margin
+/// by the factor.
+const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
+const BUSY_PEER_FACTOR: u32 = 20;
 /// The weights by level.
 const WEIGHTS: [f64; 4] = [0.0, 1.0 / 32.0, 1.0 / 4.0, 1.0];
 const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
 /// The time between two probes, and at each level.
 const STEP_INTERVAL: Duration = Duration::from_secs(5);
-const FAILED_PROBE_INTERVAL: Duration = Duration::from_secs(30);
+/// A probe that fails on the link has saturated it, and has delayed any requests that share it.
+const SLOW_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 /// The consecutive probes that a node must pass. Each relapse doubles it.
 const PROBE_COUNT: u32 = 5;
 const MAX_RELAPSE_COUNT: u8 = 3;
@@ -93,22 +101,39 @@ pub(crate) struct Slowness {
     pub excess_delay: Duration,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum ProbeResult {
+    Passed,
+    NoReport,
+    SlowDelays,
+    SlowLink,
+}
+
 /// Returns the delay of `resource` above which a sample is slow.
 pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
-    reference.get_delay(resource) + reference.0.iter().sum::<Duration>() / 2 + MIN_MARGIN
+    let busy_delay = reference.get_delay(Resource::Processor).saturating_sub(IDLE_PROCESSOR_DELAY);
+    let margin =
+        reference.0.iter().sum::<Duration>() / 3 + MIN_MARGIN + BUSY_PEER_FACTOR * busy_delay;
+    reference.get_delay(resource) + margin
+}
+
+/// Returns how many samples of `resource` must be slow.
+fn get_slow_count(resource: Resource) -> usize {
+    let duration = if resource == Resource::Link { SLOW_LINK_DURATION } else { SLOW_DURATION };
+    duration.div_duration_f64(resource.get_sample_interval()).round() as usize
 }
 
 /// Returns whether a node with `excess_delay` may be limited beside `peers`, the capacities of all other
 /// accepting members. The rest of the cluster must be able to carry the load.
 fn is_limit_allowed(excess_delay: Duration, peers: &[Capacity]) -> bool {
-    let member_count = peers.len() + 1;
     let is_slower = |peer: &&Capacity| peer.is_limited() && peer.excess_delay >= excess_delay;
-    peers.iter().filter(is_slower).count() < (member_count / 2).min(3 + member_count / 5)
+    let max_count = (peers.len() / 2).min(((peers.len() + 1) / 4).max(3));
+    peers.iter().filter(is_slower).count() < max_count
 }
 
 #[derive(Default)]
 pub(crate) struct CapacityController {
-    windows: [DelayWindow; 3],
+    windows: [DelayWindow; 4],
     capacity: Capacity,
     /// Earlier samples say nothing about this node.
     first_sample_time: Duration,
@@ -160,7 +185,7 @@ impl CapacityController {
     /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
     pub fn find_slowness(&self, reference: &Delays, now: Duration) -> Option<Slowness> {
         let is_relevant = |resource: &Resource| {
-            self.capacity.level > 0 || *resource != Resource::Store && !self.capacity.is_slow_entry
+            self.capacity.level > 0 || resource.is_entry() && !self.capacity.is_slow_entry
         };
         // The entry's resources come first, since they delay the log too.
         Resource::ALL.into_iter().rev().filter(is_relevant).find_map(|resource| {
@@ -170,7 +195,7 @@ impl CapacityController {
             let (count, sum) =
                 slow_delays.fold((0, Duration::ZERO), |(n, sum), d| (n + 1, sum + d));
             let excess_delay = sum / count - reference.get_delay(resource);
-            (resource.get_sample_interval() * count >= SLOW_DURATION)
+            (count as usize >= get_slow_count(resource))
                 .then_some(Slowness { resource, excess_delay })
         })
     }
@@ -182,7 +207,7 @@ impl CapacityController {
             let limit = compute_limit(reference, resource);
             let slow_count =
                 self.list_delays(resource, now).take_while(|delay| *delay > limit).count();
-            resource.get_sample_interval() * slow_count as u32 >= SLOW_DURATION / 4
+            slow_count >= get_slow_count(resource) / 4
         })
     }
 
@@ -203,7 +228,7 @@ impl CapacityController {
             capacity.relapse_count =
                 if is_relapse { MAX_RELAPSE_COUNT.min(capacity.relapse_count + 1) } else { 0 };
         }
-        capacity.is_slow_entry |= slowness.resource != Resource::Store;
+        capacity.is_slow_entry |= slowness.resource.is_entry();
         (capacity.level, capacity.excess_delay) = (0, excess_delay);
         (self.passed_probe_count, self.next_step_time) = (0, now + WINDOW_DURATION);
         true
@@ -232,9 +257,15 @@ impl CapacityController {
         })
     }
 
-    pub fn record_probe(&mut self, has_passed: bool, now: Duration) {
-        self.passed_probe_count = if has_passed { self.passed_probe_count + 1 } else { 0 };
-        self.next_step_time = now + if has_passed { STEP_INTERVAL } else { FAILED_PROBE_INTERVAL };
+    pub fn record_probe(&mut self, result: ProbeResult, now: Duration) {
+        self.passed_probe_count =
+            if result == ProbeResult::Passed { self.passed_probe_count + 1 } else { 0 };
+        self.next_step_time = now
+            + if result == ProbeResult::SlowLink {
+                SLOW_LINK_PROBE_INTERVAL
+            } else {
+                STEP_INTERVAL
+            };
         if self.get_remaining_probe_count() == 0 {
             self.raise_level(1, now);
         }
@@ -257,7 +288,8 @@ mod tests {
 
     const FAST: Duration = Duration::from_millis(10);
     const SLOW: Duration = Duration::from_millis(45);
-    const REFERENCE: Delays = Delays([FAST, Duration::from_millis(1), Duration::from_millis(1)]);
+    const REFERENCE: Delays =
+        Delays([FAST, Duration::ZERO, Duration::from_millis(1), Duration::from_millis(1)]);
 
     /// Returns the time in ms and the capacity after each change within `seconds`. `is_slow` and
     /// `passes_probe` get the time in ms, and `is_slow` also the weight.
@@ -277,8 +309,12 @@ mod tests {
             if let Some(slowness) = controller.find_slowness(&REFERENCE, now) {
                 controller.record_slowness(slowness, &peers, now);
             } else if controller.is_probe_due(now) {
-                let has_passed = controller.is_fast(&REFERENCE, now) && passes_probe(time_ms);
-                controller.record_probe(has_passed, now);
+                let result = match controller.is_fast(&REFERENCE, now) {
+                    true if passes_probe(time_ms) => ProbeResult::Passed,
+                    true => ProbeResult::SlowLink,
+                    false => ProbeResult::SlowDelays,
+                };
+                controller.record_probe(result, now);
             }
             let capacity = controller.get_capacity();
             (capacity != previous).then(|| (time_ms, capacity.get_weight(), capacity.is_slow_entry))
@@ -293,10 +329,21 @@ mod tests {
     }
 
     #[test]
-    fn lasting_delay_removes_all_load_within_a_second_and_for_good() {
+    fn lasting_delay_removes_all_load_for_good() {
         let changes =
             Resource::ALL.map(|resource| list_changes(resource, 600, |_, _| true, |_| true));
-        assert_eq!(changes, [[(750, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]);
+        assert_eq!(
+            changes,
+            [[(750, 0.0, false)], [(5950, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]
+        );
+    }
+
+    #[test]
+    fn peers_with_busy_processors_get_load_only_from_a_much_slower_node() {
+        let mut reference = REFERENCE;
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(16));
+        reference.0[Resource::Processor as usize] = Duration::from_millis(7);
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(108));
     }
 
     #[test]
@@ -341,6 +388,6 @@ mod tests {
             assert!(limited.iter().copied().eq(member_count - limited.len()..member_count));
             limited.len()
         };
-        assert_eq!([1, 2, 3, 5, 7, 40].map(count_limited), [0, 1, 1, 2, 3, 11]);
+        assert_eq!([1, 2, 3, 5, 7, 12, 40].map(count_limited), [0, 0, 1, 2, 3, 3, 10]);
     }
 }
