@@ -211,7 +211,7 @@ impl Cluster {
             Ok((AnyRequest::Node(request), sender)) => return Received::Request(request, sender),
             // Boxed, so that these do not enlarge the task of each forwarded request.
             Ok((AnyRequest::Control(request), sender)) => {
-                Box::pin(self.handle_control(sender, request)).await
+                Box::pin(self.handle_control(sender, *request)).await
             }
             Ok((AnyRequest::Relay { target, header }, _)) => {
                 let message = Message { header, body: message.body.clone() };

@@ -17,7 +17,7 @@ pub(crate) struct RequestHeader<T> {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum AnyRequest<T> {
-    Control(ControlRequest),
+    Control(Box<ControlRequest>),
     Node(T),
     /// Asks the member to send `header` and the body to `target`. The reply is that of `target`.
     Relay {

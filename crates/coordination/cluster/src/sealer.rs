@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
+use flotilla_runtime::CancellationToken;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::{Either, select};
-use tokio_util::sync::CancellationToken;
 
 use crate::announcer::Announcer;
 use crate::control::{CHECK_TIME, PingResult};

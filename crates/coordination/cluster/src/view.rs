@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::PeerReport;

@@ -62,7 +62,7 @@ impl Messenger {
         relay: Option<IncarnationId>,
         request: ControlRequest,
     ) -> Result<R, CallError> {
-        let request = AnyRequest::<()>::Control(request);
+        let request = AnyRequest::<()>::Control(request.into());
         Ok(self.send(target, relay, Lane::Control, request, Bytes::new()).await?.0)
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use flotilla_format::IncarnationId;
 use flotilla_peer::{Lane, Message};
+use flotilla_runtime::CancellationToken;
 use flotilla_runtime::Pool;
-use tokio_util::sync::CancellationToken;
 
 use super::Messenger;
 use crate::Member;
