@@ -27,7 +27,12 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
             problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
         }
     })
-    .map_err(|error| error.add_context("the database fails PRAGMA integrity_check"))
+    .map_err(|error| match &error {
+        TransferError::Invalid(message) if message.starts_with("unknown function") => {
+            error.add_context("an index needs a function that Flotilla lacks")
+        }
+        _ => error.add_context("the database fails PRAGMA integrity_check"),
+    })
 }
 
 /// Rebuilds the indexes on expressions, whose values can differ between versions of SQLite: see

@@ -12,6 +12,7 @@ mod quota;
 mod sandbox;
 mod service;
 mod statement;
+mod vector_graphs;
 
 pub use dump::{Splitter, Statement, restore_dump, write_dump};
 pub use error::TransferError;

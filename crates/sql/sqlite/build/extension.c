@@ -5,6 +5,12 @@
 
 struct sqlite3;
 struct sqlite3_context;
+struct sqlite3_module;
+struct Expr;
+struct ExprList;
+struct Module;
+struct Parse;
+struct Table;
 
 /* Our fields of a connection. `State` in src/extension.rs has the same layout. */
 typedef struct {
@@ -19,6 +25,9 @@ struct {
   int (*fillRandom)(void *buffer, int size);
   int (*getDataVersion)(int connectionVersion);
   void (*beginCompilation)(void);
+  void (*addBuiltinFunctions)(void);
+  const struct sqlite3_module *(*findModule)(const char *name, void **userData);
+  int (*isVectorType)(const char *columnType);
 } flotillaHooks;
 
 /* A unit of work is about a nanosecond or less, such as the comparison of one byte. */
@@ -37,8 +46,17 @@ struct {
 
 static int flotillaCheckProgress(struct sqlite3 *db);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
+static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *name);
+static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, struct ExprList*, struct Expr*);
+static int flotillaMatchRandomRowid(const char *sql);
+
+/* A bit of `Table.tabFlags` that SQLite does not use. */
+#define FLOTILLA_RANDOM_ROWID 0x40000000
+#define FLOTILLA_HAS_RANDOM_ROWID(table) \
+  (((table)->tabFlags & (FLOTILLA_RANDOM_ROWID|TF_Autoincrement))==FLOTILLA_RANDOM_ROWID)
 
 #include "sqlite3.c"
+#include "libsql.c"
 
 /* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
 static int flotillaCheckProgress(sqlite3 *db){

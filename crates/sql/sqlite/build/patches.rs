@@ -18,6 +18,13 @@ const fn patch_unique(target: &'static str, replacement: &'static str) -> Patch 
     patch(target, target, replacement)
 }
 
+/// Each use changes the next of the three places where INSERT generates a rowid.
+const MARK_RANDOM_ROWID: Patch = patch(
+    "int regAutoinc = 0;   /* Register holding the AUTOINCREMENT counter */",
+    "OP_NewRowid, iDataCur, regRowid, regAutoinc);",
+    "OP_NewRowid, iDataCur, regRowid, (regAutoinc)); sqlite3VdbeChangeP5(v, FLOTILLA_HAS_RANDOM_ROWID(pTab));",
+);
+
 pub const PATCHES: &[Patch] = &[
     patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla;"),
     // Interruption. SQLite calls the progress handler only at jumps, by the count of opcodes, and also after
@@ -158,7 +165,8 @@ pub const PATCHES: &[Patch] = &[
     patch(
         "case PragTyp_MODULE_LIST: {",
         "sqlite3VdbeMultiLoad(",
-        r#"if( !sqlite3_strglob("pragma_*", pMod->zName) || !sqlite3_strglob("json*", pMod->zName) ) continue; $0"#,
+        r#"if( !sqlite3_strglob("pragma_*", pMod->zName) || !sqlite3_strglob("json*", pMod->zName) ) continue;
+           if( flotillaHooks.findModule(pMod->zName, &(void*){0}) ) continue; $0"#,
     ),
     patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
     // SQLite's generator is process-wide, has a mutex, and cannot be seeded by the simulator.
@@ -176,6 +184,43 @@ pub const PATCHES: &[Patch] = &[
     ),
     // Only the compiler reads the root pages of the parsed schema, so their relocation can wait for it.
     patch_unique("db->pParse = &sParse;", "$0 flotillaHooks.beginCompilation();"),
+    // libSQL's functions and vector indexes.
+    patch_unique(
+        "sqlite3InsertBuiltinFuncs(aBuiltinFunc, ArraySize(aBuiltinFunc));",
+        "$0 flotillaHooks.addBuiltinFunctions();",
+    ),
+    patch_unique(
+        "if( pMod && sqlite3VtabEponymousTableInit(pParse, pMod) ){",
+        "if( pMod==0 ) pMod = flotillaRegisterModule(db, zName); $0",
+    ),
+    patch_unique(
+        "pIndex->nKeyCol = pList->nExpr;",
+        "$0 pPIWhere = flotillaRestrictVectorIndex(pParse, pTab, pList, pPIWhere);",
+    ),
+    // libSQL's RANDOM ROWID. P5 of OP_NewRowid selects the algorithm that SQLite uses after the largest rowid.
+    patch_unique(
+        "pParse->sLastToken.z = zSql;",
+        "if( lastTokenParsed==TK_RP && tokenType==TK_ID && pParse->pNewTable && pParse->pNewTable->nCol ){
+           n = MAX(n, flotillaMatchRandomRowid(zSql));
+         } $0",
+    ),
+    patch(
+        "case 24: /* table_option ::= nm */",
+        "if( yymsp[0].minor.yy0.n==6",
+        "if( flotillaMatchRandomRowid(yymsp[0].minor.yy0.z)==(int)yymsp[0].minor.yy0.n ){
+           int isStrict = sqlite3Tolower(yymsp[0].minor.yy0.z[0])=='s';
+           yylhsminor.yy391 = FLOTILLA_RANDOM_ROWID | (isStrict ? TF_Strict : 0);
+         }else $0",
+    ),
+    patch_unique("if( tabOpts & TF_Strict ){", "p->tabFlags |= tabOpts & FLOTILLA_RANDOM_ROWID; $0"),
+    MARK_RANDOM_ROWID,
+    MARK_RANDOM_ROWID,
+    MARK_RANDOM_ROWID,
+    patch("\ncase OP_NewRowid:", "if( !pC->useRandomRowid ){", "if( pOp->p5 ) pC->useRandomRowid = 1; $0"),
+    patch_unique(
+        "if( pDest->iPKey!=pSrc->iPKey ){",
+        "if( FLOTILLA_HAS_RANDOM_ROWID(pDest) && !(db->mDbFlags & DBFLAG_Vacuum) ) return 0; $0",
+    ),
     // The count of rows read.
     patch("\nnext_tail:", "pC->nullRow = 0;", "$0 FLOTILLA_COUNT_ROW(pC, 1);"),
     patch("\nseek_not_found:", "if( res ){", "FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], !res); $0"),

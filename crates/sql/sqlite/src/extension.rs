@@ -1,12 +1,13 @@
 //! The interface of `build/extension.c`, and the hooks through which SQLite calls us.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::slice;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rusqlite::ffi;
 
+use crate::functions::hooks::{add_builtin_functions, find_module, is_vector_type};
 use crate::relocation::PendingRelocation;
 use crate::scope;
 
@@ -27,6 +28,10 @@ struct Hooks {
     fill_random: unsafe extern "C" fn(*mut c_void, c_int) -> c_int,
     get_data_version: extern "C" fn(c_int) -> c_int,
     begin_compilation: extern "C" fn(),
+    add_builtin_functions: unsafe extern "C" fn(),
+    find_module:
+        unsafe extern "C" fn(*const c_char, *mut *const c_void) -> *const ffi::sqlite3_module,
+    is_vector_type: unsafe extern "C" fn(*const c_char) -> c_int,
 }
 
 unsafe extern "C" {
@@ -46,8 +51,16 @@ unsafe extern "C" {
 /// # Safety
 /// No other thread exists.
 pub(crate) unsafe fn install_hooks() {
+    let hooks = Hooks {
+        fill_random,
+        get_data_version,
+        begin_compilation,
+        add_builtin_functions,
+        find_module,
+        is_vector_type,
+    };
     // SAFETY: Nothing reads the variable concurrently.
-    unsafe { HOOKS = Hooks { fill_random, get_data_version, begin_compilation } };
+    unsafe { HOOKS = hooks };
 }
 
 /// Returns 0 outside a `Connection`, where SQLite then uses its own generator.

@@ -13,6 +13,7 @@ mod context;
 mod error;
 #[allow(unsafe_code)]
 mod extension;
+mod functions;
 #[allow(unsafe_code)]
 mod handle;
 pub mod lexer;

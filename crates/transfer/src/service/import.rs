@@ -24,6 +24,7 @@ use crate::header::{
 use crate::integrity::{check_integrity, rebuild_expression_indexes};
 use crate::local::read_prefix;
 use crate::quota::run_with_quota;
+use crate::vector_graphs::remove_vector_graphs;
 use crate::{Supervisor, TransferError, restore_dump};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -180,8 +181,13 @@ fn receive_input(
             restore_dump(input, file.path(), supervisor)
         })?;
     }
+    check_size(read_dimensions(&file)?.get_size_bytes(), max_bytes)?;
+    // The integrity check reports a damaged file.
+    match remove_vector_graphs(file.path(), supervisor) {
+        Err(TransferError::Invalid(_)) if input_header.is_some() => {}
+        result => result?,
+    }
     let dimensions = read_dimensions(&file)?;
-    check_size(dimensions.get_size_bytes(), max_bytes)?;
     Ok(ReceivedFile { file, dimensions, needs_integrity_check: input_header.is_some() })
 }
 

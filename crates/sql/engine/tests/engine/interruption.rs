@@ -38,6 +38,10 @@ fn build_slow_statements() -> Vec<String> {
         "rtrim(long, substr(other, 1, 100000) || 'a')".to_owned(),
         "unhex(other, long || 'z')".to_owned(),
         "long REGEXP '(a{30}){30}b'".to_owned(),
+        "text_like('%' || short, long)".to_owned(),
+        "text_trim(long, substr(other, 1, 100000) || 'a')".to_owned(),
+        "text_translate(long, other, '')".to_owned(),
+        "(SELECT max(value) FROM generate_series(1, 1e18))".to_owned(),
         repeat("length(long)", 900, " + "),
     ];
     let mut statements: Vec<_> =

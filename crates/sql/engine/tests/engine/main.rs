@@ -4,6 +4,7 @@ mod dependencies;
 mod differential;
 mod interruption;
 mod isolation;
+mod libsql_functions;
 mod limits;
 mod overload;
 mod pragmas;

@@ -1,0 +1,151 @@
+//! What Flotilla adds to libSQL's functions. `tests/clients` compares their results with libSQL's and sqlean's.
+
+use crate::support::*;
+
+const VECTOR_SCHEMA: &[&str] = &[
+    "CREATE TABLE points (id INTEGER PRIMARY KEY, kind TEXT, position F32_BLOB(2))",
+    "CREATE INDEX by_angle ON points (libsql_vector_idx(position))",
+    "CREATE INDEX by_distance ON points (LIBSQL_VECTOR_IDX(\"position\", 'metric=L2', 'alpha=1.2'))
+     WHERE kind <> 'hidden' -- a comment",
+];
+const POINTS: &str = "INSERT INTO points VALUES (1, 'a', vector('[9, 0]')), (2, 'a', '[1, 1]'),
+    (3, 'hidden', vector('[1, 0.1]')), (4, 'a', NULL), (5, 'a', vector('[0, 0]'))";
+
+fn search_index(client: &mut Client, index_name: &str) -> String {
+    client.execute(&format!("SELECT id FROM vector_top_k('{index_name}', '[1, 0.01]', 9)"))
+}
+
+#[test]
+fn search_follows_the_metric_the_condition_and_changes_of_the_schema() {
+    let mut client = Client::new();
+    client.execute_all(&[VECTOR_SCHEMA, &[POINTS]].concat());
+    assert_eq!(search_index(&mut client, "by_angle"), "1;3;2;5");
+    assert_eq!(search_index(&mut client, "main.BY_DISTANCE"), "2;5;1");
+    client.execute_all(&[
+        "ALTER TABLE points RENAME COLUMN position TO \"new place\"",
+        "ALTER TABLE points RENAME TO renamed",
+        "DELETE FROM renamed WHERE id = 2",
+        "VACUUM",
+    ]);
+    client.simulate_takeover();
+    assert_eq!(search_index(&mut client, "by_distance"), "5;1");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    assert_eq!(client.execute("SELECT count(*) FROM renamed"), "4");
+    assert_eq!(client.execute("SELECT sum(ncell) FROM dbstat WHERE name LIKE 'by%'"), "0");
+}
+
+#[test]
+fn databases_that_share_a_connection_search_their_own_rows() {
+    let mut first = Client::new();
+    let mut second = first.open_database(2);
+    first.execute_all(&[VECTOR_SCHEMA, &[POINTS]].concat());
+    second
+        .execute_all(&[VECTOR_SCHEMA, &["INSERT INTO points VALUES (7, 'a', '[1, 2]')"]].concat());
+    let modules = "SELECT count(*) FROM pragma_module_list";
+    let module_count = second.execute(modules);
+    for _ in 0..3 {
+        assert_eq!(search_index(&mut first, "by_angle"), "1;3;2;5");
+        assert_eq!(search_index(&mut second, "by_angle"), "7");
+    }
+    assert_eq!(second.execute(modules), module_count);
+}
+
+#[test]
+fn search_of_a_table_without_rowid_returns_its_keys() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE words (word TEXT PRIMARY KEY, embedding FLOAT32(2)) WITHOUT ROWID",
+        "INSERT INTO words VALUES ('far', '[0, 1]'), ('near', '[1, 0]')",
+        "CREATE INDEX words_index ON words (libsql_vector_idx(embedding))",
+    ]);
+    assert_eq!(search_index(&mut client, "words_index"), "near;far");
+    let neighbors = "SELECT word, id FROM words, vector_top_k('words_index', embedding, 1)";
+    assert_eq!(client.execute(neighbors), "far,far;near,near");
+}
+
+#[test]
+fn invalid_calls_name_their_cause() {
+    let mut client = Client::new();
+    client.execute_all(&[VECTOR_SCHEMA, &[POINTS]].concat());
+    for (sql, expected) in [
+        ("INSERT INTO points VALUES (9, 'a', '[1]')", "dimensions are different: 1 != 2"),
+        ("UPDATE points SET position = vector64('[1, 2]')", "type differs from column type"),
+        ("CREATE INDEX i ON points (libsql_vector_idx(kind))", "vector column type 'TEXT'"),
+        ("CREATE INDEX i ON points (libsql_vector_idx())", "expected one key"),
+        ("CREATE INDEX i ON points (libsql_vector_idx(position, 'metric=dot'))", "argument 2"),
+        ("SELECT * FROM vector_top_k('missing', '[1, 2]', 1)", "no such vector index: missing"),
+        ("SELECT * FROM vector_top_k('by_angle', '[1]', 1)", "same length: 2 != 1"),
+        ("SELECT * FROM vector_top_k('by_angle', '[1, 2]', -1)", "non-negative integer"),
+        ("SELECT * FROM vector_top_k('by_angle', '[1, 2]')", "is missing"),
+        ("SELECT * FROM generate_series", "is missing"),
+        ("SELECT vector('[1, nan]')", "invalid float at position 1"),
+        ("SELECT vector(x'000003')", "no valid size"),
+        ("SELECT vector(zeroblob(4 * 65537))", "max size exceeded"),
+        ("SELECT decode('%4', 'url')", "invalid input string"),
+        ("SELECT repeat(hex(zeroblob(1000)), 1 << 62)", "SQLITE_TOOBIG"),
+        ("SELECT encode(zeroblob(20000000), 'hex')", "SQLITE_TOOBIG"),
+        ("SELECT text_join(',')", "wrong number of arguments"),
+        ("CREATE INDEX i ON points (uuid4())", "non-deterministic"),
+    ] {
+        let error = client.execute_error(sql);
+        assert!(error.contains(expected), "{sql}: {error}");
+    }
+}
+
+#[test]
+fn series_has_its_bounds_and_step() {
+    let mut client = Client::new();
+    for (source, expected) in [
+        ("generate_series(1, 7, 3)", "1;4;7"),
+        ("generate_series(3, 1, -1)", "3;2;1"),
+        ("generate_series(1, 2, 0)", "1;2"),
+        ("generate_series(2, 1)", ""),
+        ("generate_series(1, NULL)", ""),
+        ("generate_series(5) LIMIT 2", "5;6"),
+        ("generate_series WHERE stop = 2 AND start = 1", "1;2"),
+        ("generate_series(9223372036854775806, 9223372036854775807, 5)", "9223372036854775806"),
+        ("(SELECT 2 AS n UNION ALL SELECT 3), generate_series(2, n)", "2;2;3"),
+    ] {
+        assert_eq!(client.execute(&format!("SELECT value FROM {source}")), expected, "{source}");
+    }
+}
+
+#[test]
+fn uuids_are_distinct_and_have_their_version_and_time() {
+    let mut client = Client::new();
+    for version in [4, 7] {
+        client.execute_all(&[
+            &format!("CREATE TABLE t{version} (id PRIMARY KEY DEFAULT (uuid{version}()), n)"),
+            &format!("INSERT INTO t{version} (n) SELECT value FROM generate_series(1, 100)"),
+        ]);
+        let pattern = format!("????????-????-{version}???-[89ab]???-????????????");
+        let query = format!("SELECT count(*) FROM t{version} WHERE id GLOB '{pattern}'");
+        assert_eq!(client.execute(&query), "100");
+    }
+    assert_eq!(client.execute("SELECT uuid7_timestamp_ms(uuid7()) / 1000 - unixepoch()"), "0");
+}
+
+#[test]
+fn random_rowid_applies_to_every_form_of_insert() {
+    for options in ["RANDOM ROWID", "random /* */ rowid, STRICT", "STRICT , Random Rowid"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            &format!("CREATE TABLE keyed (id INTEGER PRIMARY KEY, n INT) {options}"),
+            &format!("CREATE TABLE plain (n INT) {options}"),
+            "CREATE TABLE source (n INT, random rowid)",
+            "ALTER TABLE source DROP COLUMN random",
+            "INSERT INTO source VALUES (1), (2)",
+        ]);
+        client.simulate_takeover();
+        client.execute_all(&[
+            "INSERT INTO keyed (n) VALUES (1), (2)",
+            "INSERT INTO keyed VALUES (NULL, 3), (1 + NULL, 4)",
+            "INSERT INTO plain SELECT * FROM source",
+        ]);
+        let counts = "SELECT (SELECT count(*) FROM keyed WHERE id > 1000),
+                             (SELECT count(*) FROM plain WHERE rowid > 1000), max(rowid) FROM source";
+        assert_eq!(client.execute(counts), "4,2,2", "{options}");
+        let is_strict = client.execute("SELECT strict FROM pragma_table_list('plain')") == "1";
+        assert_eq!(is_strict, options.contains("STRICT"));
+    }
+}

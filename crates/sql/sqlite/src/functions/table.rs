@@ -1,0 +1,253 @@
+//! The virtual table module of a table-valued function that has three parameters and one output column.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::slice;
+
+use rusqlite::ffi;
+
+use super::call::{Call, CallResult, Exit};
+
+const PARAMETER_COUNT: usize = 3;
+
+pub(super) struct TableFunction {
+    pub name: &'static str,
+    /// Has the output column, then a hidden column for each parameter.
+    pub declaration: &'static CStr,
+    pub min_argument_count: usize,
+    pub estimated_row_count: i64,
+    pub open: fn(&Call) -> CallResult<Box<dyn Rows>>,
+}
+
+pub(super) trait Rows {
+    /// Moves to the next row, and returns false after the last.
+    fn step(&mut self) -> CallResult<bool>;
+    fn get_output(&self) -> Output;
+}
+
+pub(super) enum Output {
+    Integer(i64),
+    /// Valid until the next step.
+    Raw(*mut ffi::sqlite3_value),
+}
+
+#[repr(C)]
+struct Table {
+    base: ffi::sqlite3_vtab,
+    handle: *mut ffi::sqlite3,
+    function: &'static TableFunction,
+}
+
+#[repr(C)]
+struct Cursor {
+    base: ffi::sqlite3_vtab_cursor,
+    /// `None` after the last row.
+    rows: Option<Box<dyn Rows>>,
+    /// Copies, or null.
+    arguments: [*mut ffi::sqlite3_value; PARAMETER_COUNT],
+}
+
+impl Cursor {
+    fn reset(&mut self) {
+        self.rows = None;
+        for argument in std::mem::take(&mut self.arguments) {
+            // SAFETY: The value is our copy, or null.
+            unsafe { ffi::sqlite3_value_free(argument) };
+        }
+    }
+
+    fn step(&mut self) -> CallResult<()> {
+        if let Some(mut rows) = self.rows.take() {
+            self.rows = rows.step()?.then_some(rows);
+        }
+        Ok(())
+    }
+}
+
+pub(super) static MODULE: ffi::sqlite3_module = ffi::sqlite3_module {
+    xConnect: Some(connect_table),
+    xBestIndex: Some(plan_scan),
+    xDisconnect: Some(disconnect_table),
+    xOpen: Some(open_cursor),
+    xClose: Some(close_cursor),
+    xFilter: Some(start_scan),
+    xNext: Some(step_cursor),
+    xEof: Some(is_cursor_at_end),
+    xColumn: Some(read_column),
+    xRowid: Some(read_rowid),
+    // SAFETY: The other fields are an integer and optional functions.
+    ..unsafe { std::mem::zeroed() }
+};
+
+/// Returns the result code of a callback, and stores its error message in `table`.
+unsafe fn report_result(table: *mut ffi::sqlite3_vtab, result: CallResult<()>) -> c_int {
+    let Err(Exit::Error(error)) = result else { return ffi::SQLITE_OK };
+    let message = CString::new(error.to_string()).unwrap_or_default();
+    // SAFETY: `table` is valid. SQLite frees the message.
+    unsafe {
+        ffi::sqlite3_free((*table).zErrMsg.cast());
+        (*table).zErrMsg = ffi::sqlite3_mprintf(c"%s".as_ptr(), message.as_ptr());
+    }
+    error.get_code()
+}
+
+unsafe extern "C" fn connect_table(
+    handle: *mut ffi::sqlite3,
+    function: *mut c_void,
+    _argument_count: c_int,
+    _arguments: *const *const c_char,
+    output: *mut *mut ffi::sqlite3_vtab,
+    _error: *mut *mut c_char,
+) -> c_int {
+    // SAFETY: `function` is a static `TableFunction`. All fields of `base` may be zero.
+    unsafe {
+        let function = &*function.cast::<TableFunction>();
+        let code = ffi::sqlite3_declare_vtab(handle, function.declaration.as_ptr());
+        if code == ffi::SQLITE_OK {
+            ffi::sqlite3_vtab_config(handle, ffi::SQLITE_VTAB_INNOCUOUS);
+            let table = Table { base: std::mem::zeroed(), handle, function };
+            output.write(Box::into_raw(Box::new(table)).cast());
+        }
+        code
+    }
+}
+
+unsafe extern "C" fn disconnect_table(table: *mut ffi::sqlite3_vtab) -> c_int {
+    // SAFETY: `connect_table` gave up this box.
+    drop(unsafe { Box::from_raw(table.cast::<Table>()) });
+    ffi::SQLITE_OK
+}
+
+/// Passes the equality constraints on the hidden columns to `start_scan`, as the arguments.
+unsafe extern "C" fn plan_scan(
+    table: *mut ffi::sqlite3_vtab,
+    plan: *mut ffi::sqlite3_index_info,
+) -> c_int {
+    // SAFETY: The table is ours. Both arrays have `nConstraint` elements.
+    let (function, plan, constraints, usages) = unsafe {
+        let (plan, count) = (&mut *plan, (*plan).nConstraint as usize);
+        let constraints = slice::from_raw_parts(plan.aConstraint, count);
+        let usages = slice::from_raw_parts_mut(plan.aConstraintUsage, count);
+        ((*table.cast::<Table>()).function, plan, constraints, usages)
+    };
+    let mut argument_count = 0;
+    for column in 1..=PARAMETER_COUNT {
+        let is_argument = |constraint: &ffi::sqlite3_index_constraint| {
+            constraint.iColumn == column as c_int
+                && c_int::from(constraint.op) == ffi::SQLITE_INDEX_CONSTRAINT_EQ
+        };
+        if !constraints.iter().any(is_argument) {
+            continue;
+        }
+        let is_usable = |constraint| is_argument(constraint) && constraint.usable != 0;
+        let Some(index) = constraints.iter().position(is_usable) else {
+            return ffi::SQLITE_CONSTRAINT;
+        };
+        argument_count += 1;
+        if argument_count != column {
+            argument_count = 0;
+            break;
+        }
+        (usages[index].argvIndex, usages[index].omit) = (column as c_int, 1);
+    }
+    if argument_count < function.min_argument_count {
+        let message = format!("an argument of {}() is missing", function.name);
+        // SAFETY: The table is valid.
+        return unsafe { report_result(table, Err(Exit::from_message(message))) };
+    }
+    plan.estimatedRows = function.estimated_row_count;
+    plan.estimatedCost = function.estimated_row_count as f64;
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn open_cursor(
+    table: *mut ffi::sqlite3_vtab,
+    output: *mut *mut ffi::sqlite3_vtab_cursor,
+) -> c_int {
+    let base = ffi::sqlite3_vtab_cursor { pVtab: table };
+    let cursor = Cursor { base, rows: None, arguments: Default::default() };
+    // SAFETY: `output` is writable.
+    unsafe { output.write(Box::into_raw(Box::new(cursor)).cast()) };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn close_cursor(cursor: *mut ffi::sqlite3_vtab_cursor) -> c_int {
+    // SAFETY: `open_cursor` gave up this box.
+    unsafe { Box::from_raw(cursor.cast::<Cursor>()) }.reset();
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn start_scan(
+    cursor: *mut ffi::sqlite3_vtab_cursor,
+    _plan_number: c_int,
+    _plan_text: *const c_char,
+    argument_count: c_int,
+    arguments: *mut *mut ffi::sqlite3_value,
+) -> c_int {
+    // SAFETY: The cursor and its table are ours, and the rest are SQLite's arguments.
+    unsafe {
+        let cursor = &mut *cursor.cast::<Cursor>();
+        let table = cursor.base.pVtab;
+        let Table { handle, function, .. } = *table.cast::<Table>();
+        let call = Call::new(handle, argument_count, arguments);
+        cursor.reset();
+        for index in 0..call.get_argument_count() {
+            cursor.arguments[index] = ffi::sqlite3_value_dup(call.get_raw_argument(index));
+            if cursor.arguments[index].is_null() {
+                return ffi::SQLITE_NOMEM;
+            }
+        }
+        let result = (function.open)(&call).and_then(|rows| {
+            cursor.rows = Some(rows);
+            cursor.step()
+        });
+        report_result(table, result)
+    }
+}
+
+unsafe extern "C" fn step_cursor(cursor: *mut ffi::sqlite3_vtab_cursor) -> c_int {
+    // SAFETY: The cursor is ours.
+    unsafe { report_result((*cursor).pVtab, (*cursor.cast::<Cursor>()).step()) }
+}
+
+unsafe extern "C" fn is_cursor_at_end(cursor: *mut ffi::sqlite3_vtab_cursor) -> c_int {
+    // SAFETY: The cursor is ours.
+    unsafe { &*cursor.cast::<Cursor>() }.rows.is_none().into()
+}
+
+unsafe extern "C" fn read_column(
+    cursor: *mut ffi::sqlite3_vtab_cursor,
+    context: *mut ffi::sqlite3_context,
+    column: c_int,
+) -> c_int {
+    // SAFETY: The cursor is ours, and SQLite copies the value.
+    unsafe {
+        let cursor = &*cursor.cast::<Cursor>();
+        let output = match column {
+            0 => cursor.rows.as_ref().map(|rows| rows.get_output()),
+            _ => Some(Output::Raw(cursor.arguments[column as usize - 1])),
+        };
+        match output {
+            Some(Output::Integer(integer)) => ffi::sqlite3_result_int64(context, integer),
+            Some(Output::Raw(value)) if !value.is_null() => {
+                ffi::sqlite3_result_value(context, value)
+            }
+            _ => {}
+        }
+    }
+    ffi::SQLITE_OK
+}
+
+/// The rowid equals the output column. LangChain joins on it.
+unsafe extern "C" fn read_rowid(cursor: *mut ffi::sqlite3_vtab_cursor, output: *mut i64) -> c_int {
+    // SAFETY: The cursor is ours, and `output` is writable.
+    unsafe {
+        output.write(
+            match (*cursor.cast::<Cursor>()).rows.as_ref().map(|rows| rows.get_output()) {
+                Some(Output::Integer(integer)) => integer,
+                Some(Output::Raw(value)) => ffi::sqlite3_value_int64(value),
+                None => 0,
+            },
+        );
+    }
+    ffi::SQLITE_OK
+}

@@ -1,0 +1,83 @@
+//! Distances between two vectors of the same type and dimensions. The precision and the order of each sum
+//! are libSQL's, so that the results have the same bits.
+
+use std::ops::{Add, Mul, Sub};
+
+use super::format::{ElementType, Vector};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Metric {
+    Cosine,
+    Euclidean,
+}
+
+pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) -> f32 {
+    fn decode_pairs<'a, const SIZE: usize, F>(
+        vectors: [&'a Vector; 2],
+        decode: impl Fn([u8; SIZE]) -> F + 'a,
+    ) -> impl Iterator<Item = (F, F)> + 'a {
+        let pairs = vectors[0].get_items().iter().zip(vectors[1].get_items());
+        pairs.map(move |(&left, &right)| (decode(left), decode(right)))
+    }
+    let vectors = [left, right];
+    match left.element_type {
+        ElementType::Float32 => reduce_pairs(metric, decode_pairs(vectors, f32::from_le_bytes)),
+        ElementType::Float64 => reduce_pairs(metric, decode_pairs(vectors, f64::from_le_bytes)),
+        ElementType::Float8 if metric == Metric::Cosine => compute_quantized_cosine(left, right),
+        element_type => {
+            let pairs = left.decode().into_iter().zip(right.decode());
+            match element_type {
+                // The Hamming distance.
+                ElementType::Bit => pairs.filter(|(left, right)| left != right).count() as f32,
+                _ => reduce_pairs(metric, pairs.map(|(left, right)| (left as f32, right as f32))),
+            }
+        }
+    }
+}
+
+fn reduce_pairs<F>(metric: Metric, pairs: impl Iterator<Item = (F, F)>) -> f32
+where
+    F: Copy + Default + Into<f64> + Add<Output = F> + Sub<Output = F> + Mul<Output = F>,
+{
+    let zero = F::default();
+    if metric == Metric::Euclidean {
+        let sum = pairs.fold(zero, |sum, (left, right)| sum + (left - right) * (left - right));
+        return sum.into().sqrt() as f32;
+    }
+    let (mut product, mut left_square, mut right_square) = (zero, zero, zero);
+    for (left, right) in pairs {
+        product = product + left * right;
+        left_square = left_square + left * left;
+        right_square = right_square + right * right;
+    }
+    compute_cosine_distance(product.into(), (left_square * right_square).into())
+}
+
+fn compute_cosine_distance(dot_product: f64, product_of_squares: f64) -> f32 {
+    (1.0 - dot_product / product_of_squares.sqrt()) as f32
+}
+
+/// Sums the levels as integers, and then applies the scales and the offsets.
+fn compute_quantized_cosine(left: &Vector, right: &Vector) -> f32 {
+    let count = left.dimensions as f32;
+    let levels = [left, right].map(|vector| &vector.blob[..vector.dimensions]);
+    let sums =
+        levels.map(|levels| levels.iter().map(|&level| u32::from(level)).sum::<u32>() as f32);
+    let multiply_levels = |first: usize, second: usize| {
+        let pairs = levels[first].iter().zip(levels[second]);
+        pairs.map(|(&first, &second)| u32::from(first) * u32::from(second)).sum::<u32>() as f32
+    };
+    let quantizations = [left, right].map(Vector::get_quantization);
+    let [[left_scale, left_offset], [right_scale, right_offset]] = quantizations;
+    let product = left_scale * right_scale * multiply_levels(0, 1)
+        + left_scale * right_offset * sums[0]
+        + right_scale * left_offset * sums[1]
+        + left_offset * right_offset * count;
+    let squares = [0, 1].map(|index| {
+        let [scale, offset] = quantizations[index];
+        scale * scale * multiply_levels(index, index)
+            + 2.0 * scale * offset * sums[index]
+            + offset * offset * count
+    });
+    compute_cosine_distance(product.into(), (squares[0] * squares[1]).into())
+}
