@@ -48,6 +48,8 @@ const DENIED_PRAGMAS: &[&str] =
 
 #[derive(Default)]
 pub(super) struct DumpAuthorizer {
+    /// True while the SQL is our own.
+    pub is_suspended: Cell<bool>,
     pub has_seen_commit: Cell<bool>,
     pub has_seen_writable_schema: Cell<bool>,
 }
@@ -77,6 +79,7 @@ impl DumpAuthorizer {
             names.iter().any(|name| first_argument.eq_ignore_ascii_case(name.as_bytes()))
         };
         match action {
+            _ if self.is_suspended.get() => {}
             ffi::SQLITE_ATTACH => return ffi::SQLITE_DENY,
             ffi::SQLITE_TRANSACTION if first_argument == b"COMMIT" => {
                 self.has_seen_commit.set(true)

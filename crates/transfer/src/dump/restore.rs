@@ -1,5 +1,6 @@
 //! Executes a SQL dump, which is not trusted, on a new SQLite file.
 
+use std::cell::Cell;
 use std::io::Read;
 use std::path::Path;
 
@@ -43,7 +44,13 @@ pub fn restore_dump(
         unsafe {
             collations.install(connection)
         };
-        let restoration = Restoration { connection, collations: &collations, supervisor };
+        let restoration = Restoration {
+            connection,
+            authorizer: &authorizer,
+            collations: &collations,
+            supervisor,
+            has_journal: Cell::new(true),
+        };
         authorizer.run_restricted(connection, || restoration.execute_input(input))?;
         let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
         if !has_schema && !authorizer.has_seen_commit.get() {
@@ -62,8 +69,10 @@ pub fn restore_dump(
 
 struct Restoration<'a> {
     connection: &'a Connection,
+    authorizer: &'a DumpAuthorizer,
     collations: &'a PlaceholderCollations,
     supervisor: &'a Supervisor,
+    has_journal: Cell<bool>,
 }
 
 impl Restoration<'_> {
@@ -126,6 +135,7 @@ impl Restoration<'_> {
         // The progress handler counts per statement, so it misses short ones.
         self.supervisor.check_job()?;
         check_nul_bytes(statement)?;
+        self.select_journal_mode(statement.sql)?;
         let result = match self.run_sql(statement.sql) {
             Err(error) => self.recover_statement(statement.sql, error),
             Ok(()) => Ok(()),
@@ -151,6 +161,23 @@ impl Restoration<'_> {
             }
             _ => add_line(error.into(), 0),
         })
+    }
+
+    /// Outside a transaction nothing is rolled back, since a failed statement ends the import. A journal
+    /// would double the time of a script of INSERTs.
+    fn select_journal_mode(&self, next_sql: &[u8]) -> rusqlite::Result<()> {
+        if !self.connection.is_autocommit() {
+            return Ok(());
+        }
+        let needs_journal = !lex_head(next_sql).accept(&["INSERT", "REPLACE", "CREATE"]);
+        if self.has_journal.replace(needs_journal) == needs_journal {
+            return Ok(());
+        }
+        self.authorizer.is_suspended.set(true);
+        let mode = if needs_journal { "delete" } else { "off" };
+        let result = self.connection.pragma_update(None, "journal_mode", mode);
+        self.authorizer.is_suspended.set(false);
+        result
     }
 
     fn run_sql(&self, sql: &[u8]) -> rusqlite::Result<()> {

@@ -12,6 +12,7 @@ fn variants_of_a_dump_restore_the_same_rows() {
         "COMMIT; VACUUM;",
         "COMMIT; VACUUM main",
         "COMMIT; BEGIN; INSERT INTO t VALUES (2); DROP TABLE t; ROLLBACK;",
+        "COMMIT; INSERT INTO t SELECT 2 WHERE 0; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; RELEASE s;",
         "SAVEPOINT s; UPDATE t SET a = 2; ROLLBACK TO s; COMMIT;",
         "DELETE FROM sqlite_sequence; INSERT INTO \"sqlite_sequence\" VALUES ('gone', 3); COMMIT;",
         "CREATE TABLE sqlite_sequence(name,seq); INSERT INTO sqlite_stat3 VALUES (1); COMMIT;",
