@@ -23,6 +23,8 @@ use crate::log::add_waiter;
 /// Reads that arrive within this time share a GET, so a node sends at most 800 a second. Under load it costs
 /// less than it seems, because the first response to any later request confirms a read.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_micros(1250);
+/// It bounds the connections to a slow store.
+const MAX_REQUESTS_PER_ROUND_TRIP: u32 = 16;
 /// An idle node also checks its record this often, to learn that it is fenced.
 const IDLE_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -134,7 +136,9 @@ impl Log {
                 self.confirmations.state.lock().first_unconfirmed <= waiting_ticket
                     && send_time > time + 8 * self.get_read_overdue_delay()
             });
-            let min_interval = if is_failing { MAX_RETRY_DELAY } else { MIN_REQUEST_INTERVAL };
+            let interval = MIN_REQUEST_INTERVAL
+                .max(self.get_read_overdue_delay() / MAX_REQUESTS_PER_ROUND_TRIP);
+            let min_interval = if is_failing { MAX_RETRY_DELAY } else { interval };
             self.runtime.sleep_precisely(min_interval).await;
             self.wait_until_request_is_due(ticket, send_time, idle_interval).await;
             let first_unconfirmed = self.confirmations.state.lock().first_unconfirmed;

@@ -1,6 +1,7 @@
 //! Store operations that hedge and retry until their outcome is known.
 
 mod hedging;
+mod limits;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,9 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use self::hedging::{MAX_HEDGED_BYTES, Method};
+use self::limits::{Method, RequestLimits};
 use crate::deletion::DeletionQueue;
 use crate::link::Link;
 use crate::{
@@ -19,8 +19,6 @@ use crate::{
     StoreBackend, StoreBackends, StoreError, StoredObject, TrafficClass,
 };
 
-/// For each class.
-const MAX_CONCURRENT_OPERATIONS: usize = 384;
 /// A transfer up to this size does not wait for the link scheduler, and measures the store's latency.
 const MAX_SMALL_BYTES: u64 = 32 << 10;
 /// A listing may take several requests, so it is hedged as late as a transfer of this size.
@@ -40,15 +38,9 @@ pub(crate) struct SharedState {
     pub backends: StoreBackends,
     pub deletions: Mutex<DeletionQueue>,
     link: Arc<Link>,
-    classes: [ClassState; TrafficClass::ALL.len()],
+    limits: RequestLimits,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
-}
-
-struct ClassState {
-    operation_permits: Semaphore,
-    /// By `Method`, for small and for large requests.
-    hedge_budgets: [[Semaphore; 2]; 3],
 }
 
 /// A client whose requests have one `TrafficClass`. Operations never give up; dropping one cancels it.
@@ -69,12 +61,7 @@ impl Store {
             backends: backends.clone(),
             deletions: Mutex::default(),
             link: Arc::new(Link::new(runtime.clone())),
-            classes: TrafficClass::ALL.map(|_| ClassState {
-                operation_permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS),
-                hedge_budgets: std::array::from_fn(|_| {
-                    [(); 2].map(|()| Semaphore::new(MAX_HEDGED_BYTES as usize))
-                }),
-            }),
+            limits: RequestLimits::default(),
             latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use tokio::sync::oneshot;
 
+use super::limits::Method;
 use super::{MAX_SMALL_BYTES, Store};
 use crate::link::compute_transfer_time;
 use crate::{StoreError, TrafficClass};
@@ -20,20 +21,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// For the classes that nobody waits for.
 const MIN_BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
-/// The limit on the operations of one class, method and size that are being hedged. Many overdue operations mean
-/// a saturated link, which hedges would slow down further.
-pub(super) const MAX_HEDGED_BYTES: u32 = 8 << 20;
-/// So at most 32 small operations are hedged.
-const MIN_HEDGE_COST: u32 = MAX_HEDGED_BYTES / 32;
 /// A hedge waits this multiple of the downloads' queueing delay longer, since it would join that queue.
 const HEDGE_QUEUEING_FACTOR: u32 = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Method {
-    Get,
-    Put,
-    List,
-}
 
 impl Store {
     /// Starts attempts at growing intervals until one succeeds. An attempt drops the argument of
@@ -49,10 +38,8 @@ impl Store {
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let class_state = &self.shared.classes[self.class as usize];
-        let _permit = class_state.operation_permits.acquire().await;
-        let hedge_budget =
-            &class_state.hedge_budgets[method as usize][usize::from(size > MAX_SMALL_BYTES)];
+        let limits = self.shared.limits.get_limits(self.class, method);
+        let _permit = limits.acquire_operation_permit().await;
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
         let min_delay = if is_awaited { MIN_RETRY_DELAY } else { MIN_BACKGROUND_HEDGE_DELAY };
@@ -80,9 +67,9 @@ impl Store {
                     self.wait_until_sent(body_receiver).await;
                     self.wait_until_overdue(method, size, hedge_delay).await;
                     if hedge_permit.is_none() {
-                        let cost = size.clamp(MIN_HEDGE_COST.into(), MAX_HEDGED_BYTES.into());
-                        hedge_permit = hedge_budget.acquire_many(cost as u32).await.ok();
+                        hedge_permit = limits.acquire_hedge_permit(size).await;
                     }
+                    limits.take_hedge_token(&self.runtime).await;
                 });
                 match select(first_result, hedge).await {
                     Either::Left((result, _)) => Some(result),
@@ -90,14 +77,19 @@ impl Store {
                 }
             };
             match result {
-                Some(Ok(output)) => return output,
-                Some(Err(error)) if attempt_count > 1 => {
+                Some((index, Ok(output))) => {
+                    if index > 0 {
+                        limits.refund_hedge_tokens();
+                    }
+                    return output;
+                }
+                Some((_, Err(error))) if attempt_count > 1 => {
                     if attempt_count % 64 == 8 {
                         tracing::warn!(?method, key, attempt_count, %error, "retrying a store request");
                     }
                     self.runtime.sleep_with_jitter(backoff.max(MIN_RETRY_DELAY)).await;
                 }
-                Some(Err(_)) => {}
+                Some((_, Err(_))) => {}
                 None => {
                     hedge_count += 1;
                     metrics::counter!("flotilla_store_hedges_total").increment(1);
@@ -151,12 +143,13 @@ impl Store {
     }
 }
 
-async fn take_first_result<T>(attempts: &mut VecDeque<BoxFuture<'_, T>>) -> T {
+/// Returns the attempt's index too.
+async fn take_first_result<T>(attempts: &mut VecDeque<BoxFuture<'_, T>>) -> (usize, T) {
     poll_fn(|context| {
         for index in 0..attempts.len() {
             if let Poll::Ready(result) = attempts[index].poll_unpin(context) {
                 attempts.remove(index);
-                return Poll::Ready(result);
+                return Poll::Ready((index, result));
             }
         }
         Poll::Pending

@@ -44,7 +44,9 @@ impl DownloadWindow {
         };
         if download.duration > download.expected_duration * factor {
             self.size = self.size.saturating_sub(download.size).max(min_size);
-        } else if download.bytes_in_flight >= self.size / 2 {
+        } else if download.duration <= download.expected_duration * 3 / 2
+            && download.bytes_in_flight >= self.size / 2
+        {
             self.size = MAX_WINDOW_BYTES.min(self.size + download.size);
         }
     }
@@ -71,8 +73,14 @@ mod tests {
     #[test]
     fn late_downloads_shrink_the_window_only_if_the_log_is_delayed() {
         let window = &mut DownloadWindow::default();
-        assert_eq!([(); 4].map(|()| run_round_trip(window, 60, false) >> 10), [16, 32, 64, 96]);
+        assert_eq!([(); 4].map(|()| run_round_trip(window, 40, false) >> 10), [16, 32, 64, 96]);
+        assert_eq!(run_round_trip(window, 60, false) >> 10, 96);
         assert_eq!(run_round_trip(window, 60, true), 512);
+    }
+
+    #[test]
+    fn late_downloads_do_not_grow_the_window() {
+        assert_eq!(run_round_trip(&mut DownloadWindow::default(), 60, false), 8192);
     }
 
     #[test]

@@ -204,7 +204,8 @@ impl Link {
         let (mut state, now) = (self.state.lock(), self.runtime.get_monotonic_time());
         let duration = now.saturating_sub(start_time);
         let detector = &state.upload.detector;
-        let expected_duration = detector.get_threshold() * 3 / 2 + compute_transfer_time(size);
+        let expected_duration =
+            detector.get_round_trip_time() * 3 / 2 + compute_transfer_time(size);
         let is_log_delayed = detector.get_queue_age(now).is_some();
         state.download_delay = (3 * state.download_delay
             + duration.saturating_sub(expected_duration).min(MAX_DOWNLOAD_DELAY))

@@ -19,7 +19,7 @@ const MAX_TRACKED_WRITE_COUNT: usize = 256;
 /// A lasting queue is measured in periods of this length.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(400);
 /// With bulk traffic paused, a queue either drains or grows. If the latency changes by less than this
-/// share of a period, it is the store's or the path's new latency.
+/// share of a period, or rises after it has fallen, it is the store's or the path's new latency.
 const MAX_STEADY_DRIFT: f64 = 0.03;
 /// Batches reach this size only while the log waits for the link, which also keeps the latency steady.
 const MIN_BACKLOGGED_WRITE_BYTES: u64 = 256 << 10;
@@ -27,6 +27,12 @@ const MIN_BACKLOGGED_WRITE_BYTES: u64 = 256 << 10;
 const PAUSE_AFTER_QUEUE: Duration = Duration::from_millis(40);
 /// A queue without bulk traffic is attributed to the link only if it recurs within this time.
 const RECURRENCE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Each queue doubles the tolerance, and each one that reproduces a capacity divides it by 3. So on a path with
+/// delays of its own, the threshold rises until they are rarely taken for a queue.
+const MIN_TOLERANCE: Duration = Duration::from_millis(2);
+const MAX_TOLERANCE: Duration = Duration::from_secs(1);
+const TOLERANCE_HALF_LIFE: Duration = Duration::from_secs(5);
 
 /// A small write that has succeeded.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,6 +59,8 @@ struct Queue {
     is_attributed: bool,
     /// At the start of the current period.
     start_latency: Duration,
+    /// Whether the latency has fallen in the previous period.
+    was_draining: bool,
 }
 
 #[derive(Default)]
@@ -66,6 +74,8 @@ pub(crate) struct QueueDetector {
     /// The send and end times of the first writes after `last_punctual`. One in flight ends at
     /// `Duration::MAX`.
     later_writes: VecDeque<(Duration, Duration)>,
+    /// Added to the threshold, as of `last_punctual`.
+    tolerance: Duration,
     queue: Option<Queue>,
     queue_end_time: Option<Duration>,
 }
@@ -73,6 +83,15 @@ pub(crate) struct QueueDetector {
 impl QueueDetector {
     /// Returns the latency above which a write is late.
     pub fn get_threshold(&self) -> Duration {
+        self.get_round_trip_time() + self.tolerance
+    }
+
+    pub fn record_reproduced_queue(&mut self) {
+        self.tolerance /= 3;
+    }
+
+    /// Returns a time that most writes stay within when the link has no queue.
+    pub fn get_round_trip_time(&self) -> Duration {
         self.unloaded_latency.get_p75().min(self.latency.get_p75()) + LATENESS_MARGIN
     }
 
@@ -122,8 +141,12 @@ impl QueueDetector {
             let is_attributed = last_bulk_time > self.last_punctual.send_time
                 || self.has_queue_ended_within(RECURRENCE_TIMEOUT, now);
             metrics::counter!("flotilla_link_queues_total").increment(1);
-            self.queue =
-                Some(Queue { detection_time: now, is_attributed, start_latency: Duration::ZERO });
+            self.queue = Some(Queue {
+                detection_time: now,
+                is_attributed,
+                start_latency: Duration::ZERO,
+                was_draining: false,
+            });
         }
     }
 
@@ -131,7 +154,7 @@ impl QueueDetector {
         let (now, threshold) = (sample.end_time, self.get_threshold());
         let latency = now.saturating_sub(sample.send_time);
         self.latency.record_latency(latency);
-        if self.queue.is_none() && sample.send_time >= last_bulk_time + threshold {
+        if self.queue.is_none() && sample.send_time >= last_bulk_time + self.get_round_trip_time() {
             self.unloaded_latency.record_latency(latency);
         }
         if sample.send_time < self.last_punctual.send_time {
@@ -139,7 +162,13 @@ impl QueueDetector {
         }
         if latency <= threshold {
             let capacity = self.measure_capacity(sample);
-            if self.queue.take().is_some() {
+            let age = now.saturating_sub(self.last_punctual.end_time);
+            if self.queue.take().is_none() {
+                self.tolerance = self
+                    .tolerance
+                    .div_f64(age.min(MAX_TOLERANCE).div_duration_f64(TOLERANCE_HALF_LIFE).exp2());
+            } else {
+                self.tolerance = (2 * self.tolerance).clamp(MIN_TOLERANCE, MAX_TOLERANCE);
                 self.queue_end_time = Some(now);
             }
             self.last_punctual = sample;
@@ -157,8 +186,12 @@ impl QueueDetector {
         self.last_punctual = sample;
         queue.is_attributed = true;
         let end_latency = self.latency.get_recent_median();
-        let drift = std::mem::replace(&mut queue.start_latency, end_latency).abs_diff(end_latency);
-        if drift < period.mul_f64(MAX_STEADY_DRIFT) && sample.size < MIN_BACKLOGGED_WRITE_BYTES {
+        let start_latency = std::mem::replace(&mut queue.start_latency, end_latency);
+        let was_draining = std::mem::replace(&mut queue.was_draining, end_latency < start_latency);
+        let is_steady = start_latency.abs_diff(end_latency) < period.mul_f64(MAX_STEADY_DRIFT);
+        if (is_steady || was_draining && !queue.was_draining)
+            && sample.size < MIN_BACKLOGGED_WRITE_BYTES
+        {
             self.latency.discard_old_samples();
             self.unloaded_latency = self.latency.clone();
             return Observation::Late;

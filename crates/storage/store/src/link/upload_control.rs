@@ -14,8 +14,8 @@ const BASE_RATE: f64 = 64e6;
 /// Bulk uploads get 256 KB/s even while the link has a queue, so that their requests do not time out.
 const MIN_SHARE_CHUNK_BYTES: u64 = 4096;
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_millis(16);
-/// A lower measurement is the result of an outage or of an idle node.
-const MIN_CAPACITY: f64 = 1e6;
+/// A lower measurement is the result of an outage or of an idle node, and confirms nothing.
+const MIN_CAPACITY: f64 = 2e6;
 /// The share of the measured capacity that is used between probes.
 const UTILIZATION: f64 = 0.85;
 /// In a probe the limit doubles in this many round trips. Detecting a queue takes about three. A fast probe
@@ -201,7 +201,7 @@ impl UploadControl {
                 true => SLOW_DOUBLING_ROUND_TRIPS,
                 false => FAST_DOUBLING_ROUND_TRIPS,
             };
-            let doubling_time = round_trip_count * self.detector.get_threshold();
+            let doubling_time = round_trip_count * self.detector.get_round_trip_time();
             let duration = now.saturating_sub(previous_time).min(doubling_time);
             capacity.rate_limit *= duration.div_duration_f64(doubling_time).exp2();
             if age < capacity.probe_interval {
@@ -224,8 +224,14 @@ impl UploadControl {
         let rate_limit = UTILIZATION * rate;
         let new =
             Capacity { rate, rate_limit, measurement_time: now, probe_interval: Duration::ZERO };
-        self.capacity = Some(match self.capacity {
-            Some(old) if old.is_refuted() || !(0.6..1.5).contains(&(rate / old.rate)) => new,
+        let is_reproduced = |old: &Capacity| {
+            !old.is_refuted() && rate > MIN_CAPACITY && (0.6..1.5).contains(&(rate / old.rate))
+        };
+        let old = self.capacity.filter(is_reproduced);
+        if old.is_some() {
+            self.detector.record_reproduced_queue();
+        }
+        self.capacity = Some(match old {
             // The delay began below the known capacity, so such delays may have confirmed it too.
             Some(old) if old.rate_limit < old.rate => {
                 Capacity { rate_limit, probe_interval: old.probe_interval / 2, ..old }

@@ -17,8 +17,9 @@ struct Conditions {
     added_delay_ms: f64,
     /// The mean of an exponentially distributed delay of each request.
     jitter_ms: f64,
-    /// How often per second all requests are delayed by 5-20 ms, for 20-80 ms.
+    /// How often per second all requests are delayed by 5-20 ms, for 20-80 ms, times `disturbance_scale`.
     disturbance_frequency: f64,
+    disturbance_scale: f64,
 }
 
 const STANDARD: Conditions = Conditions {
@@ -28,6 +29,7 @@ const STANDARD: Conditions = Conditions {
     added_delay_ms: 0.0,
     jitter_ms: 0.0,
     disturbance_frequency: 0.0,
+    disturbance_scale: 1.0,
 };
 
 #[derive(Debug, Default)]
@@ -98,8 +100,10 @@ impl Model {
                 self.control.record_write(write.remove());
             }
             if self.generate_fraction() < conditions.disturbance_frequency / 1e3 {
-                let duration = STEP.mul_f64(20.0 + 60.0 * self.generate_fraction());
-                self.disturbance = (self.now + duration, 5.0 + 15.0 * self.generate_fraction());
+                let scale = conditions.disturbance_scale;
+                let duration = STEP.mul_f64(scale * (20.0 + 60.0 * self.generate_fraction()));
+                self.disturbance =
+                    (self.now + duration, scale * (5.0 + 15.0 * self.generate_fraction()));
             }
             if self.waiting_bytes <= 0.0 {
                 self.backlog_start_time = self.now;
@@ -188,10 +192,24 @@ fn slower_store_is_no_slow_link() {
 
 #[test]
 fn delays_with_another_cause_do_not_collapse_the_rate() {
-    let conditions = Conditions { disturbance_frequency: 3.0, bulk_rate: 300e6, ..STANDARD };
+    let conditions = Conditions { disturbance_frequency: 4.0, bulk_rate: 300e6, ..STANDARD };
     check_conditions(conditions, |report| {
-        report.bulk_rate > 280e6 && report.saturated_share < 0.03
+        report.bulk_rate > 295e6 && report.repeat_share > 0.95 && report.saturated_share < 0.01
     });
+}
+
+#[test]
+fn overloaded_store_does_not_starve_checkpoints() {
+    for disturbance_scale in [3.0, 10.0, 30.0] {
+        let conditions = Conditions {
+            disturbance_frequency: 3.0,
+            disturbance_scale,
+            log_rate: 1e6,
+            bulk_rate: 60e6,
+            ..STANDARD
+        };
+        check_conditions(conditions, |report| report.bulk_rate > 40e6);
+    }
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! Bounds the requests in flight, each of which needs a connection, and the rate of hedges.
+
+use std::time::Duration;
+
+use flotilla_runtime::Runtime;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::MAX_SMALL_BYTES;
+use crate::TrafficClass;
+
+/// The operations in progress, by `Method`. Each class and method has its own limit, so that requests that
+/// hang block only their own kind.
+const MAX_AWAITED_OPERATIONS: [usize; 3] = [160, 112, 16];
+const MAX_OTHER_OPERATIONS: [usize; 3] = [48, 48, 8];
+/// The limit on the operations of one class, method and size that are being hedged.
+const MAX_HEDGED_BYTES: u32 = 8 << 20;
+/// So at most 32 small operations are hedged.
+const MIN_HEDGE_COST: u32 = MAX_HEDGED_BYTES / 32;
+/// Hedges that lose are limited to one in this time, after a burst of `HEDGE_BURST_COUNT`. On an overloaded
+/// store nearly all lose, and each closes a connection. After a stall or a cut they win.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(40);
+const HEDGE_BURST_COUNT: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Method {
+    Get,
+    Put,
+    List,
+}
+
+/// For one class and method.
+pub(super) struct OperationLimits {
+    operations: Semaphore,
+    /// For small and for large requests.
+    hedged_bytes: [Semaphore; 2],
+    /// When the token bucket of hedges will be full again.
+    refill_time: Mutex<Duration>,
+}
+
+pub(super) struct RequestLimits([[OperationLimits; 3]; TrafficClass::ALL.len()]);
+
+impl Default for RequestLimits {
+    fn default() -> Self {
+        let create_limits = |operation_count| OperationLimits {
+            operations: Semaphore::new(operation_count),
+            hedged_bytes: [(); 2].map(|()| Semaphore::new(MAX_HEDGED_BYTES as usize)),
+            refill_time: Mutex::default(),
+        };
+        Self(TrafficClass::ALL.map(|class| match class {
+            TrafficClass::Awaited => MAX_AWAITED_OPERATIONS.map(create_limits),
+            _ => MAX_OTHER_OPERATIONS.map(create_limits),
+        }))
+    }
+}
+
+impl RequestLimits {
+    pub fn get_limits(&self, class: TrafficClass, method: Method) -> &OperationLimits {
+        &self.0[class as usize][method as usize]
+    }
+}
+
+impl OperationLimits {
+    pub async fn acquire_operation_permit(&self) -> Option<SemaphorePermit<'_>> {
+        self.operations.acquire().await.ok()
+    }
+
+    pub async fn acquire_hedge_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
+        let cost = size.clamp(MIN_HEDGE_COST.into(), MAX_HEDGED_BYTES.into()) as u32;
+        self.hedged_bytes[usize::from(size > MAX_SMALL_BYTES)].acquire_many(cost).await.ok()
+    }
+
+    pub async fn take_hedge_token(&self, runtime: &Runtime) {
+        while !self.try_take_hedge_token(runtime.get_monotonic_time()) {
+            runtime.sleep_with_jitter(HEDGE_INTERVAL).await;
+        }
+    }
+
+    fn try_take_hedge_token(&self, now: Duration) -> bool {
+        let mut refill_time = self.refill_time.lock();
+        let has_token = *refill_time < now + HEDGE_BURST_COUNT * HEDGE_INTERVAL;
+        if has_token {
+            *refill_time = now.max(*refill_time) + HEDGE_INTERVAL;
+        }
+        has_token
+    }
+
+    /// Call it when a hedge has won. It returns two tokens, so that the rate can grow after an outage.
+    pub fn refund_hedge_tokens(&self) {
+        let mut refill_time = self.refill_time.lock();
+        *refill_time = refill_time.saturating_sub(2 * HEDGE_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_hedges_that_lose_are_limited() {
+        let limits = RequestLimits::default();
+        let limits = limits.get_limits(TrafficClass::Awaited, Method::Get);
+        let count_tokens = |now| (0..).take_while(|_| limits.try_take_hedge_token(now)).count();
+        assert_eq!([0, 1].map(|seconds| count_tokens(Duration::from_secs(seconds))), [64, 25]);
+        limits.refund_hedge_tokens();
+        assert_eq!(count_tokens(Duration::from_secs(1)), 2);
+    }
+}
