@@ -14,7 +14,7 @@ use flotilla_store::LogConditions;
 pub const SLOT_WINDOW: u64 = 64;
 /// A batch is sent early once its new entries have this size, because a larger one loses more in
 /// transfer time than it saves in requests.
-const FULL_BATCH_BYTES: usize = 64 << 10;
+pub const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Entries that are not overdue are repeated only while the batch stays below this size.
 const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::LogExtent;
+use crate::batcher::FULL_BATCH_BYTES;
 use crate::sections::SectionReader;
 
 /// Later loads get a new reader, which bounds the slots and the errors that one keeps.
@@ -325,9 +326,11 @@ impl LogReader {
     async fn read_slot(&self, slot: Slot) -> Result<Arc<SlotContent>, ObjectError> {
         let read_slot = async || {
             let _permit = self.slot_permits.acquire().await;
-            let content = self.store.read_value(&format_slot_key(self.incarnation, slot)).await;
+            let key = format_slot_key(self.incarnation, slot);
+            // With a size, the read waits for the download window.
+            let content = self.store.read_large_value(&key, FULL_BATCH_BYTES as u64).await;
             // The slot may still be stored.
-            content.map(|content| Arc::new(content.value)).inspect_err(|_| {
+            content.map(Arc::new).inspect_err(|_| {
                 self.slots.lock().remove(&slot);
             })
         };
