@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::api::{ApiArguments, ApiClient};
 use super::export::{ExportArguments, export_from_cluster};
 use super::import::{ImportArguments, import_database};
+use super::migrate::{MigrateArguments, migrate_databases};
 use super::output::{format_columns, format_size, format_time, print_result, start_spinner};
 use super::run_until_signal;
 
@@ -44,6 +45,8 @@ pub enum DatabaseCommand {
     Export(ExportArguments),
     /// Create an independent copy of a database
     Fork { source: DatabaseName, target: DatabaseName },
+    /// Apply versioned SQL files to all databases, once to each
+    Migrate(MigrateArguments),
 }
 
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
@@ -82,6 +85,9 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
         DatabaseCommand::Export(arguments) => {
             run_until_signal(export_from_cluster(client, &arguments, api.json)).await
         }
+        DatabaseCommand::Migrate(arguments) => {
+            run_until_signal(migrate_databases(client, arguments, api.json)).await
+        }
         DatabaseCommand::Fork { source, target } => {
             let spinner = start_spinner("forking");
             let path = format!("v1/namespaces/{source}/fork/{target}");
@@ -93,7 +99,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
     }
 }
 
-async fn list_databases(client: &ApiClient) -> Result<NamespaceList> {
+pub async fn list_databases(client: &ApiClient) -> Result<NamespaceList> {
     let mut list = NamespaceList::default();
     loop {
         let request = client.build_request(Method::GET, "v1/namespaces");

@@ -7,6 +7,8 @@ mod database;
 mod exit;
 mod export;
 mod import;
+mod migrate;
+mod migration_files;
 mod output;
 mod shell;
 mod token;

@@ -63,6 +63,14 @@ pub fn start_progress(total_bytes: Option<u64>, message: &'static str) -> Progre
     start_indicator(total_bytes, message, template)
 }
 
+pub fn start_count(total_count: u64, message: &'static str) -> ProgressBar {
+    start_indicator(
+        Some(total_count),
+        message,
+        "{spinner} {msg} [{wide_bar}] {pos}/{len} {elapsed}",
+    )
+}
+
 fn start_indicator(length: Option<u64>, message: &'static str, template: &str) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are valid");
     let indicator = length

@@ -4,6 +4,7 @@ mod admin;
 mod bucket;
 mod fixture;
 mod harness;
+mod migrate;
 mod repair;
 mod shell;
 mod transfer;

@@ -1,0 +1,97 @@
+use std::fs;
+
+use flotilla_testkit::wait_until;
+use serde_json::Value;
+
+use crate::harness::{Harness, Outcome};
+
+const CREATION: &str = "CREATE TABLE counters (value); INSERT INTO counters VALUES (0);
+    CREATE TRIGGER noop AFTER DELETE ON counters BEGIN SELECT 1; END; -- done";
+const INCREMENT: &str = "UPDATE counters SET value = value + 1";
+const QUERY: &str = "SELECT sum(value) FROM counters";
+
+fn write_migration(harness: &Harness, file_name: &str, sql: &str) {
+    fs::write(harness.get_path(file_name), sql).unwrap();
+}
+
+async fn create_databases(harness: &Harness, count: usize) -> Vec<String> {
+    let names: Vec<_> = (0..count).map(|index| format!("app-{index}")).collect();
+    let client = harness.cluster.get_client(0);
+    let creations = names.iter().map(|name| client.create_database(name));
+    futures::future::try_join_all(creations).await.unwrap();
+    names
+}
+
+/// Returns the numbers of migrated, up-to-date and pending databases.
+fn get_counts(outcome: &Outcome) -> [u64; 3] {
+    let report: Value = serde_json::from_str(&outcome.stdout).expect(&outcome.stderr);
+    ["migrated_count", "up_to_date_count", "pending_count"]
+        .map(|name| report[name].as_u64().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_databases_are_listed_unchanged_and_migrated_by_the_next_run() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    create_databases(&harness, 6).await;
+    client.create_database("other").await.unwrap();
+    let migrate = async |options: &str| {
+        harness.run_command(&format!("db migrate . --prefix app- --json{options}")).await
+    };
+    write_migration(&harness, "2_create.sql", CREATION);
+    write_migration(&harness, "10_fill.sql", &format!("{INCREMENT}; CREATE TABLE later (a"));
+    assert_eq!(get_counts(&migrate("").await), [0, 0, 3]);
+
+    write_migration(&harness, "10_fill.sql", &format!("{INCREMENT}; CREATE TABLE later (a)"));
+    assert_eq!(get_counts(&migrate(" --trial 1 --trial-only").await), [1, 0, 5]);
+    client.execute_sql("app-5", &["CREATE TABLE later (b)"]).await.unwrap();
+    let outcome = migrate("").await;
+    assert_eq!(get_counts(&outcome), [4, 1, 0]);
+    let expected = r#""app-5": "10_fill.sql, statement 2: table later already exists"#;
+    assert!(outcome.stdout.contains(expected), "{}", outcome.stdout);
+    outcome.expect_failure(1, "1 of the databases failed");
+    client.execute_sql("app-5", &["DROP TABLE later"]).await.unwrap();
+    for name in ["app-5", "other"] {
+        assert_eq!(
+            client.query_integer(name, "SELECT count(*) FROM sqlite_schema").await.unwrap(),
+            0
+        );
+    }
+    assert_eq!(get_counts(&migrate("").await), [1, 5, 0]);
+    assert_eq!(client.query_integer("app-5", QUERY).await.unwrap(), 1);
+
+    write_migration(&harness, "10_fill.sql", INCREMENT);
+    assert!(migrate("").await.stdout.contains("10_fill.sql has changed since it was applied"));
+    for (file_name, sql, expected) in [
+        ("11.sql", "DELETE FROM counters; commit;", "remove commit"),
+        ("010.sql", "", "have the same version"),
+        ("next.sql", "", "must start with a version"),
+    ] {
+        write_migration(&harness, file_name, sql);
+        migrate("").await.expect_failure(1, expected);
+        fs::remove_file(harness.get_path(file_name)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_runs_apply_each_file_once_while_a_node_dies() {
+    let harness = Harness::start(3).await;
+    let client = harness.cluster.get_client(0);
+    let names = create_databases(&harness, 60).await;
+    write_migration(&harness, "1.sql", CREATION);
+    harness.run_command("db migrate .").await.expect_success();
+    write_migration(&harness, "2.sql", INCREMENT);
+    let processes = [(); 2].map(|()| harness.spawn_command("db migrate . --concurrency 2"));
+    let check_start = || async {
+        anyhow::ensure!(client.query_integer("app-0", QUERY).await? > 0);
+        Ok(())
+    };
+    wait_until("the first database is migrated", check_start).await.unwrap();
+    harness.cluster.get_node(2).kill();
+    for process in processes {
+        Outcome::wait_for_process(process).await.expect_success();
+    }
+    for name in names {
+        assert_eq!(client.query_integer(&name, QUERY).await.unwrap(), 1, "{name}");
+    }
+}
