@@ -74,7 +74,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
     };
     let layers = layers.collect();
     let manifest = Manifest {
-        inherited: vec![InheritedLog { incarnation, last_sequence, end_slot: 0 }],
+        inherited: vec![InheritedLog { incarnation, last_sequence, parts: Vec::new() }],
         databases: vec![DatabaseEntry {
             name,
             metadata,

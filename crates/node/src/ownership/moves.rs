@@ -14,14 +14,13 @@ use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, join_all, select};
 
-use super::replicas::{Preparation, Warming};
+use super::replicas::{PREPARATION_TIMEOUT, Preparation, Warming};
 use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
 
 /// More claims at once would lengthen each other's pause.
 pub(super) const MAX_CONCURRENT_STOPS: usize = 32;
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A snapshot that ends during a move only makes the receiver replay again, so the wait for one is short.
 const SNAPSHOT_TIMEOUT_DIVISOR: u32 = 8;
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -125,7 +124,7 @@ impl Node {
             runtime.sleep(retry_delay).await;
             snapshot_lock = suspend_snapshots().await;
         };
-        let grant = shard.create_grant(sequence).await;
+        let grant = shard.create_grant().await;
         shard.retain_records();
         let route = self.transfer_ownership(&shard, target, grant).await;
         self.shards.remove(shard.id);
@@ -160,8 +159,8 @@ impl Node {
     ) -> Option<Sequence> {
         let Some(target) = target else { return Some(known_sequence) };
         let timeout = PREPARATION_TIMEOUT + warming.as_ref().map_or(Duration::ZERO, |w| w.timeout);
-        let extent = shard.locate_records(known_sequence);
-        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, extent, warming });
+        let log = shard.locate_records(known_sequence);
+        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, warming });
         let call = self.cluster.call::<Option<Sequence>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let get_weight = || target.get_capacity().get_weight();

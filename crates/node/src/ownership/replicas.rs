@@ -4,22 +4,26 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, Sequence, ShardId};
-use flotilla_log::LogExtent;
+use flotilla_format::{IncarnationId, InheritedLog, Sequence, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 
 /// Longer than any pause between the steps of a move.
-const REPLICA_RETENTION: Duration = Duration::from_secs(8);
+const REPLICA_RETENTION: Duration = Duration::from_secs(15);
+/// Long, because a move that starts anew repeats its reads on a store that is already slow.
+pub(super) const PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// For each shard. The layers of all shards of the giver may be in one slow part of the store.
+const MAX_CONCURRENT_WARMING_READS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Preparation {
     pub shard: ShardId,
-    pub extent: LogExtent,
+    pub log: InheritedLog,
     pub warming: Option<Warming>,
 }
 
@@ -59,7 +63,7 @@ impl Node {
         self: &Arc<Self>,
         preparation: Preparation,
     ) -> Option<Sequence> {
-        let Preparation { shard: id, extent, warming } = preparation;
+        let Preparation { shard: id, log, warming } = preparation;
         if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
         }
@@ -67,7 +71,8 @@ impl Node {
         let mut stored = shared.try_lock_owned().ok()?;
         let context = self.context.clone();
         let preparation = async move {
-            let result = prepare_shard(&context, id, stored.take(), &extent).await;
+            let replay = prepare_shard(&context, id, stored.take(), &log);
+            let result = context.runtime.run_with_timeout(PREPARATION_TIMEOUT, replay).await?;
             let log_error =
                 |error: &_| tracing::warn!(shard = %id, %error, "cannot prepare a shard");
             let replica = stored.insert(result.inspect_err(log_error).ok()??);
@@ -75,11 +80,20 @@ impl Node {
             let Some(Warming { blocks, timeout }) = warming else { return Some(sequence) };
             let layers: BTreeMap<_, _> = replica.list_layers().map(|l| (l.index_hash, l)).collect();
             drop(stored);
-            let blocks = blocks.into_iter();
             let blocks =
-                blocks.filter_map(|(hash, blocks)| Some((*layers.get(&hash)?, blocks))).collect();
+                blocks.into_iter().filter_map(|(hash, blocks)| Some((*layers.get(&hash)?, blocks)));
+            let blocks: Vec<_> = blocks
+                .flat_map(|(layer, blocks)| {
+                    blocks.into_iter().map(move |block| (layer, vec![block]))
+                })
+                .collect();
             let (runtime, page_store) = (&context.runtime, context.page_store.clone());
-            let warming = async move { page_store.warm_cache(id, blocks).await };
+            let warming = async move {
+                let warm_block = |block| page_store.warm_cache(id, vec![block]);
+                stream::iter(blocks)
+                    .for_each_concurrent(MAX_CONCURRENT_WARMING_READS, warm_block)
+                    .await;
+            };
             runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, warming)).await;
             Some(sequence)
         };
@@ -96,12 +110,7 @@ impl Node {
             let context = self.context.clone();
             self.runtime.spawn(Pool::Background, async move {
                 // The claim reports any error.
-                let Ok(Some(replica)) = prepare_orphan(&context, id, owner).await else { return };
-                let versions = stored.insert(replica).list_changed_versions();
-                drop(stored);
-                for version in versions {
-                    context.page_store.prefetch_database(&version).await;
-                }
+                *stored = prepare_orphan(&context, id, owner).await.ok().flatten();
             });
         }
     }

@@ -7,9 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const FORMAT_VERSION: u16 = 2;
 
+const INFALLIBLE: &str = "stored types contain only sequences of known length";
 const MAGIC: [u8; 4] = *b"FLOT";
 const HEADER_LENGTH: usize = 10;
-const CHECKSUM_LENGTH: usize = 8;
+pub(crate) const CHECKSUM_LENGTH: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
@@ -109,10 +110,13 @@ pub fn decode_extensible<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatE
     Ok(value)
 }
 
+pub(crate) fn get_serialized_size(value: &impl Serialize) -> usize {
+    postcard::serialized_size(value).expect(INFALLIBLE)
+}
+
 /// Returns `prefix` followed by `value`, with spare capacity for a checksum.
 pub(crate) fn serialize_after(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
-    const INFALLIBLE: &str = "stored types contain only sequences of known length";
-    let length = prefix.len() + postcard::serialized_size(value).expect(INFALLIBLE);
+    let length = prefix.len() + get_serialized_size(value);
     let mut bytes = vec![0; length + CHECKSUM_LENGTH];
     bytes[..prefix.len()].copy_from_slice(prefix);
     postcard::to_slice(value, &mut bytes[prefix.len()..]).expect(INFALLIBLE);

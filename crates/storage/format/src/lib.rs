@@ -20,7 +20,7 @@ pub use envelope::{
 };
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
-pub use log::{BatchSummary, BlobPart, BlobRef, LogEntry, Payload, SlotContent};
+pub use log::{BatchPart, BatchSummary, BlobPart, BlobRef, LogEntry, Payload, SlotContent};
 pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};

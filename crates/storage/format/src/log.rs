@@ -1,9 +1,15 @@
 //! The objects of an incarnation's log.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{decode_envelope, encode_envelope_after, has_kind};
+use crate::envelope::{
+    CHECKSUM_LENGTH, create_corruption_error, decode_envelope, encode_envelope_after,
+    get_serialized_size, has_kind,
+};
 use crate::{FormatError, IncarnationId, Lsn, Sequence, ShardId, Slot, StoredFormat};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,12 +94,58 @@ impl StoredFormat for BatchSummary {
 }
 
 impl BatchSummary {
-    /// Returns the bytes of a slot.
-    pub fn encode_batch(&self, batch: Vec<(Lsn, LogEntry)>) -> Bytes {
-        encode_envelope_after(&self.encode(), &SlotContent::Batch(batch))
+    /// Returns the bytes of `slot`, with the entries sorted by shard, and the part that each LSN is in.
+    pub fn encode_batch(
+        &self,
+        slot: Slot,
+        mut batch: Vec<(Lsn, LogEntry)>,
+    ) -> (Bytes, Vec<(Lsn, BatchPart)>) {
+        batch.sort_by_key(|(_, entry)| entry.shard);
+        let content = SlotContent::Batch(batch);
+        let bytes = encode_envelope_after(&self.encode(), &content);
+        let SlotContent::Batch(batch) = content else { unreachable!("it was built as a batch") };
+        let (mut parts, mut end) = (Vec::with_capacity(batch.len()), bytes.len() - CHECKSUM_LENGTH);
+        for entries in batch.chunk_by(|left, right| left.1.shard == right.1.shard).rev() {
+            let length: usize = entries.iter().map(get_serialized_size).sum();
+            let (offset, hash) = (end - length, xxh3_64(&bytes[end - length..end]));
+            let part = BatchPart { slot, offset: offset as u32, length: length as u32, hash };
+            parts.extend(entries.iter().map(|(lsn, _)| (*lsn, part)));
+            end = offset;
+        }
+        (bytes, parts)
     }
 
     pub fn find_entry(&self, lsn: Lsn) -> Option<(ShardId, Sequence)> {
         self.entries.iter().nth_back(self.last_lsn.checked_sub(lsn)? as usize).copied()
+    }
+}
+
+/// The entries of one shard in one batch, which a ranged read fetches without the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchPart {
+    pub slot: Slot,
+    offset: u32,
+    length: u32,
+    #[serde(with = "postcard::fixint::le")]
+    hash: u64,
+}
+
+impl BatchPart {
+    pub fn get_range(&self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+    }
+
+    pub fn decode_entries(&self, mut bytes: &[u8]) -> Result<Vec<LogEntry>, FormatError> {
+        if xxh3_64(bytes) != self.hash {
+            return Err(create_corruption_error("the hash of a part of the batch does not match"));
+        }
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            let ((_, entry), remainder): ((Lsn, _), _) =
+                postcard::take_from_bytes(bytes).map_err(create_corruption_error)?;
+            entries.push(entry);
+            bytes = remainder;
+        }
+        Ok(entries)
     }
 }

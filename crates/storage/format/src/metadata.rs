@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
-    DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId, Receipt,
-    ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
+    BatchPart, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId,
+    Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
 /// The `cluster` object, which is rewritten only to raise its format version.
@@ -100,12 +100,13 @@ pub struct DatabaseEntry {
 
 /// The log that has a shard's records after those of the previous `InheritedLog`, or after the checkpoint.
 /// It keeps them, live or sealed, until the stored checkpoint has reached `last_sequence`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InheritedLog {
     pub incarnation: IncarnationId,
     pub last_sequence: Sequence,
-    /// The records that are in no segment are in slots below this one.
-    pub end_slot: Slot,
+    /// Ascending. Each part has the records from its sequence number up to the next part's, until a
+    /// segment has them. Earlier records are in segments.
+    pub parts: Vec<(Sequence, BatchPart)>,
 }
 
 /// The inherited records that an operator has given up.

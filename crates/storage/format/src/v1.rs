@@ -30,7 +30,7 @@ impl From<Manifest> for crate::Manifest {
         let inherited = logs.filter_map(<[_]>::last).map(|section| InheritedLog {
             incarnation: section.incarnation,
             last_sequence: section.last_sequence,
-            end_slot: 0,
+            parts: Vec::new(),
         });
         Self {
             version: manifest.version,

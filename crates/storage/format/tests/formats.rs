@@ -104,7 +104,11 @@ fn create_manifest() -> Manifest {
         owner: None,
         epoch: 3,
         checkpoint: 10,
-        inherited: vec![InheritedLog { incarnation: INCARNATION, last_sequence: 12, end_slot: 0 }],
+        inherited: vec![InheritedLog {
+            incarnation: INCARNATION,
+            last_sequence: 12,
+            parts: Vec::new(),
+        }],
         lost: LostRecords::default(),
         databases: vec![DatabaseEntry {
             name: "app".parse().unwrap(),
@@ -334,6 +338,24 @@ proptest! {
         let position = position % bytes.len();
         bytes[position] ^= mask;
         prop_assert!(read_layer(&layer, &bytes).ok().is_none_or(|read_pages| read_pages == pages));
+    }
+
+    #[test]
+    fn batch_parts_have_the_entries_of_their_shards(entries in prop::collection::vec((0..5u32, 0..300usize), 1..30)) {
+        let batch: Vec<_> = (100..).zip(entries).map(|(lsn, (shard, size))| {
+            let payload = Payload::Inline(vec![1; size].into());
+            (lsn, LogEntry { shard: ShardId(shard), sequence: lsn, payload })
+        }).collect();
+        let summary = BatchSummary { durable_lsn: 1, last_lsn: 2, entries: Vec::new() };
+        let (bytes, parts) = summary.encode_batch(7, batch.clone());
+        prop_assert_eq!(parts.len(), batch.len());
+        for (lsn, part) in parts {
+            let shard = batch[lsn as usize - 100].1.shard;
+            let expected = batch.iter().map(|(_, entry)| entry).filter(|entry| entry.shard == shard);
+            let bytes = &bytes[part.get_range().start as usize..part.get_range().end as usize];
+            prop_assert!(part.decode_entries(bytes)?.iter().eq(expected));
+            prop_assert!(part.decode_entries(&bytes[1..]).is_err());
+        }
     }
 
     #[test]

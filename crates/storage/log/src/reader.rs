@@ -1,31 +1,32 @@
 //! Reads the records of single shards from the log of any incarnation, live or sealed.
 //!
 //! The shards of a takeover or a move are loaded by independent tasks. They share one `LogReader`, which
-//! reads the node record, each segment index and each slot once for all of them.
+//! reads the node record and each segment index once for all of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
 use flotilla_format::{
-    FormatError, IncarnationId, LogEntry, LostRecords, NodeRecord, NodeStatus, SectionRef,
-    SegmentIndex, SegmentRef, Sequence, ShardId, Slot, SlotContent,
+    BatchPart, FormatError, IncarnationId, InheritedLog, LogEntry, LostRecords, NodeRecord,
+    NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId,
 };
 use flotilla_store::{ObjectError, Store, decode_object};
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::LogExtent;
-use crate::batcher::FULL_BATCH_BYTES;
-use crate::sections::SectionReader;
+use crate::ranges::RangeReader;
 
-/// Later loads get a new reader, which bounds the slots and the errors that one keeps.
+/// Later loads get a new reader, so that an error is not kept for long.
 const MAX_READER_AGE: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_SLOT_READS: usize = 96;
+/// For each shard. All receivers of a node's shards read from the same keys, and so from the same part of
+/// the store, which may be the cause of the move.
+const MAX_CONCURRENT_READS: usize = 16;
+/// So few parts are read at once, since the last records of a stopped shard must not queue.
+const MAX_DIRECT_READS: usize = 32;
 
 type SharedRead<T> = Result<Arc<T>, ObjectError>;
 type SharedReads<T> = Mutex<BTreeMap<u64, Arc<OnceCell<SharedRead<T>>>>>;
@@ -33,26 +34,25 @@ type SharedReads<T> = Mutex<BTreeMap<u64, Arc<OnceCell<SharedRead<T>>>>>;
 /// The readers that are in use.
 pub struct LogReaders {
     store: Store,
-    sections: Arc<SectionReader>,
+    ranges: Arc<RangeReader>,
     readers: Mutex<BTreeMap<IncarnationId, (Duration, Weak<LogReader>)>>,
 }
 
 pub struct LogReader {
     store: Store,
     incarnation: IncarnationId,
-    sections: Arc<SectionReader>,
+    ranges: Arc<RangeReader>,
     started_read_count: AtomicU64,
     /// The latest read of the node record, and its number.
     record: tokio::sync::Mutex<Option<(u64, SharedRead<NodeRecord>)>>,
     indexes: SharedReads<BTreeMap<ShardId, SectionRef>>,
-    slots: SharedReads<SlotContent>,
-    slot_permits: Semaphore,
+    index_permits: Semaphore,
 }
 
 impl LogReaders {
     pub fn new(store: Store) -> Self {
-        let sections = Arc::new(SectionReader::new(store.clone()));
-        Self { store, sections, readers: Mutex::default() }
+        let ranges = Arc::new(RangeReader::new(store.clone()));
+        Self { store, ranges, readers: Mutex::default() }
     }
 
     pub fn open_reader(&self, incarnation: IncarnationId) -> Arc<LogReader> {
@@ -63,12 +63,11 @@ impl LogReaders {
             let reader = Arc::new(LogReader {
                 store: self.store.clone(),
                 incarnation,
-                sections: self.sections.clone(),
+                ranges: self.ranges.clone(),
                 started_read_count: AtomicU64::new(0),
                 record: None.into(),
                 indexes: Mutex::default(),
-                slots: Mutex::default(),
-                slot_permits: Semaphore::new(MAX_CONCURRENT_SLOT_READS),
+                index_permits: Semaphore::new(2 * MAX_CONCURRENT_READS),
             });
             readers.insert(incarnation, (now, Arc::downgrade(&reader)));
             reader
@@ -85,6 +84,7 @@ struct Collector<'a> {
     last_sequence: Sequence,
     entries: BTreeMap<Sequence, LogEntry>,
     error: Option<ObjectError>,
+    permits: Semaphore,
 }
 
 impl Collector<'_> {
@@ -106,11 +106,11 @@ impl Collector<'_> {
         }
     }
 
-    /// Returns the slots of `extent` with the missing records, or `None` if it does not list them all.
-    fn find_slots(&self, extent: &LogExtent) -> Option<BTreeSet<Slot>> {
-        let index =
-            extent.slots.iter().rposition(|(sequence, _)| *sequence <= self.next_sequence)?;
-        Some(extent.slots[index..].iter().map(|(_, slot)| *slot).collect())
+    /// Returns the parts of `log` with the missing records, or none if it does not list them all.
+    fn find_parts(&self, log: &InheritedLog) -> Vec<BatchPart> {
+        let index = log.parts.iter().rposition(|(sequence, _)| *sequence <= self.next_sequence);
+        let parts = index.filter(|_| !self.is_complete()).map(|index| &log.parts[index..]);
+        parts.unwrap_or_default().iter().map(|(_, part)| *part).collect()
     }
 }
 
@@ -165,7 +165,10 @@ impl LogReader {
     ) -> Result<Arc<BTreeMap<ShardId, SectionRef>>, ObjectError> {
         let read_index = async || {
             let key = format_segment_key(self.incarnation, segment.id);
-            let bytes = self.store.read_range(&key, 0..segment.index_length.into()).await?;
+            let bytes = self
+                .ranges
+                .read_range(&key, 0..segment.index_length.into(), &self.index_permits)
+                .await?;
             let index = match decode_object::<SegmentIndex>(&key, &bytes) {
                 Ok(index) => index,
                 Err(error) => {
@@ -222,60 +225,51 @@ impl LogReader {
         }
     }
 
-    /// Returns the records of `shard` after `known_sequence` up to the end of `extent`, in order and
+    /// Returns the records of `shard` after `known_sequence` up to the end of `log`, in order and
     /// without the `lost` ones. If some cannot be read, it returns the others, and an error.
     pub async fn read_entries(
         &self,
         shard: ShardId,
         known_sequence: Sequence,
-        extent: &LogExtent,
+        log: &InheritedLog,
         lost: &LostRecords,
     ) -> (Vec<LogEntry>, Result<(), ObjectError>) {
         let mut collector = Collector {
             shard,
             lost,
             next_sequence: lost.skip_from(known_sequence.saturating_add(1)),
-            last_sequence: extent.log.last_sequence,
+            last_sequence: log.last_sequence,
             entries: BTreeMap::new(),
             error: None,
+            permits: Semaphore::new(MAX_CONCURRENT_READS),
         };
-        let result = self.collect_entries(&mut collector, extent).await;
+        let result = self.collect_entries(&mut collector, log).await;
         (collector.entries.into_values().collect(), result)
     }
 
     async fn collect_entries(
         &self,
         collector: &mut Collector<'_>,
-        extent: &LogExtent,
+        log: &InheritedLog,
     ) -> Result<(), ObjectError> {
-        if let Some(slots) = collector.find_slots(extent) {
-            self.collect_slots(collector, slots).await;
+        if collector.find_parts(log).len() <= MAX_DIRECT_READS {
+            self.collect_parts(collector, log).await;
         }
         if collector.is_complete() {
             return Ok(());
         }
-        let mut record = self.read_record_unless(|_, _| true).await?;
-        let mut is_current = false;
-        loop {
+        let mut record = Some(self.read_record_unless(|_, _| true).await?);
+        while let Some(current) = record {
             collector.error = None;
-            self.collect_sections(collector, &record).await;
-            if let Some(slots) = collector.find_slots(extent).filter(|_| !collector.is_complete()) {
-                self.collect_slots(collector, slots).await;
-            }
-            // The scan reads every unsegmented slot of the log, so a newer record is tried first.
-            if is_current && !collector.is_complete() && record.status != NodeStatus::Sealed {
-                self.collect_slots(collector, record.first_slot..extent.log.end_slot).await;
+            self.collect_sections(collector, &current).await;
+            if current.status != NodeStatus::Sealed {
+                self.collect_parts(collector, log).await;
             }
             if collector.is_complete() {
                 return Ok(());
             }
             // A live incarnation moves records from slots to segments, and deletes the slots.
-            match self.read_changed_record(&record).await? {
-                Some(changed_record) => record = changed_record,
-                None if is_current => break,
-                None => {}
-            }
-            is_current = true;
+            record = self.read_changed_record(&current).await?;
         }
         let (shard, sequence) = (collector.shard, collector.next_sequence);
         let cause =
@@ -292,7 +286,15 @@ impl LogReader {
             }
             previous_sequence = section.as_ref().map_or(previous_sequence, |s| s.last_sequence);
             if previous_sequence >= collector.next_sequence || section.is_err() {
-                reads.push(async { self.sections.read_entries(section?).await });
+                reads.push(async {
+                    let section = section?;
+                    let key = format_segment_key(self.incarnation, section.segment_id);
+                    let bytes = self
+                        .ranges
+                        .read_range(&key, section.get_range(), &collector.permits)
+                        .await?;
+                    Ok(decode_object::<Section>(&key, &bytes)?.0)
+                });
             } else {
                 // An unreadable index before this section has none of the missing records.
                 reads.clear();
@@ -301,40 +303,17 @@ impl LogReader {
         join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
     }
 
-    async fn collect_slots(
-        &self,
-        collector: &mut Collector<'_>,
-        slots: impl IntoIterator<Item = Slot, IntoIter: Send>,
-    ) {
-        let shard = collector.shard;
-        let reads = stream::iter(slots).map(|slot| self.read_slot(slot));
-        let mut reads = reads.buffer_unordered(MAX_CONCURRENT_SLOT_READS);
-        while let Some(content) = reads.next().await {
-            match content.as_deref() {
-                Ok(SlotContent::Batch(batch)) => {
-                    let entries = batch.iter().map(|(_, entry)| entry);
-                    let entries = entries.filter(|entry| entry.shard == shard).cloned();
-                    collector.add_entries(Ok(entries.collect()));
-                }
-                // An upload may have failed, in which case a later slot has its entries.
-                Ok(SlotContent::Seal) | Err(ObjectError::Missing(_)) => {}
-                Err(error) => collector.add_entries(Err(error.clone())),
-            }
-        }
-    }
-
-    async fn read_slot(&self, slot: Slot) -> Result<Arc<SlotContent>, ObjectError> {
-        let read_slot = async || {
-            let _permit = self.slot_permits.acquire().await;
-            let key = format_slot_key(self.incarnation, slot);
-            // With a size, the read waits for the download window.
-            let content = self.store.read_large_value(&key, FULL_BATCH_BYTES as u64).await;
-            // The slot may still be stored.
-            content.map(Arc::new).inspect_err(|_| {
-                self.slots.lock().remove(&slot);
-            })
-        };
-        let read = self.slots.lock().entry(slot).or_default().clone();
-        read.get_or_init(read_slot).await.clone()
+    async fn collect_parts(&self, collector: &mut Collector<'_>, log: &InheritedLog) {
+        let (parts, permits) = (collector.find_parts(log), &collector.permits);
+        let is_direct = parts.len() <= MAX_DIRECT_READS;
+        let reads = parts.into_iter().map(|part| async move {
+            let key = format_slot_key(self.incarnation, part.slot);
+            let bytes = match is_direct {
+                true => self.store.read_range(&key, part.get_range()).await?,
+                false => self.ranges.read_range(&key, part.get_range(), permits).await?,
+            };
+            part.decode_entries(&bytes).map_err(|error| ObjectError::Unreadable(key, error))
+        });
+        join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
     }
 }

@@ -1,6 +1,6 @@
 //! Turns the slots of a log into its entries, also if some slots are damaged or deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_format::{
     BatchSummary, IncarnationId, LogEntry, Lsn, Payload, Slot, SlotContent, StoredFormat,
@@ -30,6 +30,29 @@ pub(crate) struct Recovery {
     pub damaged_slot: Option<Slot>,
     /// Without `damaged_slot`, these were never acknowledged, and may depend on the missing ones.
     pub entries_after_gap: Vec<LogEntry>,
+}
+
+/// Returns those of `unread_slots` that may hold an entry after `segmented_lsn` that `slots` lack.
+pub(crate) fn select_needed_slots(
+    slots: &BTreeMap<Slot, SlotObject>,
+    mut unread_slots: Vec<Slot>,
+    segmented_lsn: Lsn,
+) -> Vec<Slot> {
+    let batches = slots.values().filter_map(|object| match &object.content {
+        Some(SlotContent::Batch(batch)) => Some(batch),
+        _ => None,
+    });
+    let lsns: BTreeSet<_> = batches.flatten().map(|(lsn, _)| *lsn).collect();
+    let get_summary = |slot: Option<Slot>| slots.get(&slot?)?.summary.as_ref();
+    unread_slots.retain(|slot| {
+        match (get_summary(slot.checked_sub(1)), get_summary(Some(slot + 1))) {
+            (Some(previous), Some(next)) => (previous.durable_lsn.max(segmented_lsn) + 1
+                ..=next.last_lsn)
+                .any(|lsn| !lsns.contains(&lsn)),
+            _ => true,
+        }
+    });
+    unread_slots
 }
 
 /// Recovers the entries after `segmented_lsn`. `is_complete` states that `slots` has every slot that was
@@ -101,7 +124,11 @@ mod tests {
 
     /// Slot `n` is the first with entry `n + 1`. With `has_repeats` it has entry `n` too, which otherwise
     /// was durable when the slot was sent.
-    fn recover(has_repeats: bool, damaged_slot: Slot, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
+    fn create_slots(
+        has_repeats: bool,
+        damaged_slot: Slot,
+        damage: impl Fn(&mut Vec<u8>),
+    ) -> BTreeMap<Slot, SlotObject> {
         let create_slot = |slot: Slot| {
             let (first_lsn, last_lsn) = (slot.max(1), slot + 1);
             let summary = BatchSummary {
@@ -112,14 +139,31 @@ mod tests {
                     .collect(),
             };
             let lsns = if has_repeats { first_lsn } else { last_lsn }..=last_lsn;
-            let mut bytes =
-                summary.encode_batch(lsns.map(|lsn| (lsn, create_entry(lsn))).collect()).to_vec();
+            let mut bytes = summary
+                .encode_batch(slot, lsns.map(|lsn| (lsn, create_entry(lsn))).collect())
+                .0
+                .to_vec();
             if slot == damaged_slot {
                 damage(&mut bytes);
             }
             (slot, SlotObject::decode(&bytes))
         };
-        recover_entries(INCARNATION, (0..3).map(create_slot).collect(), 0, true)
+        (0..3).map(create_slot).collect()
+    }
+
+    fn recover(has_repeats: bool, damaged_slot: Slot, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
+        recover_entries(INCARNATION, create_slots(has_repeats, damaged_slot, damage), 0, true)
+    }
+
+    #[test]
+    fn slot_is_needed_unless_its_neighbours_have_all_its_entries() {
+        for (has_repeats, damaged_slot, expected) in
+            [(true, 1, vec![]), (false, 1, vec![1]), (true, 2, vec![1])]
+        {
+            let mut slots = create_slots(has_repeats, damaged_slot, Vec::clear);
+            slots.remove(&1);
+            assert_eq!(select_needed_slots(&slots, vec![1], 0), expected);
+        }
     }
 
     fn expect_entries(entries: impl Into<Vec<LogEntry>>, damaged_slot: Option<Slot>) -> Recovery {

@@ -11,7 +11,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::recovery::{Recovery, SlotObject, recover_entries};
+use crate::recovery::{Recovery, SlotObject, recover_entries, select_needed_slots};
 use crate::sealed::{is_batch_size, list_slots};
 use crate::segments::write_segments;
 
@@ -87,7 +87,7 @@ pub async fn seal_log(
 }
 
 /// Makes every slot from `first_slot` on hold a batch or a seal, up to `slot_window` consecutive
-/// seals, which the owner can never pass. Returns the contents of those slots.
+/// seals, which the owner can never pass. Returns the slots with all their entries.
 async fn resolve_slots(
     store: &Store,
     target: IncarnationId,
@@ -100,17 +100,9 @@ async fn resolve_slots(
     let listed_slots = listed_slots.unwrap_or_default();
     let mut last_batch_slot =
         listed_slots.iter().rfind(|(_, entry)| is_batch_size(entry.size)).map(|s| *s.0);
-    let mut contents = BTreeMap::new();
-    loop {
-        let next_slot = record.first_slot + contents.len() as u64;
-        let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
-        let seal_count = record.slot_window - u64::from(is_mutated(Mutation::ShortenSealWindow));
-        let slots = next_slot..first_seal_slot + seal_count;
-        if slots.is_empty() {
-            return Ok(contents);
-        }
+    let resolve_all = async |slots: Vec<Slot>, first_seal_slot: Slot| {
         // The seals come first, so that an owner that still writes is stopped.
-        let resolutions = stream::iter(slots.rev()).map(|slot| {
+        let resolutions = stream::iter(slots.into_iter().rev()).map(|slot| {
             let listed_size = listed_slots.get(&slot).map(|entry| entry.size);
             let resolution =
                 resolve_slot(store.clone(), format_slot_key(target, slot), listed_size);
@@ -118,22 +110,44 @@ async fn resolve_slots(
                 && listed_size.is_none()
                 && slot < first_seal_slot;
             store.get_runtime().run_on(Pool::Background, async move {
-                let content = if is_skipped { SlotObject::SEAL } else { resolution.await? };
-                Ok::<_, ObjectError>((slot, content))
+                Ok::<_, ObjectError>((
+                    slot,
+                    if is_skipped { SlotObject::SEAL } else { resolution.await? },
+                ))
             })
         });
-        let resolved_slots: BTreeMap<_, _> =
-            resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect().await?;
-        for (slot, object) in resolved_slots {
-            if object.content.is_none() {
-                tracing::error!("object {} is damaged", format_slot_key(target, slot));
-            }
-            if object.content != Some(SlotContent::Seal) {
-                last_batch_slot = last_batch_slot.max(Some(slot));
-            }
-            contents.insert(slot, object);
+        resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect::<BTreeMap<_, _>>().await
+    };
+    // A batch usually repeats the entries of the previous one, so every second batch is read at first.
+    let is_listed_batch =
+        |slot: Slot| listed_slots.get(&slot).is_some_and(|entry| is_batch_size(entry.size));
+    let is_deferred = |slot: &Slot| {
+        *slot > record.first_slot && slot % 2 == 1 && (slot - 1..=slot + 1).all(is_listed_batch)
+    };
+    let (mut objects, mut deferred_slots, mut next_slot) =
+        (BTreeMap::new(), Vec::new(), record.first_slot);
+    loop {
+        let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
+        let seal_count = record.slot_window - u64::from(is_mutated(Mutation::ShortenSealWindow));
+        let slots = next_slot..first_seal_slot + seal_count;
+        if slots.is_empty() {
+            break;
         }
+        next_slot = slots.end;
+        deferred_slots.extend(slots.clone().filter(is_deferred));
+        objects.extend(
+            resolve_all(slots.filter(|slot| !is_deferred(slot)).collect(), first_seal_slot).await?,
+        );
+        let last_batch =
+            objects.iter().rfind(|(_, object)| object.content != Some(SlotContent::Seal));
+        last_batch_slot = last_batch_slot.max(last_batch.map(|(slot, _)| *slot));
     }
+    let needed_slots = select_needed_slots(&objects, deferred_slots, record.segmented_lsn);
+    objects.extend(resolve_all(needed_slots, 0).await?);
+    for (slot, _) in objects.iter().filter(|(_, object)| object.content.is_none()) {
+        tracing::error!("object {} is damaged", format_slot_key(target, *slot));
+    }
+    Ok(objects)
 }
 
 async fn resolve_slot(

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::format_slot_key;
-use flotilla_format::{Lsn, Slot};
+use flotilla_format::{BatchPart, Lsn, Slot};
 use flotilla_runtime::Pool;
 use flotilla_store::{PutCondition, PutOutcome};
 use futures::future::select;
@@ -24,6 +24,7 @@ struct Upload {
     slot: Slot,
     lsns: Vec<Lsn>,
     bytes: Bytes,
+    parts: Vec<(Lsn, BatchPart)>,
     /// Taken before the first attempt. Only reads that began earlier are confirmed by a success.
     ticket: ConfirmationTicket,
 }
@@ -66,10 +67,10 @@ impl Log {
         let lsns: Vec<_> = entries.iter().map(|(lsn, _)| *lsn).collect();
         let last_lsn = lsns.last().copied().unwrap_or_default();
         let summary = self.state.lock().locations.summarize_batch(last_lsn, self.get_durable_lsn());
-        let bytes = summary.encode_batch(entries);
+        let (bytes, parts) = summary.encode_batch(slot, entries);
         metrics::counter!("flotilla_log_batches_total").increment(1);
         metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
-        Upload { slot, lsns, bytes, ticket: self.confirmations.take_request_ticket() }
+        Upload { slot, lsns, bytes, parts, ticket: self.confirmations.take_request_ticket() }
     }
 
     /// Makes one attempt. After a failure, the batcher repeats the entries in a later slot.
@@ -102,7 +103,7 @@ impl Log {
     fn record_upload(&self, upload: &Upload) -> Duration {
         let mut state = self.state.lock();
         let was_waiting = state.batcher.is_waiting_for_link();
-        state.locations.record_upload(upload.slot, &upload.lsns);
+        state.locations.record_upload(&upload.parts);
         let durable_entries = state.batcher.record_upload(upload.slot, &upload.lsns);
         if !durable_entries.is_empty() {
             state.progress_time = self.runtime.get_monotonic_time();

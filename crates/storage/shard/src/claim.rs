@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
-use flotilla_log::{LogExtent, LogReader};
+use flotilla_log::LogReader;
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
@@ -13,6 +13,8 @@ use futures::future::{join, try_join};
 
 use crate::snapshot::StoredSnapshot;
 use crate::{Grant, Replica, Shard, ShardContext};
+
+const MIN_FREE_BUDGET_DIVISOR: u64 = 16;
 
 pub enum ClaimOutcome {
     Claimed(Arc<Shard>),
@@ -23,19 +25,24 @@ pub enum ClaimOutcome {
     },
 }
 
-/// Replays the shard up to the end of `extent` while another incarnation owns it, which leaves little
-/// for `claim_shard`. Returns `None` if `extent` is not of its owner. Call it on `Pool::Background`.
+/// Replays the shard up to the end of `log` while another incarnation owns it, which leaves little
+/// for `claim_shard`. Returns `None` if `log` is not of its owner, or if this node's write budget is nearly
+/// full, so that the shard's records would block its commits. Call it on `Pool::Background`.
 pub async fn prepare_shard(
     context: &ShardContext,
     id: ShardId,
     replica: Option<Replica>,
-    extent: &LogExtent,
+    log: &InheritedLog,
 ) -> Result<Option<Replica>, PageError> {
-    let manifest = context.store.read_value::<Manifest>(&format_manifest_key(id)).await?;
-    if manifest.value.owner != Some(extent.log.incarnation) {
+    let min_free_bytes = context.config.max_backlog_bytes / MIN_FREE_BUDGET_DIVISOR;
+    if replica.is_none() && context.budget.get_share_bytes() < min_free_bytes {
         return Ok(None);
     }
-    load_replica(context, id, manifest, replica, Some(extent)).await.map(Some)
+    let manifest = context.store.read_value::<Manifest>(&format_manifest_key(id)).await?;
+    if manifest.value.owner != Some(log.incarnation) {
+        return Ok(None);
+    }
+    load_replica(context, id, manifest, replica, Some(log)).await.map(Some)
 }
 
 /// Replays the segments that `owner` has published, while its log is being sealed. Call it on
@@ -53,8 +60,8 @@ pub async fn prepare_orphan(
     if manifest.value.owner != Some(owner) {
         return Ok(None);
     }
-    let extent = InheritedLog { incarnation: owner, last_sequence, end_slot: 0 }.into();
-    load_replica(context, id, manifest, None, Some(&extent)).await.map(Some)
+    let log = InheritedLog { incarnation: owner, last_sequence, parts: Vec::new() };
+    load_replica(context, id, manifest, None, Some(&log)).await.map(Some)
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. Call it on
@@ -77,9 +84,9 @@ pub async fn claim_shard(
     // This incarnation is the owner already if an earlier claim was stored but not completed.
     while current.value.owner != Some(context.incarnation) {
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
-        let extent = match (&reader, find_grant(&current.value)) {
+        let log = match (&reader, find_grant(&current.value)) {
             (None, _) => None,
-            (Some(_), Some(grant)) => Some(grant.extent.clone()),
+            (Some(_), Some(grant)) => Some(grant.log.clone()),
             (Some(reader), None) => match locate_sealed_records(reader, id).await? {
                 None if replica.take().is_some() => {
                     current = store.read_value(&key).await?;
@@ -89,7 +96,7 @@ pub async fn claim_shard(
                     let (owner, epoch) = (reader.get_incarnation(), current.value.epoch);
                     return Ok(ClaimOutcome::Owned { owner, epoch });
                 }
-                extent => extent,
+                log => log,
             },
         };
         let claim_time = runtime.get_elapsed_time(start_time);
@@ -97,13 +104,13 @@ pub async fn claim_shard(
         if is_mutated(Mutation::DropInheritedLogs) {
             manifest.inherited.clear();
         }
-        extent.iter().for_each(|extent| manifest.inherit_log(extent.log));
+        log.iter().for_each(|log| manifest.inherit_log(log.clone()));
         manifest.version += 1;
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
         let swap = store.swap_value(&key, Some(&current.version), manifest);
-        let load = load_replica(context, id, current.clone(), replica.take(), extent.as_ref());
+        let load = load_replica(context, id, current.clone(), replica.take(), log.as_ref());
         let (outcome, loaded) = if current.value.owner.is_some() {
             // All that `current` needs exists as long as it is stored, so neither need await the other.
             join(swap, load).await
@@ -151,14 +158,14 @@ pub async fn claim_shard(
 async fn locate_sealed_records(
     reader: &LogReader,
     id: ShardId,
-) -> Result<Option<LogExtent>, ObjectError> {
+) -> Result<Option<InheritedLog>, ObjectError> {
     let record = reader.read_record().await?;
     if record.status != NodeStatus::Sealed {
         return Ok(None);
     }
     let last_sequence = reader.find_last_sequence(record, id).await?;
     let incarnation = reader.get_incarnation();
-    Ok(Some(InheritedLog { incarnation, last_sequence, end_slot: 0 }.into()))
+    Ok(Some(InheritedLog { incarnation, last_sequence, parts: Vec::new() }))
 }
 
 /// Continues with `replica` unless a snapshot or a claim has made it obsolete.
@@ -167,7 +174,7 @@ async fn load_replica(
     id: ShardId,
     manifest: Versioned<Manifest>,
     replica: Option<Replica>,
-    extent: Option<&LogExtent>,
+    log: Option<&InheritedLog>,
 ) -> Result<Replica, PageError> {
     let replica = replica.filter(|replica| replica.is_based_on(&manifest.value));
     let is_new = replica.is_none();
@@ -181,7 +188,7 @@ async fn load_replica(
             Replica::new(id, manifest, store, page_store, &context.budget)
         }
     };
-    let (entries, result) = replica.read_entries(&context.log_readers, extent).await;
+    let (entries, result) = replica.read_entries(&context.log_readers, log).await;
     result?;
     if is_new {
         context.wait_for_claim_capacity().await;

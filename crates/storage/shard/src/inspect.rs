@@ -99,8 +99,8 @@ impl BucketReader {
         let budget = WriteBudget::new(u64::MAX);
         let mut replica =
             Replica::new(shard, manifest, self.store.clone(), self.page_store.clone(), &budget);
-        let extent = owner_records.map(|(log, _)| (*log).into());
-        let (entries, result) = replica.read_entries(&self.readers, extent.as_ref()).await;
+        let log = owner_records.map(|(log, _)| log);
+        let (entries, result) = replica.read_entries(&self.readers, log).await;
         result?;
         replica.replay_entries(entries).await?;
         let tail = owner_records.iter().flat_map(|(_, tail)| tail);
@@ -121,7 +121,7 @@ impl BucketReader {
         }?;
         let last_sequence = log.reader.find_last_sequence(log.record.clone(), shard).await?;
         let tail = log.tail.iter().filter(|entry| entry.shard == shard).cloned().collect();
-        Ok((InheritedLog { incarnation: owner, last_sequence, end_slot: 0 }, tail))
+        Ok((InheritedLog { incarnation: owner, last_sequence, parts: Vec::new() }, tail))
     }
 
     async fn read_log(&self, owner: IncarnationId) -> Result<Arc<OwnerLog>, ObjectError> {

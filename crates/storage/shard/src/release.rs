@@ -4,8 +4,7 @@
 use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, IncarnationId, Manifest, Sequence};
-use flotilla_log::LogExtent;
+use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, Sequence};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -19,12 +18,12 @@ use crate::Shard;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
     epoch: Epoch,
-    pub(crate) extent: LogExtent,
+    pub(crate) log: InheritedLog,
 }
 
 impl Grant {
     pub(crate) fn is_valid_for(&self, manifest: &Manifest) -> bool {
-        manifest.owner == Some(self.extent.log.incarnation)
+        manifest.owner == Some(self.log.incarnation)
             && (manifest.epoch == self.epoch || is_mutated(Mutation::IgnoreGrantEpoch))
     }
 }
@@ -42,7 +41,7 @@ impl Shard {
     }
 
     /// Locates the records after `known_sequence` that are durable now.
-    pub fn locate_records(&self, known_sequence: Sequence) -> LogExtent {
+    pub fn locate_records(&self, known_sequence: Sequence) -> InheritedLog {
         let appended_sequence = self.state.lock().contents.sequence;
         self.context.log.locate_records(self.id, known_sequence, appended_sequence)
     }
@@ -65,13 +64,12 @@ impl Shard {
         true
     }
 
-    /// Waits until the last record of the stopped shard is durable. `known_sequence` is the last record
-    /// that the next owner has.
-    pub async fn create_grant(&self, known_sequence: Sequence) -> Grant {
+    /// Waits until the last record of the stopped shard is durable.
+    pub async fn create_grant(&self) -> Grant {
         if !is_mutated(Mutation::GrantBeforeDurable) {
             self.wait_until_durable().await;
         }
-        Grant { epoch: self.epoch, extent: self.locate_records(known_sequence) }
+        Grant { epoch: self.epoch, log: self.locate_records(0) }
     }
 
     /// Stores the manifest without an owner, unless a node has used `grant` to claim the shard. Returns
@@ -85,7 +83,7 @@ impl Shard {
         while grant.is_valid_for(&current.value) {
             let (version, writer) = (current.value.version + 1, Some(self.context.incarnation));
             let mut manifest = Manifest { version, writer, owner: None, ..current.value };
-            manifest.inherit_log(grant.extent.log);
+            manifest.inherit_log(grant.log.clone());
             current =
                 store.swap_value(&key, Some(&current.version), manifest).await?.into_current();
         }

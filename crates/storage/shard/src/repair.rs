@@ -119,7 +119,11 @@ impl Repairer {
                     manifest.value.get_last_sequence() + UNKNOWN_RECORD_COUNT
                 }),
             };
-            manifest.value.inherit_log(InheritedLog { incarnation, last_sequence, end_slot: 0 });
+            manifest.value.inherit_log(InheritedLog {
+                incarnation,
+                last_sequence,
+                parts: Vec::new(),
+            });
         }
         let (is_end_known, last_sequence) = (cause.is_none(), manifest.value.get_last_sequence());
         let (store, budget) = (self.store.clone(), WriteBudget::new(u64::MAX));

@@ -1,16 +1,16 @@
 //! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::{
-    DatabaseName, FormatError, LayerRef, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
+    DatabaseName, FormatError, InheritedLog, LayerRef, LogEntry, Manifest, Payload, Record,
+    Sequence, ShardId,
 };
-use flotilla_log::{LogExtent, LogReader, LogReaders, read_record_bytes};
-use flotilla_pages::{PackSet, PageError, PageStore, Version};
+use flotilla_log::{LogReader, LogReaders, read_record_bytes};
+use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, Versioned};
 use futures::{StreamExt, stream};
@@ -61,14 +61,6 @@ impl Replica {
         self.contents.sequence
     }
 
-    /// Returns the databases with replayed commits, the most recently written first.
-    pub fn list_changed_versions(&self) -> Vec<Arc<Version>> {
-        let mut databases: Vec<_> = self.contents.databases.values().collect();
-        databases.retain(|d| d.get_logged_version().transaction_id > d.layers_transaction_id);
-        databases.sort_by_key(|database| Reverse(database.metadata.last_commit_at_ms));
-        databases.into_iter().map(|database| database.get_logged_version().clone()).collect()
-    }
-
     pub fn list_layers(&self) -> impl Iterator<Item = LayerRef> {
         let databases = self.contents.databases.values();
         databases.flat_map(|database| database.layers.iter()).map(|layer| layer.reference)
@@ -81,27 +73,27 @@ impl Replica {
             == (manifest.epoch, manifest.checkpoint, &manifest.pack_sizes)
     }
 
-    /// Reads the records that the replica lacks: those of the inherited logs, and then those of `extent`.
+    /// Reads the records that the replica lacks: those of the inherited logs, and then those of `log`.
     /// If some cannot be read, it returns the others, and an error.
     pub(crate) async fn read_entries(
         &mut self,
         readers: &LogReaders,
-        extent: Option<&LogExtent>,
+        log: Option<&InheritedLog>,
     ) -> (Vec<LogEntry>, Result<(), PageError>) {
         let runtime = self.store.get_runtime();
         let start_time = runtime.get_monotonic_time();
-        let inherited = self.manifest.value.inherited.iter().map(|log| LogExtent::from(*log));
+        let inherited = self.manifest.value.inherited.iter();
         let (mut entries, mut result, mut sequence) = (Vec::new(), Ok(()), self.contents.sequence);
         if is_mutated(Mutation::ReplayBeforeCheckpoint) {
             sequence = sequence.saturating_sub(1);
         }
-        for extent in inherited.chain(extent.cloned()) {
-            let reader = self.reader.insert(readers.open_reader(extent.log.incarnation));
+        for log in inherited.chain(log) {
+            let reader = self.reader.insert(readers.open_reader(log.incarnation));
             let (log_entries, log_result) =
-                reader.read_entries(self.id, sequence, &extent, &self.manifest.value.lost).await;
+                reader.read_entries(self.id, sequence, log, &self.manifest.value.lost).await;
             entries.extend(log_entries);
             result = result.and(log_result);
-            sequence = sequence.max(extent.log.last_sequence);
+            sequence = sequence.max(log.last_sequence);
         }
         self.read_time = runtime.get_elapsed_time(start_time);
         (entries, result.map_err(PageError::from))
