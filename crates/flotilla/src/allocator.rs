@@ -18,12 +18,13 @@ const PURGE_DELAY_MS: i64 = 60_000;
 const NEVER_PURGE_IMMEDIATELY_KIB: i64 = 1 << 30;
 /// Below this percentage of its memory bound, a node keeps its freed memory.
 const MIN_PURGED_PERCENT: u64 = 40;
-/// The most freed memory that a node above that size keeps.
+/// The most freed memory that a node above `MAX_HUGE_PAGE_PERCENT` keeps. A smaller node would purge
+/// what its next commits need again.
 const MAX_GROWTH_BYTES: u64 = 128 << 20;
 /// Without growth, memory that was freed since the last purge is returned after this time.
 const PURGE_PERIOD: Duration = Duration::from_secs(20);
 /// Above this percentage, a purge also splits huge pages, which slows the memory that remains.
-const MAX_HUGE_PAGE_PERCENT: u64 = 65;
+const MAX_HUGE_PAGE_PERCENT: u64 = 60;
 const HUGE_PAGE_KIB: i64 = 2048;
 const ALLOCATOR_SLICE_KIB: i64 = 64;
 const CHECK_PERIOD: Duration = Duration::from_millis(50);
@@ -46,11 +47,12 @@ pub fn start_memory_monitor(max_bytes: u64) -> std::io::Result<()> {
         let (mut purge_time, mut purged_bytes) = (Instant::now(), 0);
         while let Some(mut resident_bytes) = read_resident_bytes() {
             let percent = resident_bytes * 100 / max_bytes;
-            let is_due = resident_bytes > purged_bytes + MAX_GROWTH_BYTES
+            let is_large = percent >= MAX_HUGE_PAGE_PERCENT;
+            let is_due = (is_large && resident_bytes > purged_bytes + MAX_GROWTH_BYTES)
                 || purge_time.elapsed() > PURGE_PERIOD
                 || MemoryPressure::from_usage(resident_bytes, max_bytes) > MemoryPressure::Normal;
             if is_due && percent >= MIN_PURGED_PERCENT {
-                purge_memory(percent >= MAX_HUGE_PAGE_PERCENT);
+                purge_memory(is_large);
                 resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
                 (purge_time, purged_bytes) = (Instant::now(), resident_bytes);
             }

@@ -32,6 +32,8 @@ pub enum Admission {
 struct Waiter {
     /// Weak, because an account refers to the budget.
     account: Weak<Account>,
+    /// The account's usage on arrival.
+    account_bytes: u64,
     demand: Demand,
     sender: oneshot::Sender<Charge>,
 }
@@ -99,11 +101,13 @@ impl WriteBudget {
         }
     }
 
-    /// Admits the waiters whenever bytes are released. One task must poll it. It never returns.
-    pub async fn serve_waiters(self: Arc<Self>) {
+    /// Admits the waiters whenever bytes are released, and then awaits `pause`, since each pass visits
+    /// all of them. One task must poll it. It never returns.
+    pub async fn serve_waiters<F: Future>(self: Arc<Self>, pause: impl Fn() -> F) {
         loop {
             self.release_signal.notified().await;
             self.admit_waiters();
+            pause().await;
         }
     }
 
@@ -171,9 +175,8 @@ impl WriteBudget {
 /// If more than `max_count` waiters match, removes the newest one of the largest account.
 fn displace_waiter(waiters: &mut Vec<Waiter>, max_count: usize, is_match: impl Fn(Demand) -> bool) {
     let matches = || waiters.iter().enumerate().filter(|(_, waiter)| is_match(waiter.demand));
-    let get_used_bytes = |waiter: &Waiter| Some(waiter.account.upgrade()?.get_used_bytes());
     if matches().count() > max_count
-        && let Some((index, _)) = matches().max_by_key(|(_, waiter)| get_used_bytes(waiter))
+        && let Some((index, _)) = matches().max_by_key(|(_, waiter)| waiter.account_bytes)
     {
         waiters.remove(index);
     }
@@ -206,8 +209,8 @@ impl Account {
         metrics::counter!("flotilla_write_throttles_total").increment(1);
         let (sender, receiver) = oneshot::channel();
         self.budget.edit_waiters(|waiters| {
-            waiters.push(Waiter { account: Arc::downgrade(self), demand, sender });
-            waiters.retain(|waiter| !waiter.sender.is_closed());
+            let (account, account_bytes) = (Arc::downgrade(self), self.get_used_bytes());
+            waiters.push(Waiter { account, account_bytes, demand, sender });
             displace_waiter(waiters, MAX_WAITER_COUNT, |demand| demand == Demand::Write);
             let is_commit = |demand| matches!(demand, Demand::Commit(_));
             displace_waiter(waiters, MAX_WAITING_COMMIT_COUNT, is_commit);

@@ -40,14 +40,15 @@ impl Limits {
 
     /// Returns the bytes that must be free for an account with `account_bytes` to take `commit_bytes`.
     ///
-    /// A large commit leaves the reserve and its account's usage free, so it blocks no account that uses
-    /// less. Small commits give snapshots time to react, so their account counts a quarter. A commit
+    /// A large commit leaves the reserve, the margin and its account's usage free, so it blocks no account
+    /// that uses less. Small commits give snapshots time to react, so their account counts a quarter. A commit
     /// that is too large for this rule needs 7/8 of the limit.
     pub fn compute_required_bytes(self, account_bytes: u64, commit_bytes: u64) -> u64 {
         if account_bytes + commit_bytes <= self.max_bytes / 1024 {
             return commit_bytes;
         }
         let counted_bytes = account_bytes.min(account_bytes / 4 + 8 * commit_bytes);
-        self.get_reserve_bytes() + counted_bytes + (3 * commit_bytes).min(self.max_bytes / 4 * 3)
+        let headroom_bytes = 3 * commit_bytes + (8 * commit_bytes).min(self.get_margin_bytes());
+        self.get_reserve_bytes() + counted_bytes + headroom_bytes.min(self.max_bytes / 4 * 3)
     }
 }

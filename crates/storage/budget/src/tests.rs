@@ -172,3 +172,13 @@ fn small_commits_continue_beside_a_smaller_account_with_large_commits() {
         (0..4).map(|_| fill_account(&budget.create_account(), 40 * MIB)).collect();
     assert!(busy.try_admit(Demand::Write).is_some());
 }
+
+#[test]
+fn many_accounts_with_large_commits_do_not_block_a_busy_one() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let busy = budget.create_account();
+    let _busy_charge = busy.force_charge(Kind::Pages, 60 * MIB);
+    let _charges: Vec<_> =
+        (0..50).map(|_| fill_account(&budget.create_account(), 10 * MIB)).collect();
+    assert!(busy.try_admit(Demand::Write).is_some());
+}

@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_CONCURRENT_SWEEPS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,7 +51,9 @@ impl ShardContext {
         config: ShardConfig,
     ) -> Arc<Self> {
         let budget = WriteBudget::new(config.max_backlog_bytes);
-        store.get_runtime().spawn(Pool::Foreground, budget.clone().serve_waiters());
+        let runtime = store.get_runtime().clone();
+        let pause = move || runtime.sleep(ADMISSION_INTERVAL);
+        store.get_runtime().spawn(Pool::Foreground, budget.clone().serve_waiters(pause));
         Arc::new(Self {
             runtime: store.get_runtime().clone(),
             incarnation: log.get_incarnation(),
