@@ -3,6 +3,7 @@
 
 mod cache;
 mod checkpoints;
+mod cold_database;
 mod crashes;
 mod damage;
 mod detection;

@@ -9,7 +9,7 @@ use flotilla_teststore::{FaultEffect, KeyClass};
 use crate::fixture::{build_upload_fault, configure_cluster};
 use crate::sql::{create_items, insert_items, read_fingerprint, update_items};
 
-async fn wait_until_backlog_is_empty(client: &Client) -> Result<()> {
+pub async fn wait_until_backlog_is_empty(client: &Client) -> Result<()> {
     wait_until("the backlog is empty", || async {
         // The gauge is set every 25 ms.
         tokio::time::sleep(Duration::from_millis(200)).await;
