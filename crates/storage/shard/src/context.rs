@@ -13,6 +13,8 @@ use tokio::sync::Semaphore;
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
+/// Differs from the key of segments, so that they do not queue behind packs: late segments stop all writes.
+const SNAPSHOT_FAIRNESS_KEY: u64 = 1;
 const MAX_CONCURRENT_SWEEPS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +62,9 @@ impl ShardContext {
             retention_clock: RetentionClock::start(store.get_runtime(), log.clone()),
             log,
             page_store,
-            checkpoint_store: store.with_class(TrafficClass::Checkpoint),
+            checkpoint_store: store
+                .with_class(TrafficClass::Checkpoint)
+                .with_fairness_key(SNAPSHOT_FAIRNESS_KEY),
             log_readers: LogReaders::new(store.clone()),
             store,
             senders: SenderProgress::default(),
