@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -12,6 +13,9 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::limits::{
     CHUNK_BYTES, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout,
 };
+
+/// At the speed of the link, a few oversized requests would take the cores from other databases.
+const MAX_DISCARDED_BYTES_PER_SECOND: f64 = 32e6;
 
 /// Where the connection is in its current request. The HTTP service and the socket both update it.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,7 +29,6 @@ pub enum Phase {
     /// The rest of that body is discarded.
     Lingering {
         start_time: Instant,
-        last_read_time: Instant,
         byte_count: usize,
     },
 }
@@ -156,40 +159,44 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for ClientSocket<S> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        if *self.phase.lock() == Phase::Refused {
-            let now = Instant::now();
-            *self.phase.lock() =
-                Phase::Lingering { start_time: now, last_read_time: now, byte_count: 0 };
+        let phase = *self.phase.lock();
+        if !matches!(phase, Phase::Lingering { .. }) {
+            if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() {
+                return self.poll_write_timeout(context);
+            }
+            if phase == Phase::Refused {
+                self.last_transfer_time = Instant::now();
+                *self.phase.lock() =
+                    Phase::Lingering { start_time: self.last_transfer_time, byte_count: 0 };
+            }
         }
-        // A FIN is sent only afterwards, since some clients fail their pending write when they get one.
-        ready!(self.poll_discard_input(context))?;
-        if Pin::new(&mut self.stream).poll_shutdown(context)?.is_pending() {
-            return self.poll_write_timeout(context);
-        }
-        Poll::Ready(Ok(()))
+        self.poll_discard_input(context)
     }
 }
 
 impl<S: AsyncRead + Unpin> ClientSocket<S> {
     /// In `Phase::Lingering`, reads until the client closes the connection, pauses or is too slow.
     fn poll_discard_input(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let Phase::Lingering { start_time, last_read_time, byte_count } = *self.phase.lock() else {
+        let Phase::Lingering { start_time, byte_count } = *self.phase.lock() else {
             return Poll::Ready(Ok(()));
         };
+        let min_time = Duration::from_secs_f64(byte_count as f64 / MAX_DISCARDED_BYTES_PER_SECOND);
+        if Instant::now() < start_time + min_time {
+            drop(ready!(self.read_timer.poll_timeout::<()>(context, start_time + min_time)));
+        }
         let mut bytes = [0; CHUNK_BYTES];
         let mut buffer = ReadBuf::new(&mut bytes);
         if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
-            let deadline = (last_read_time + LINGER_TIMEOUT)
+            let deadline = (self.last_transfer_time + LINGER_TIMEOUT)
                 .min(start_time + get_transfer_timeout(byte_count));
             drop(ready!(self.read_timer.poll_timeout::<()>(context, deadline)));
         }
         if buffer.filled().is_empty() {
-            *self.phase.lock() = Phase::Serving;
             return Poll::Ready(Ok(()));
         }
-        let byte_count = byte_count + buffer.filled().len();
+        self.last_transfer_time = Instant::now();
         *self.phase.lock() =
-            Phase::Lingering { start_time, last_read_time: Instant::now(), byte_count };
+            Phase::Lingering { start_time, byte_count: byte_count + buffer.filled().len() };
         context.waker().wake_by_ref();
         Poll::Pending
     }
@@ -197,8 +204,6 @@ impl<S: AsyncRead + Unpin> ClientSocket<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
     use tokio::time::{sleep, timeout};
 
@@ -264,6 +269,15 @@ mod tests {
         }
         sleep(LINGER_TIMEOUT).await;
         assert!(client.write_all(b"x").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn body_is_discarded_at_a_limited_rate() {
+        let (mut socket, mut client) = connect_socket(Phase::Refused, CHUNK_BYTES);
+        tokio::spawn(async move { socket.shutdown().await });
+        let start_time = Instant::now();
+        client.write_all(&vec![0; 80_000_000]).await.unwrap();
+        assert!((2400..2600).contains(&start_time.elapsed().as_millis()));
     }
 
     #[tokio::test(start_paused = true)]
