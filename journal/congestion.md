@@ -1,5 +1,7 @@
 # Congestion on the link to the store
 
+`link-scheduler.md` describes what has replaced the windows and the pacer below.
+
 ## Problem
 
 On separate machines a takeover took 5-10 s or more, and on one machine 1 s. Six nodes with 25 shards each, at full
