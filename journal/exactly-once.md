@@ -34,7 +34,9 @@ nothing, so it is sent to the next owner and no move waits for it.
 So receipts exist only for requests in flight, and a manifest usually has none. A fixed retention of 30 s
 would have held about 180 MB at 15,000 commits a second.
 
-`Idempotency-Key` uses the same receipts, but no client reports its progress, so those expire by time.
+`Idempotency-Key` uses the same receipts, but no client reports its progress, so those expire by time: see
+`receipt-files.md`. A request that changes a stream and commits nothing keeps its response in memory instead, since a
+stream does not outlive its owner. Without that, a reset connection turned its repetition into `BATON_REUSED`.
 
 ## What failed
 

@@ -1,0 +1,46 @@
+# Interactive transactions
+
+## Problem
+
+A database completed one interactive transaction per store round trip, even on unrelated rows. The first response held the
+write lock while it waited for a confirmation and for the previous commit's upload.
+
+A second problem pulls the other way: statements on a pinned snapshot were never confirmed, so a replaced owner answered a
+revoked token's open transaction. Confirming all of them costs a round trip under the lock for each request.
+
+## Options
+
+Only the last row of each table was built.
+
+| For the confirmation | Why not |
+|---|---|
+| Concurrent writers, validated or locked by page | `COMMIT` could fail or deadlock after `BEGIN IMMEDIATE`, which SQLite rules out |
+| `BEGIN IMMEDIATE` takes the lock only with the next statement | Programs use it as a mutex |
+| Confirm every response | At most one transaction per round trip |
+| Confirm no response to a write | One round trip in all, but a row count could predate an acknowledged commit, which it never did before |
+| **Confirm before the lock; later, confirm reads and errors** | Chosen |
+
+A later write without result columns is answered if the node had a confirmation in the last 200 ms. Its count is right for a
+snapshot that was confirmed after the transaction began, and its effect needs a fenced `COMMIT`. Only a stopped clock lets a
+replaced owner answer it, where before every replaced owner did. So a whole transaction takes two round trips, or one
+with `--read-lease`.
+
+| For durability | Why not |
+|---|---|
+| Run the statement on the durable state too, and compare | Twice the work, and wrong for `random()` |
+| Compare each page read with the durable one | Says only whether to wait, not for which commit, and may fetch a page |
+| **Take the last commit that changed any page read** | Chosen: a changed page already has that number |
+
+## What can show a commit without a changed page
+
+| Path | Rule |
+|---|---|
+| Page 1 changes in every commit | It is compared with the durable one, apart from the change counter, page count and freelist fields |
+| A pragma shows those fields, also as a table-valued function in a view | Any compiled pragma waits for all commits |
+| The freelist's first trunk page changes whenever a page is allocated | It is ignored: it decides only where content goes |
+| `SQLITE_FULL`, or its absence, shows the page count | An error waits for all commits, and so does a transaction near the size limit |
+| SQLite's page cache | It is emptied when tracking starts |
+| FTS5 keeps its index structure across the connection's own commits | A schema with a virtual table is not tracked |
+
+Interior pages and shared index leaves count as dependencies. The standard workload's updates change an index, so they
+still depend on each other; `hot --counters` has rows that do not.
