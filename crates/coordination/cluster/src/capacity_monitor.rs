@@ -22,7 +22,7 @@ use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
-use crate::{Capacity, ClusterServices, Directory, Impairment};
+use crate::{ClusterServices, Directory, Impairment};
 
 /// A takeover loads its successors for about this long, which says nothing about their capacity.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
@@ -132,10 +132,7 @@ impl CapacityMonitor {
             if !self.directory.own.is_accepting() {
                 continue;
             }
-            if self.directory.own.get_capacity().is_limited() {
-                let peers = self.list_peer_capacities();
-                self.update_capacity(|controller, now| controller.update(&peers, now));
-            }
+            self.update_capacity(CapacityController::update);
             if self.suspects_slowness() {
                 if self.limit_capacity().await.is_none() {
                     self.runtime.sleep(COMPARISON_INTERVAL).await;
@@ -165,11 +162,6 @@ impl CapacityMonitor {
         output
     }
 
-    fn list_peer_capacities(&self) -> Vec<Capacity> {
-        let peers = self.directory.get_peers();
-        peers.iter().filter(|peer| peer.is_accepting()).map(|peer| peer.get_capacity()).collect()
-    }
-
     /// Returns the latest reports of the watched members, which come with each ping.
     fn list_watched_reports(&self) -> Vec<PeerReport> {
         let view = self.directory.get_view();
@@ -192,7 +184,7 @@ impl CapacityMonitor {
         let rate = PeerReport::compute_median(&self.list_watched_reports())
             .unwrap_or_default()
             .upload_rate;
-        rate as f64 * self.directory.own.get_capacity().get_weight()
+        rate as f64 * self.directory.get_own_weight()
     }
 
     pub fn is_slowing_down(&self) -> bool {
@@ -225,16 +217,15 @@ impl CapacityMonitor {
     /// Returns `None` if the capacity is unchanged.
     async fn limit_capacity(&self) -> Option<()> {
         let reference = self.fetch_peer_report().await?.delays;
-        let peers = self.list_peer_capacities();
         self.update_capacity(|controller, now| {
             let slowness = controller.find_slowness(&reference, now)?;
-            let is_limited = controller.record_slowness(slowness, &peers, now);
+            controller.record_slowness(slowness.resource, now);
             tracing::warn!(
-                ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0, is_limited,
+                ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0,
                 "this node is slower than its peers in store, link, processor or network delay"
             );
-            metrics::counter!("flotilla_capacity_reductions_total").increment(is_limited.into());
-            is_limited.then_some(())
+            metrics::counter!("flotilla_capacity_reductions_total").increment(1);
+            Some(())
         })
     }
 
@@ -276,8 +267,10 @@ impl CapacityMonitor {
             (controller.is_fast(&report.delays, now), controller.get_delays())
         };
         let (rate, latency) = report.compute_probe_target();
+        // A node that the cluster cannot spare is tested by its client traffic, which a probe would delay.
+        let has_traffic = self.directory.get_own_weight() > 0.0;
         let result = match is_fast {
-            true if self.probe_link(rate, latency).await => ProbeResult::Passed,
+            true if has_traffic || self.probe_link(rate, latency).await => ProbeResult::Passed,
             true => ProbeResult::SlowLink,
             false => ProbeResult::SlowDelays,
         };

@@ -155,14 +155,13 @@ impl Cluster {
 
     /// Returns whether this node can do its work, and delays no request that it forwards.
     pub fn is_healthy(&self) -> bool {
-        self.health_monitor.health.lock().get_impairment().is_none()
-            && !self.own.get_capacity().is_slow_entry
+        self.health_monitor.health.lock().get_impairment().is_none() && !self.is_slow_entry()
     }
 
     /// Returns whether this node takes a shard that another wants to move to it now.
     pub fn is_receiving(&self) -> bool {
         self.own.is_accepting()
-            && self.own.get_capacity().get_weight() > 0.0
+            && self.get_own_weight() > 0.0
             && !self.capacity_monitor.is_slowing_down()
     }
 
@@ -192,6 +191,7 @@ impl Cluster {
         let limited_count = members.iter().filter(|capacity| capacity.is_limited()).count();
         metrics::gauge!("flotilla_members").set(members.len() as f64);
         metrics::gauge!("flotilla_limited_members").set(limited_count as f64);
+        metrics::gauge!("flotilla_weight_floor").set(self.get_view().get_weight_floor());
         self.health_monitor.export_gauges();
         self.capacity_monitor.export_gauges();
     }

@@ -69,6 +69,22 @@ impl Directory {
         self.own.update_state(|state| (state.load, state.peak_load) = (load, peak_load));
     }
 
+    /// Returns this node's share of the load, relative to that of a healthy node.
+    pub fn get_own_weight(&self) -> f64 {
+        let capacity = self.own.get_capacity();
+        let floor = if capacity.is_limited() { self.get_view().get_weight_floor() } else { 0.0 };
+        capacity.get_weight().max(floor)
+    }
+
+    /// Returns whether load balancers should skip this node, which holds only for a minority.
+    pub(crate) fn is_slow_entry(&self) -> bool {
+        self.own.get_capacity().is_slow_entry && {
+            let capacities = self.get_view().list_capacities();
+            2 * capacities.iter().filter(|capacity| capacity.is_slow_entry).count()
+                < capacities.len()
+        }
+    }
+
     pub(crate) fn get_takeover_time(&self) -> Option<Duration> {
         *self.takeover_time.lock()
     }
@@ -181,6 +197,7 @@ impl Directory {
     }
 
     pub(crate) async fn list_members(&self) {
+        self.view.write().expire_losses(self.runtime.get_monotonic_time());
         let entries = self.store.with_class(TrafficClass::Awaited).list(HEARTBEAT_PREFIX).await;
         let mut listed: Vec<_> = entries
             .iter()

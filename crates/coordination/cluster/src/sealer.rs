@@ -23,10 +23,11 @@ const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
 /// further sealers would only delay it.
 const RESPONSIVE_SEALER_TIMEOUT: Duration = Duration::from_secs(3);
 const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// For each seal that it has in progress, up to the limit, a node lets other watchers go first. So
-/// does a slow node.
+/// For each seal that it has in progress, up to the limit, a node lets other watchers go first.
 const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
 const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
+/// A slow node lets even the busy watchers go first.
+const SLOW_SEALER_DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Sealer {
@@ -121,9 +122,10 @@ impl Sealer {
         target: IncarnationId,
     ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
-        let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1
-            + u32::from(self.directory.own.get_capacity().is_limited());
-        if seal_count > 0 {
+        let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
+        if self.directory.own.get_capacity().is_limited() {
+            self.runtime.sleep(SLOW_SEALER_DELAY).await;
+        } else if seal_count > 0 {
             self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
         }
         // A freeze counts as a seal in progress, but the wait for another sealer does not.

@@ -12,12 +12,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::control::PeerReport;
+use crate::control::{PeerReport, compute_weight_floor};
 use crate::messenger::Link;
 use crate::{Capacity, Placement, Usage};
 
 /// Each node watches this many responsive members that follow it on the ring.
 pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
+
+/// After this time, a cluster that has lost members counts as complete again.
+const LOSS_RETENTION: Duration = Duration::from_secs(600);
 
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +132,8 @@ pub struct View {
     assignments: BTreeMap<ShardId, IncarnationId>,
     /// By address, the capacities of the members that were limited when they were sealed.
     former_capacities: BTreeMap<String, Capacity>,
+    /// The number of accepting members before the recent failures, and the time of the last one.
+    expected_count: (usize, Duration),
 }
 
 impl View {
@@ -142,6 +147,7 @@ impl View {
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
             assignments: BTreeMap::new(),
             former_capacities: BTreeMap::new(),
+            expected_count: Default::default(),
         }
     }
 
@@ -185,13 +191,31 @@ impl View {
         capacity.or_else(|| self.former_capacities.get(address).copied())
     }
 
+    pub(crate) fn list_capacities(&self) -> Vec<Capacity> {
+        let members = self.get_members().filter(|member| member.is_accepting());
+        members.map(|member| member.get_capacity()).collect()
+    }
+
+    /// Returns the least weight of any accepting member, however slow it is.
+    pub(crate) fn get_weight_floor(&self) -> f64 {
+        let weights = self.list_capacities().iter().map(Capacity::get_weight).collect();
+        compute_weight_floor(weights, self.expected_count.0)
+    }
+
+    pub(crate) fn expire_losses(&mut self, now: Duration) {
+        if now > self.expected_count.1 + LOSS_RETENTION {
+            self.expected_count.0 = 0;
+        }
+    }
+
     /// Returns those of the accepting members.
     pub fn list_usages(&self) -> Vec<Usage> {
+        let weight_floor = self.get_weight_floor();
         let get_usage = |member: &Arc<Member>| {
             let state = member.state.lock();
             (state.phase == Phase::Accepting).then(|| Usage {
                 member: member.incarnation,
-                weight: state.capacity.get_weight(),
+                weight: state.capacity.get_weight().max(weight_floor),
                 shard_count: self.get_shard_count(member.incarnation),
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),
@@ -298,6 +322,10 @@ impl View {
         self.failed.remove(&incarnation);
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
+            if member.is_accepting() {
+                self.expected_count =
+                    (self.expected_count.0.max(self.list_capacities().len() + 1), now);
+            }
             if member.get_capacity().is_limited() {
                 self.former_capacities.insert(member.address.clone(), member.get_capacity());
             } else if member.get_phase() != Phase::Joining {

@@ -85,11 +85,11 @@ impl Balancer {
         shards.iter().map(|shard| (shard.id, loads.get_load(shard.id))).collect()
     }
 
-    fn compute_usage(&self, shards: &[ShardLoad]) -> Usage {
+    pub(super) fn compute_usage(&self, shards: &[ShardLoad]) -> Usage {
         let loads = shards.iter().map(|(_, load)| *load);
         Usage {
             member: self.cluster.own.incarnation,
-            weight: self.cluster.own.get_capacity().get_weight(),
+            weight: self.cluster.get_own_weight(),
             shard_count: shards.len() as u32,
             load: loads.clone().fold(0.0, |sum, load| sum + load),
             peak_load: loads.fold(0.0, f64::max),
@@ -97,7 +97,7 @@ impl Balancer {
     }
 
     /// `exact_usages` replace what the view has of their members.
-    fn create_placement(&self, exact_usages: &[Usage]) -> Placement {
+    pub(super) fn create_placement(&self, exact_usages: &[Usage]) -> Placement {
         let mut usages = self.cluster.get_view().list_usages();
         usages.retain(|usage| exact_usages.iter().all(|exact| exact.member != usage.member));
         usages.extend(exact_usages);
@@ -124,6 +124,9 @@ impl Balancer {
             if let Some(receiver) = receiver.and_then(|receiver| self.cluster.get_member(receiver))
             {
                 self.cluster.exchange_announcements(&receiver).await;
+            }
+            if !self.cluster.is_receiving() {
+                continue;
             }
             let is_fresh = |donor| {
                 self.cluster

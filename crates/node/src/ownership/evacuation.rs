@@ -1,14 +1,17 @@
-//! Moves all shards of a node that is shutting down, or that is slower than its peers.
+//! Moves the shards of a node that is shutting down, or that is slower than its peers, all at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_cluster::ShardLoad;
 use flotilla_format::IncarnationId;
 
 use super::moves::MoveReason;
 use super::{Balancer, ShardMover};
 
+/// Shards that a drain has not moved within this time are taken over once the node has sealed its log.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The pause after a slow node has found no receiver.
 const SHEDDING_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -20,50 +23,70 @@ type FailedRoundCounts = BTreeMap<IncarnationId, u32>;
 
 impl Balancer {
     pub async fn drain_shards(&self, mover: &impl ShardMover) {
-        let mut failures = FailedRoundCounts::new();
-        // A claim inserts its shards before it ends their transitions.
-        while !mover.list_transitions().is_empty() || !self.list_shard_loads().is_empty() {
-            self.move_owned_shards(mover, MoveReason::Drain, &mut failures).await;
-            self.runtime.sleep(RETRY_DELAY).await;
+        let drain = async {
+            let mut failures = FailedRoundCounts::new();
+            // A claim inserts its shards before it ends their transitions.
+            while !mover.list_transitions().is_empty() || !self.list_shard_loads().is_empty() {
+                self.move_shards(mover, self.list_shard_loads(), MoveReason::Drain, &mut failures)
+                    .await;
+                self.runtime.sleep(RETRY_DELAY).await;
+            }
+        };
+        if self.runtime.run_with_timeout(MAX_DRAIN_TIME, drain).await.is_none() {
+            let shard_count = self.list_shard_loads().len();
+            tracing::warn!(
+                shard_count,
+                ?MAX_DRAIN_TIME,
+                "leaving the remaining shards to a takeover"
+            );
         }
     }
 
-    /// Moves all shards whenever this node's weight is 0.
+    /// Gives away what exceeds this node's share once it has found that it is slow. If it has a share
+    /// nevertheless, later changes are left to balancing.
     pub async fn shed_shards(self: Arc<Self>, mover: impl ShardMover) {
-        let (own, mut failures) = (&self.cluster.own, FailedRoundCounts::new());
+        let (mut failures, mut has_shed) = (FailedRoundCounts::new(), false);
         loop {
             let change = self.cluster.wait_for_change(SHEDDING_RETRY_DELAY);
-            if own.is_accepting()
-                && own.get_capacity().get_weight() == 0.0
-                && self.move_owned_shards(&mover, MoveReason::Shed, &mut failures).await
-            {
-                self.runtime.sleep(RETRY_DELAY).await;
-            } else {
-                failures.clear();
-                change.await;
+            let is_slow = self.cluster.own.is_accepting()
+                && self.cluster.own.get_capacity().get_weight() == 0.0;
+            if is_slow && (!has_shed || self.cluster.get_own_weight() == 0.0) {
+                let shards = self.list_shard_loads();
+                let own = self.compute_usage(&shards);
+                let surplus = self.create_placement(&[own]).select_surplus(&own, shards);
+                has_shed = surplus.is_empty();
+                if self.move_shards(&mover, surplus, MoveReason::Shed, &mut failures).await {
+                    self.runtime.sleep(RETRY_DELAY).await;
+                    continue;
+                }
             }
+            has_shed &= is_slow;
+            failures.clear();
+            change.await;
         }
     }
 
     /// Returns whether any move was attempted. Without a receiver, a drain leaves its shards as orphans.
-    async fn move_owned_shards(
+    async fn move_shards(
         &self,
         mover: &impl ShardMover,
+        mut shards: Vec<ShardLoad>,
         reason: MoveReason,
         failures: &mut FailedRoundCounts,
     ) -> bool {
         let is_drain = matches!(reason, MoveReason::Drain);
-        let (mut shards, transitions) = (self.list_shard_loads(), mover.list_transitions());
+        let transitions = mover.list_transitions();
         shards.retain(|(shard, _)| !transitions.contains(shard));
         let mut usages = self.cluster.get_view().list_usages();
         usages.retain(|usage| {
             failures.get(&usage.member).is_none_or(|count| *count < MAX_FAILED_ROUND_COUNT)
+                && usage.member != self.cluster.own.incarnation
                 && (is_drain || usage.weight > 0.0)
         });
         if shards.is_empty() || usages.is_empty() && !is_drain {
             return false;
         }
-        tracing::info!(?reason, shard_count = shards.len(), ?failures, "giving away all shards");
+        tracing::info!(?reason, shard_count = shards.len(), ?failures, "giving shards away");
         let assignment = self.create_placement_among(usages).assign_shards(shards.clone());
         let moves = if assignment.is_empty() {
             shards.iter().map(|(shard, _)| (*shard, None)).collect()

@@ -113,7 +113,7 @@ pub async fn run_degraded_nodes(degradations: &[Degradation]) -> Result<(), Fail
 
 /// A node that has shed its shards must get none after a restart, and its share once it is fast.
 pub async fn run_slow_restart() -> Result<(), Failure> {
-    run_script(configure_cluster(4), async |cluster| {
+    run_script(configure_cluster(5), async |cluster| {
         let (machine, link) = (&cluster.machines[0], cluster.store.get_link(0));
         link.profile.lock().added_delay = ADDED_DELAY;
         cluster.measure_p99(PERIOD).await?;
@@ -129,8 +129,8 @@ pub async fn run_slow_restart() -> Result<(), Failure> {
         cluster.measure_p99(PERIOD).await?;
         require(claims.get_match_count() == 0, || "the slow node has claimed a shard".to_owned())?;
         link.profile.lock().added_delay = Duration::ZERO;
-        sleep(Duration::from_secs(60)).await;
-        let min_count = cluster.config.shard_count / 3 - 1;
+        sleep(Duration::from_secs(90)).await;
+        let min_count = cluster.config.shard_count / 4 - 1;
         wait_for_condition("the return of the shards", || machine.get_shard_count() >= min_count)
             .await
     })

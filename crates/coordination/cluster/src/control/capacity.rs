@@ -1,7 +1,8 @@
 //! Decides how much load this node takes. See `journal/placement.md`.
 //!
 //! A node that is slow compared with its peers takes none. It returns after a series of probes that
-//! use no client traffic, and then with a share that grows in steps.
+//! use no client traffic, and then with a share that grows in steps, slowly near the one at which it
+//! was slow. `compute_weight_floor` bounds what the slow nodes give away together.
 
 use std::time::Duration;
 
@@ -15,23 +16,24 @@ const SLOW_DURATION: Duration = Duration::from_millis(800);
 /// The same for `Resource::Link`. A busy processor can look like a slow link for seconds, and
 /// checkpoints can wait that long.
 const SLOW_LINK_DURATION: Duration = Duration::from_secs(6);
-/// A delay may exceed the peers' by a third of the sum of their delays, plus this.
-const MIN_MARGIN: Duration = Duration::from_millis(2);
+const MIN_MARGIN: Duration = Duration::from_millis(1);
 /// Peers with a longer processor delay have no room for more load, so the rest of it widens the margin
 /// by the factor.
 const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
 const BUSY_PEER_FACTOR: u32 = 20;
 /// The weights by level.
-const WEIGHTS: [f64; 4] = [0.0, 1.0 / 32.0, 1.0 / 4.0, 1.0];
+const WEIGHTS: [f64; 6] = [0.0, 1.0 / 32.0, 1.0 / 8.0, 1.0 / 4.0, 1.0 / 2.0, 1.0];
 const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
 /// The time between two probes, and at each level.
 const STEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A probe that fails on the link has saturated it, and has delayed any requests that share it.
 const SLOW_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(30);
-/// The consecutive probes that a node must pass. Each relapse doubles it.
+/// The consecutive probes that a node must pass.
 const PROBE_COUNT: u32 = 5;
+/// The time before a step to a level at which the node has been slow. Each relapse multiplies it by 4.
+const RETRIAL_INTERVAL: Duration = Duration::from_secs(40);
 const MAX_RELAPSE_COUNT: u8 = 3;
-/// A node that is slow again within this time of its return has a relapse.
+/// A node that is slow again within this time of its last step has a relapse.
 const RELAPSE_TIME: Duration = Duration::from_secs(600);
 /// A link is probed at this multiple of the peers' upload rate.
 const PROBE_RATE_FACTOR: f64 = 1.25;
@@ -43,14 +45,13 @@ pub struct Capacity {
     /// The node also delays the requests that it only forwards.
     pub is_slow_entry: bool,
     relapse_count: u8,
-    /// By how much the node was slower than its peers. The slowest nodes are limited first.
-    excess_delay: Duration,
+    /// The level at which the node was last slow.
+    slow_level: u8,
 }
 
 impl Default for Capacity {
     fn default() -> Self {
-        let excess_delay = Duration::ZERO;
-        Self { level: FULL_LEVEL, is_slow_entry: false, relapse_count: 0, excess_delay }
+        Self { level: FULL_LEVEL, is_slow_entry: false, relapse_count: 0, slow_level: FULL_LEVEL }
     }
 }
 
@@ -109,11 +110,12 @@ pub(crate) enum ProbeResult {
     SlowLink,
 }
 
-/// Returns the delay of `resource` above which a sample is slow.
+/// Returns the delay of `resource` above which a sample is slow. The margin grows with the network's
+/// and the processors' delays, since those of all resources vary more on such machines.
 pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
-    let busy_delay = reference.get_delay(Resource::Processor).saturating_sub(IDLE_PROCESSOR_DELAY);
-    let margin =
-        reference.0.iter().sum::<Duration>() / 3 + MIN_MARGIN + BUSY_PEER_FACTOR * busy_delay;
+    let [store, link, processor, network] = reference.0;
+    let busy_delay = BUSY_PEER_FACTOR * processor.saturating_sub(IDLE_PROCESSOR_DELAY);
+    let margin = (store + link) / 3 + 2 * (processor + network) + busy_delay + MIN_MARGIN;
     reference.get_delay(resource) + margin
 }
 
@@ -121,14 +123,6 @@ pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration 
 fn get_slow_count(resource: Resource) -> usize {
     let duration = if resource == Resource::Link { SLOW_LINK_DURATION } else { SLOW_DURATION };
     duration.div_duration_f64(resource.get_sample_interval()).round() as usize
-}
-
-/// Returns whether a node with `excess_delay` may be limited beside `peers`, the capacities of all other
-/// accepting members. The rest of the cluster must be able to carry the load.
-fn is_limit_allowed(excess_delay: Duration, peers: &[Capacity]) -> bool {
-    let is_slower = |peer: &&Capacity| peer.is_limited() && peer.excess_delay >= excess_delay;
-    let max_count = (peers.len() / 2).min(((peers.len() + 1) / 4).max(3));
-    peers.iter().filter(is_slower).count() < max_count
 }
 
 #[derive(Default)]
@@ -149,9 +143,8 @@ impl CapacityController {
 
     /// Returns how many more probes the node must pass before it takes load.
     pub fn get_remaining_probe_count(&self) -> u32 {
-        let probe_count = PROBE_COUNT << self.capacity.relapse_count.min(MAX_RELAPSE_COUNT);
         if self.capacity.level == 0 {
-            probe_count.saturating_sub(self.passed_probe_count)
+            PROBE_COUNT.saturating_sub(self.passed_probe_count)
         } else {
             0
         }
@@ -211,36 +204,23 @@ impl CapacityController {
         })
     }
 
-    /// Returns `false`, and changes nothing, if too many slower `peers` are limited.
-    pub fn record_slowness(
-        &mut self,
-        slowness: Slowness,
-        peers: &[Capacity],
-        now: Duration,
-    ) -> bool {
+    pub fn record_slowness(&mut self, resource: Resource, now: Duration) {
         let capacity = &mut self.capacity;
-        let excess_delay = slowness.excess_delay.max(capacity.excess_delay);
-        if !is_limit_allowed(excess_delay, peers) {
-            return false;
-        }
         if capacity.level > 0 {
-            let is_relapse = self.return_time.is_some_and(|time| now < time + RELAPSE_TIME);
+            let is_relapse = capacity.is_limited()
+                || self.return_time.is_some_and(|time| now < time + RELAPSE_TIME);
             capacity.relapse_count =
                 if is_relapse { MAX_RELAPSE_COUNT.min(capacity.relapse_count + 1) } else { 0 };
+            capacity.slow_level = std::mem::take(&mut capacity.level);
         }
-        capacity.is_slow_entry |= slowness.resource.is_entry();
-        (capacity.level, capacity.excess_delay) = (0, excess_delay);
+        capacity.is_slow_entry |= resource.is_entry();
         (self.passed_probe_count, self.next_step_time) = (0, now + WINDOW_DURATION);
-        true
     }
 
-    /// Takes the next step of a trial, and ends a limit that `peers` no longer allow.
-    pub fn update(&mut self, peers: &[Capacity], now: Duration) {
-        let Capacity { level, excess_delay, .. } = self.capacity;
-        if level < FULL_LEVEL && !is_limit_allowed(excess_delay, peers) {
-            self.raise_level(FULL_LEVEL, now);
-        } else if (1..FULL_LEVEL).contains(&level) && now >= self.next_step_time {
-            self.raise_level(level + 1, now);
+    /// Takes the next step of a return, if it is due.
+    pub fn update(&mut self, now: Duration) {
+        if (1..FULL_LEVEL).contains(&self.capacity.level) && now >= self.next_step_time {
+            self.raise_level(now);
         }
     }
 
@@ -267,18 +247,21 @@ impl CapacityController {
                 STEP_INTERVAL
             };
         if self.get_remaining_probe_count() == 0 {
-            self.raise_level(1, now);
+            self.raise_level(now);
         }
     }
 
-    fn raise_level(&mut self, level: u8, now: Duration) {
-        self.capacity.level = level;
+    fn raise_level(&mut self, now: Duration) {
+        let capacity = &mut self.capacity;
+        capacity.level += 1;
         // A load balancer sends a node its whole share or nothing, so the entry returns last.
-        if level == FULL_LEVEL {
-            self.capacity =
-                Capacity { relapse_count: self.capacity.relapse_count, ..Capacity::default() };
-        }
-        (self.return_time, self.next_step_time) = (Some(now), now + STEP_INTERVAL);
+        capacity.is_slow_entry &= capacity.is_limited();
+        let interval = if capacity.level + 1 >= capacity.slow_level {
+            RETRIAL_INTERVAL * 4_u32.pow(capacity.relapse_count.min(MAX_RELAPSE_COUNT).into())
+        } else {
+            STEP_INTERVAL
+        };
+        (self.return_time, self.next_step_time) = (Some(now), now + interval);
     }
 }
 
@@ -299,15 +282,15 @@ mod tests {
         is_slow: impl Fn(u64, f64) -> bool,
         passes_probe: impl Fn(u64) -> bool,
     ) -> Vec<(u64, f64, bool)> {
-        let (mut controller, peers) = (CapacityController::default(), [Capacity::default(); 4]);
+        let mut controller = CapacityController::default();
         let run_step = |time_ms| {
             let (now, previous) = (Duration::from_millis(time_ms), controller.get_capacity());
             let is_slow = is_slow(time_ms, previous.get_weight());
             let delay = if is_slow { SLOW } else { REFERENCE.get_delay(resource) };
             controller.record_delay(resource, delay, now);
-            controller.update(&peers, now);
+            controller.update(now);
             if let Some(slowness) = controller.find_slowness(&REFERENCE, now) {
-                controller.record_slowness(slowness, &peers, now);
+                controller.record_slowness(slowness.resource, now);
             } else if controller.is_probe_due(now) {
                 let result = match controller.is_fast(&REFERENCE, now) {
                     true if passes_probe(time_ms) => ProbeResult::Passed,
@@ -341,17 +324,18 @@ mod tests {
     #[test]
     fn peers_with_busy_processors_get_load_only_from_a_much_slower_node() {
         let mut reference = REFERENCE;
-        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(16));
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(18_333_333));
         reference.0[Resource::Processor as usize] = Duration::from_millis(7);
-        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(108));
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(120_333_333));
     }
 
     #[test]
     fn load_returns_in_steps_and_the_entry_last() {
         let changes = list_changes(Resource::Processor, 600, |time, _| time < 2000, |_| true);
-        let expected =
-            [(750, 0.0, true), (28_750, 0.03125, true), (33_750, 0.25, true), (38_750, 1.0, false)];
-        assert_eq!(changes, expected);
+        let steps = [(28_750, 0.03125), (33_750, 0.125), (38_750, 0.25), (43_750, 0.5)];
+        assert_eq!(changes[0], (750, 0.0, true));
+        assert_eq!(changes[1..5], steps.map(|(time, weight)| (time, weight, true)));
+        assert_eq!(changes[5..], [(83_750, 1.0, false)]);
     }
 
     #[test]
@@ -363,31 +347,12 @@ mod tests {
     }
 
     #[test]
-    fn trials_that_fail_become_rare() {
-        let changes = list_changes(Resource::Store, 800, |_, weight| weight == 1.0, |_| true);
-        let returns = changes.iter().filter(|change| change.1 == 1.0).map(|change| change.0 / 1000);
-        assert_eq!(returns.collect::<Vec<_>>(), [38, 102, 216, 430, 643]);
-    }
-
-    #[test]
-    fn only_the_slowest_members_are_limited() {
-        let count_limited = |member_count: usize| {
-            let create_capacity = |index: usize| Capacity {
-                level: 0,
-                excess_delay: Duration::from_millis(index as u64),
-                ..Capacity::default()
-            };
-            let remains_limited = |&index: &usize| {
-                let mut peers: Vec<_> = (0..member_count).map(create_capacity).collect();
-                let mut controller = CapacityController::default();
-                controller.inherit_capacity(peers.remove(index), Duration::ZERO);
-                controller.update(&peers, Duration::ZERO);
-                controller.get_capacity().is_limited()
-            };
-            let limited: Vec<_> = (0..member_count).filter(remains_limited).collect();
-            assert!(limited.iter().copied().eq(member_count - limited.len()..member_count));
-            limited.len()
-        };
-        assert_eq!([1, 2, 3, 5, 7, 12, 40].map(count_limited), [0, 0, 1, 2, 3, 3, 10]);
+    fn node_stays_at_the_share_that_it_can_carry_and_its_trials_become_rare() {
+        let changes = list_changes(Resource::Store, 3600, |_, weight| weight == 1.0, |_| true);
+        let trials = changes.iter().filter(|change| change.1 == 1.0).map(|change| change.0 / 1000);
+        assert_eq!(trials.collect::<Vec<_>>(), [83, 287, 971, 3575]);
+        let time_at_half =
+            changes.windows(2).filter(|pair| pair[0].1 == 0.5).map(|pair| pair[1].0 - pair[0].0);
+        assert_eq!(time_at_half.sum::<u64>(), 3_400_000);
     }
 }

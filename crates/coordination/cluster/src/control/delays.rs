@@ -76,11 +76,11 @@ impl DelayWindow {
         self.0.iter().rev().take_while(move |(time, _)| *time >= start_time).map(|sample| sample.1)
     }
 
-    /// Returns the 95th percentile.
+    /// Returns the 95th percentile, which of few samples is the second highest.
     pub fn get_high_delay(&self) -> Duration {
         let mut delays: Vec<_> = self.list_delays(Duration::ZERO).collect();
         let Some(last_index) = delays.len().checked_sub(1) else { return Duration::ZERO };
-        *delays.select_nth_unstable(last_index - last_index / 20).1
+        *delays.select_nth_unstable(last_index - last_index.div_ceil(20)).1
     }
 }
 
@@ -105,7 +105,7 @@ mod tests {
             let time = WINDOW_DURATION + Duration::from_millis(index);
             window.record_delay(Duration::from_millis(index), time);
         }
-        assert_eq!(window.get_high_delay(), Duration::from_millis(96));
+        assert_eq!(window.get_high_delay(), Duration::from_millis(95));
         let start_time = WINDOW_DURATION + Duration::from_millis(10);
         assert_eq!(window.list_delays(start_time).count(), 91);
     }

@@ -99,7 +99,11 @@ impl Health {
     /// Returns how long all writes may stall. A cut must be found quickly, whereas the other
     /// impairments are rare, and are judged by fewer requests.
     pub fn get_write_timeout(&self) -> Duration {
-        compute_suspicion_delay(self.heartbeat_delays.get_high_delay().max(self.log.recent_latency))
+        let latest_delay =
+            self.heartbeat_delays.list_delays(Duration::ZERO).next().unwrap_or_default();
+        compute_suspicion_delay(
+            self.heartbeat_delays.get_high_delay().max(latest_delay).max(self.log.recent_latency),
+        )
     }
 
     /// Returns the counter of a heartbeat to send, if one is due.

@@ -14,4 +14,5 @@ pub(crate) use detector::{
 };
 pub use health::Impairment;
 pub(crate) use health::{Activity, HEALTH_INTERVAL, Health};
+pub(crate) use placement::compute_weight_floor;
 pub use placement::{Placement, ShardLoad, ShardRequest, Usage};

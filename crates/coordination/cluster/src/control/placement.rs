@@ -14,11 +14,30 @@ use crate::view::compute_score;
 const COUNT_TOLERANCE: f64 = 0.06;
 const LOAD_TOLERANCE: f64 = 0.15;
 /// One round brings a member about this fraction of its share as load, since new shards are not cached.
-const MAX_LOAD_PER_ROUND: f64 = 1.0 / 6.0;
+const MAX_LOAD_PER_ROUND: f64 = 1.0 / 16.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
+const MAX_WEIGHT_FLOOR: f64 = 0.5;
 
 /// A shard and its requests per second.
 pub type ShardLoad = (ShardId, f64);
+
+/// Returns the weight that each slow member keeps, so that the others are not overloaded. Slow and lost
+/// members together give up a fifth of the weight of `expected_count` members, or up to 3 as a minority.
+pub(crate) fn compute_weight_floor(mut weights: Vec<f64>, expected_count: usize) -> f64 {
+    let member_count = expected_count.max(weights.len());
+    let spare_count = (member_count.saturating_sub(1) / 2).min(3).max(member_count / 5);
+    weights.sort_by(f64::total_cmp);
+    let mut missing_weight = (member_count - spare_count) as f64 - weights.iter().sum::<f64>();
+    if missing_weight <= 0.0 {
+        return 0.0;
+    }
+    let mut floor = MAX_WEIGHT_FLOOR;
+    for (index, weight) in weights.iter().enumerate() {
+        missing_weight += weight;
+        floor = floor.min(missing_weight / (index + 1) as f64);
+    }
+    floor
+}
 
 /// What a member has, and how much it takes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,8 +132,13 @@ impl Placement {
 
     /// Gives each of `shards`, the busiest first, to the member that is then the least utilized.
     /// Rendezvous hashing breaks ties, so nodes with the same inputs get the same result.
+    ///
+    /// A member counts as having at least its share. One that has just joined would otherwise get all.
     pub fn assign_shards(mut self, mut shards: Vec<ShardLoad>) -> Vec<(ShardId, IncarnationId)> {
         shards.sort_by(|left, right| right.1.total_cmp(&left.1));
+        for index in 0..self.members.len() {
+            self.members[index].load -= self.get_excess_cost(&self.members[index]).min(0.0);
+        }
         let assign_shard = |(shard, load): ShardLoad| {
             let index = (0..self.members.len()).min_by_key(|&index| {
                 let usage = &self.members[index];
@@ -126,6 +150,18 @@ impl Placement {
             Some((shard, self.members[index].member))
         };
         shards.into_iter().filter_map(assign_shard).collect()
+    }
+
+    /// Returns the busiest of `shards` that take `donor` down to its share.
+    pub fn select_surplus(&self, donor: &Usage, mut shards: Vec<ShardLoad>) -> Vec<ShardLoad> {
+        shards.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let mut excess_cost = self.get_cost(donor) - self.fair_cost * donor.weight;
+        shards.retain(|(_, load)| {
+            let is_selected = donor.weight == 0.0 || excess_cost > 0.0;
+            excess_cost -= self.shard_cost + load;
+            is_selected
+        });
+        shards
     }
 
     /// Returns a member that should ask `donor` for shards, if `donor` has too much. `seed` spreads the

@@ -53,10 +53,10 @@ impl Model {
         move_count
     }
 
-    /// Returns the number of moves, which must end within 20 rounds.
+    /// Returns the number of moves, which must end within 40 rounds.
     fn balance_shards(&mut self) -> usize {
-        let move_count = (0..20).map(|round| self.run_round(round << 32)).sum();
-        assert_eq!((20..30).map(|round| self.run_round(round << 32)).sum::<usize>(), 0);
+        let move_count = (0..40).map(|round| self.run_round(round << 32)).sum();
+        assert_eq!((40..50).map(|round| self.run_round(round << 32)).sum::<usize>(), 0);
         move_count
     }
 
@@ -122,6 +122,36 @@ fn assignment_fills_the_least_utilized_members_and_skips_those_without_weight() 
     let shards = vec![(ShardId(2), 10.0), (ShardId(3), 4000.0)];
     let assignment = model.create_placement().assign_shards(shards);
     assert_eq!(assignment, [(ShardId(3), IncarnationId(1)), (ShardId(2), IncarnationId(0))]);
+}
+
+#[test]
+fn assignment_does_not_fill_a_member_that_has_just_joined() {
+    let placement = Model::new(&[1.0; 10], 9, [10.0; 900]).create_placement();
+    let assignment = placement.assign_shards((900..1000).map(|id| (ShardId(id), 10.0)).collect());
+    assert!(assignment.iter().filter(|(_, member)| member.0 == 9).count() <= 20);
+}
+
+#[test]
+fn slow_member_gives_its_busiest_shards_until_it_has_its_share() {
+    let model = Model::new(&[0.25, 1.0, 1.0], 3, (0..12).map(|index| f64::from(index * 100)));
+    let surplus =
+        model.create_placement().select_surplus(&model.get_usage(0), model.0[0].1.clone());
+    assert_eq!(surplus, [(ShardId(9), 900.0), (ShardId(6), 600.0)]);
+}
+
+#[test]
+fn slow_members_keep_load_once_they_and_the_lost_ones_are_too_many() {
+    let get_floor = |healthy_count, slow_weights: &[f64], expected_count| {
+        compute_weight_floor([&vec![1.0; healthy_count], slow_weights].concat(), expected_count)
+    };
+    assert_eq!(get_floor(4, &[0.0; 3], 0), 0.0);
+    assert_eq!(get_floor(3, &[0.0; 4], 0), 0.25);
+    assert_eq!(get_floor(1, &[0.0], 0), 0.5);
+    assert_eq!(get_floor(32, &[0.0; 8], 40), 0.0);
+    assert_eq!(get_floor(30, &[0.0; 10], 40), 0.2);
+    assert_eq!(get_floor(30, &[0.0, 0.5, 0.0, 0.5, 0.5, 0.0, 0.0, 0.0, 0.0, 0.0], 40), 0.5 / 7.0);
+    assert_eq!(get_floor(22, &[0.0; 5], 27), 0.0);
+    assert_eq!(get_floor(22, &[0.0; 5], 40), 0.5);
 }
 
 #[test]
