@@ -29,6 +29,7 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PROBE_CONCURRENCY: usize = 64;
 const LINK_PROBE_DURATION: Duration = Duration::from_millis(400);
 
 pub(crate) struct CapacityMonitor {
@@ -287,8 +288,10 @@ impl CapacityMonitor {
         let store = &self.store;
         let count_requests =
             |time: Duration| (rate * time.as_secs_f64()) as usize / PROBE_BYTES.len() + 1;
-        let (request_count, concurrency) =
-            (count_requests(LINK_PROBE_DURATION), count_requests(latency));
+        let (request_count, concurrency) = (
+            count_requests(LINK_PROBE_DURATION),
+            count_requests(latency).min(MAX_PROBE_CONCURRENCY),
+        );
         let mut keys = Vec::new();
         // The additional requests make up for those that stall.
         let uploads = stream::iter(0..request_count + concurrency).map(|_| {

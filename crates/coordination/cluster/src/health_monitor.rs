@@ -12,7 +12,7 @@ use flotilla_store::Store;
 use futures::future::join;
 use parking_lot::Mutex;
 
-use crate::control::{Activity, HEALTH_INTERVAL, Health};
+use crate::control::{Activity, HEALTH_INTERVAL, Health, MAX_TIMEOUT};
 use crate::{Directory, Impairment};
 
 pub(crate) const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
@@ -108,17 +108,23 @@ impl HealthMonitor {
     }
 
     async fn write_heartbeat(self: Arc<Self>, counter: u64) {
-        let (key, bytes) =
-            (format_heartbeat_key(self.directory.own.incarnation), Heartbeat(counter).encode());
+        let key = format_heartbeat_key(self.directory.own.incarnation);
         let send_time = self.runtime.get_monotonic_time();
-        let write = || self.store.try_put(&key, bytes.clone());
         // A store that refuses 60% of the writes would refuse all 12 within the write timeout once in 500.
-        if write().await.is_ok() || write().await.is_ok() {
-            let now = self.runtime.get_monotonic_time();
-            let latency = self.health.lock().record_heartbeat(send_time, now);
-            if latency.is_some() {
-                *self.heartbeat_latency.lock() = latency;
+        for _ in 0..2 {
+            // The timeout bounds the attempts in flight during an outage.
+            let write = self.store.try_put(&key, Heartbeat(counter).encode());
+            let Some(result) = self.runtime.run_with_timeout(MAX_TIMEOUT, write).await else {
+                return;
+            };
+            let (mut health, now) = (self.health.lock(), self.runtime.get_monotonic_time());
+            if result.is_ok() {
+                if let Some(latency) = health.record_heartbeat(send_time, now) {
+                    *self.heartbeat_latency.lock() = Some(latency);
+                }
+                return;
             }
+            health.record_refusal();
         }
     }
 

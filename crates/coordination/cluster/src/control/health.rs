@@ -12,6 +12,9 @@ pub(crate) const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 /// From one heartbeat's response to the next request. Some stores allow a key one write a second.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A store that has refused a heartbeat and then accepted it counts as throttling for this long.
+const THROTTLING_RETENTION: Duration = Duration::from_secs(30);
+
 /// What has made no progress for longer than its timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Impairment {
@@ -52,6 +55,8 @@ pub(crate) struct Health {
     heartbeat_counter: u64,
     last_heartbeat_time: Option<Duration>,
     last_attempt_time: Duration,
+    has_refused_attempt: bool,
+    throttling_end_time: Duration,
     /// When a heartbeat or a log upload last succeeded.
     last_write_time: Duration,
     log: Activity,
@@ -99,6 +104,9 @@ impl Health {
     /// Returns how long all writes may stall. A cut must be found quickly, whereas the other
     /// impairments are rare, and are judged by fewer requests.
     pub fn get_write_timeout(&self) -> Duration {
+        if self.last_write_time < self.throttling_end_time {
+            return MAX_TIMEOUT;
+        }
         let latest_delay =
             self.heartbeat_delays.list_delays(Duration::ZERO).next().unwrap_or_default();
         compute_suspicion_delay(
@@ -141,6 +149,10 @@ impl Health {
         }
     }
 
+    pub fn record_refusal(&mut self) {
+        self.has_refused_attempt = true;
+    }
+
     /// Records the success of an attempt that was sent at `send_time`. Returns the heartbeat's latency,
     /// unless an earlier response has completed it.
     pub fn record_heartbeat(&mut self, send_time: Duration, now: Duration) -> Option<Duration> {
@@ -148,6 +160,9 @@ impl Health {
         let start_time =
             self.start_times[Impairment::Writes as usize].take_if(|time| *time <= send_time)?;
         self.last_heartbeat_time = Some(now);
+        if std::mem::take(&mut self.has_refused_attempt) {
+            self.throttling_end_time = now + THROTTLING_RETENTION;
+        }
         // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
         if !self.is_store_impaired() {
             self.heartbeat_counter += 1;
@@ -192,6 +207,8 @@ mod tests {
                     if is_stored(self.now) {
                         self.counter = counter;
                         self.health.record_heartbeat(self.now, self.now + LATENCY);
+                    } else {
+                        self.health.record_refusal();
                     }
                 }
                 let elapsed_ms = (self.now - start_time).as_millis();
