@@ -4,12 +4,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_testkit::{ADMIN_TOKEN, CacheState, Cluster, ClusterConfig, wait_until};
+use flotilla_testkit::{ADMIN_TOKEN, CacheState, Cluster, ClusterConfig, Metrics, wait_until};
 use flotilla_teststore::ControlClient;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::balancer::{Balancer, resolve_url};
 use crate::options::ClusterOptions;
+use crate::run::monitor::scrape_nodes;
+
+/// A node has its share of the load above this fraction of the mean.
+const MIN_LOAD_SHARE: f64 = 0.8;
 
 pub struct Environment {
     pub balancer: Arc<Balancer>,
@@ -62,14 +66,28 @@ impl Environment {
         self.store_addresses.first().map(|address| ControlClient::new(&format!("http://{address}")))
     }
 
-    /// Waits until the shards of `cluster` are balanced and requests go to every node again.
+    /// Waits until the shards or the load of `cluster` are balanced, and requests go to every node again.
     pub async fn wait_until_restored(&self, cluster: &Cluster) -> Result<()> {
-        cluster.wait_until_balanced().await?;
+        cluster.wait_until_healthy().await?;
+        wait_until("the shards or the load are balanced", || async {
+            let load_result = self.check_load_balance().await;
+            cluster.check_balance().await.or_else(|error| load_result.context(error))
+        })
+        .await?;
         wait_until("every node receives requests", || async {
             ensure!(self.balancer.nodes.iter().all(|node| node.is_healthy()), "a node is skipped");
             Ok(())
         })
         .await
+    }
+
+    async fn check_load_balance(&self) -> Result<()> {
+        let scrapes = scrape_nodes(&self.balancer).await.into_iter();
+        let get_load = |metrics: Metrics| metrics.get_value("flotilla_load_requests_per_second");
+        let loads: Vec<_> = scrapes.map(|metrics| metrics.map_or(0.0, get_load)).collect();
+        let min_load = loads.iter().sum::<f64>() / loads.len() as f64 * MIN_LOAD_SHARE;
+        ensure!(loads.iter().all(|load| *load > min_load), "the nodes' loads are {loads:.0?}");
+        Ok(())
     }
 
     pub async fn restart_with_empty_caches(&self, cluster: &Cluster) -> Result<()> {

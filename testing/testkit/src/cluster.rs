@@ -202,7 +202,8 @@ impl Cluster {
         wait_until("the shards are balanced", || self.check_balance()).await
     }
 
-    async fn check_balance(&self) -> Result<()> {
+    /// Fails unless the shard counts are as `wait_until_balanced` requires.
+    pub async fn check_balance(&self) -> Result<()> {
         let nodes = self.get_started_nodes();
         let mut owned_counts = Vec::new();
         let mut shard_count = 0.0;
