@@ -125,7 +125,7 @@ proptest! {
                         writer.begin_row();
                         writer.write_value(ValueRef::Text(text.as_bytes()));
                         writer.end_row();
-                        writer.end_statement(0, None);
+                        writer.end_statement(&Default::default());
                         writer.end_step(error);
                     }
                     writer.end_batch();

@@ -129,6 +129,10 @@ impl ConnectionPool {
         }
         let scope = connection.get_schema_digest().map_or(Scope::Database(key), Scope::Schema);
         let is_migrating = connection.has_changed_schema();
+        // Compiling a statement again costs far less than parsing a schema again.
+        if self.budget.get_base_bytes() > self.capacity_bytes / 2 {
+            connection.trim_statement_cache();
+        }
         let share_bytes = self.capacity_bytes / CAPACITY_DIVISOR;
         if connection.detach(&self.account).is_err() || connection.get_memory_bytes() > share_bytes
         {

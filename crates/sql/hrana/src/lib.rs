@@ -10,5 +10,5 @@ pub use error_code::ErrorCode;
 pub use request::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };
-pub use response::{Column, Error, ResponseWriter};
+pub use response::{Column, Error, ResponseWriter, StatementSummary};
 pub use value::{Value, ValueRef};

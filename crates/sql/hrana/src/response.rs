@@ -1,6 +1,7 @@
 //! Response bodies, serialized while the statements run.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -32,6 +33,16 @@ pub struct Column<'a> {
     pub name: Cow<'a, str>,
     #[serde(rename = "decltype")]
     pub declared_type: Option<Cow<'a, str>>,
+}
+
+/// What follows a statement's rows. A cursor sends only the first two fields, as Hrana specifies.
+#[derive(Debug, Default)]
+pub struct StatementSummary {
+    pub affected_row_count: u64,
+    pub last_insert_rowid: Option<i64>,
+    pub read_row_count: u64,
+    pub written_row_count: u64,
+    pub duration: Duration,
 }
 
 /// Writes the response to a pipeline or to a cursor.
@@ -199,15 +210,19 @@ impl ResponseWriter {
         self.write(if self.is_cursor { "}\n" } else { "," });
     }
 
-    pub fn end_statement(&mut self, affected_row_count: u64, last_insert_rowid: Option<i64>) {
+    pub fn end_statement(&mut self, summary: &StatementSummary) {
         if self.is_cursor {
             self.write(r#"{"type":"step_end""#);
         } else {
             self.close_array();
+            self.write_field(r#","rows_read":"#, &summary.read_row_count);
+            self.write_field(r#","rows_written":"#, &summary.written_row_count);
+            let duration_ms = summary.duration.as_micros() as f64 / 1000.0;
+            self.write_field(r#","query_duration_ms":"#, &duration_ms);
         }
-        self.write_field(r#","affected_row_count":"#, &affected_row_count);
+        self.write_field(r#","affected_row_count":"#, &summary.affected_row_count);
         let mut buffer = itoa::Buffer::new();
-        let rowid = last_insert_rowid.map(|rowid| buffer.format(rowid));
+        let rowid = summary.last_insert_rowid.map(|rowid| buffer.format(rowid));
         self.write_field(r#","last_insert_rowid":"#, &rowid);
         self.write(if self.is_cursor { "}\n" } else { "}" });
     }

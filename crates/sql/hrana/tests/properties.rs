@@ -36,7 +36,7 @@ fn encode_row<'a>(values: impl IntoIterator<Item = ValueRef<'a>>) -> serde_json:
         assert!(writer.get_size() - initial_size <= value.get_max_encoded_size());
     }
     writer.end_row();
-    writer.end_statement(0, None);
+    writer.end_statement(&Default::default());
     writer.end_execute(result_start, None);
     let mut body: serde_json::Value = serde_json::from_slice(&writer.finish(None)).unwrap();
     body["results"][0]["response"]["result"]["rows"][0].take()
@@ -136,7 +136,7 @@ proptest! {
             let Some(is_success) = *outcome else { writer.skip_step(); continue };
             writer.begin_step(index);
             writer.begin_statement(&[]);
-            if is_success { writer.end_statement(0, None) } else { writer.begin_row() }
+            if is_success { writer.end_statement(&Default::default()) } else { writer.begin_row() }
             writer.end_step((!is_success).then_some(&error));
         }
         writer.end_batch();

@@ -22,9 +22,9 @@ use crate::{
     relocation, scope,
 };
 
-/// A connection that serves one database may be one of thousands. One that serves several is one of few.
-const PRIVATE_STATEMENT_CACHE_CAPACITY: usize = 32;
-const SHARED_STATEMENT_CACHE_CAPACITY: usize = 1024;
+const STATEMENT_CACHE_CAPACITY: usize = 1024;
+/// Enough for BEGIN, COMMIT and a database's two most frequent statements.
+const TRIMMED_STATEMENT_COUNT: usize = 4;
 const MAX_CACHED_SQL_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +35,13 @@ pub enum Preparation {
     Uncached,
     /// For a statement that will not run.
     Description,
+}
+
+/// Counters whose increase during a statement is that statement's cost.
+pub struct Usage {
+    pub read_row_count: u64,
+    pub written_row_count: u64,
+    pub time: Duration,
 }
 
 /// A SQLite connection to the snapshot that its user supplies. Commits stay private to the connection
@@ -50,6 +57,8 @@ pub struct Connection {
     initial_schema_cookie: u32,
     /// The cookie of the schema that `attach` got, if that has no virtual table.
     pub(crate) plain_schema_cookie: Option<u32>,
+    /// Whether more than one database has used the connection.
+    is_shared: bool,
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
 }
@@ -79,12 +88,13 @@ impl Connection {
         let schema_cookie = context.file.borrow().read_schema_cookie()?;
         context.file.borrow_mut().schema_cookie = Some(schema_cookie);
         Ok(Self {
-            statements: RefCell::new(LruCache::new(PRIVATE_STATEMENT_CACHE_CAPACITY)),
+            statements: RefCell::new(LruCache::new(STATEMENT_CACHE_CAPACITY)),
             handle,
             context,
             shareable_schema: None,
             initial_schema_cookie: schema_cookie,
             plain_schema_cookie: None,
+            is_shared: false,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
         })
@@ -111,7 +121,7 @@ impl Connection {
             previous_schema.filter(|_| digest.is_some() && digest == schema.get_digest())
         {
             if !Arc::ptr_eq(&previous_schema, schema) {
-                self.statements.get_mut().set_capacity(SHARED_STATEMENT_CACHE_CAPACITY);
+                self.is_shared = true;
                 // SAFETY: The handle is open and idle. It has a digest, so its schema has not changed.
                 unsafe {
                     relocation::schedule_relocation(
@@ -146,6 +156,14 @@ impl Connection {
         self.context.file.borrow_mut().set_snapshot(None);
         self.release_page_cache();
         Ok(self.context.meter.set_account(account)?)
+    }
+
+    /// Drops most compiled statements, unless they serve several databases.
+    pub fn trim_statement_cache(&self) {
+        let mut statements = self.statements.borrow_mut();
+        while !self.is_shared && statements.len() > TRIMMED_STATEMENT_COUNT {
+            statements.remove_lru();
+        }
     }
 
     /// Returns whether the connection has committed or seen another schema since `attach`.
@@ -371,6 +389,14 @@ impl Connection {
             change_count: self.get_change_count(),
             total_change_count: self.handle.total_changes(),
         })
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        Usage {
+            read_row_count: self.context.with_state(|state| state.read_row_count as u64),
+            written_row_count: self.handle.total_changes(),
+            time: self.context.runtime.borrow().get_monotonic_time(),
+        }
     }
 
     pub fn get_last_insert_rowid(&self) -> i64 {

@@ -1,6 +1,6 @@
 //! Runs or describes one statement.
 
-use flotilla_hrana::{Error, Statement};
+use flotilla_hrana::{Error, Statement, StatementSummary};
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation};
 
 use super::arguments::bind_arguments;
@@ -79,7 +79,7 @@ impl Execution<'_> {
                 return Err(SqlError::from(VolumeError::Closed).into());
             }
         }
-        if runtime.get_monotonic_time() >= self.deadline {
+        if runtime.get_monotonic_time() >= self.deadline + runtime.get_job_waiting_time() {
             return Err(self.explain_timeout(SqliteError::Timeout.into()));
         }
         Ok(())
@@ -142,6 +142,7 @@ fn step_statement(
     kind: StatementKind,
     request: Option<&Statement>,
 ) -> Result<(), Failure> {
+    let initial_usage = connection.get_usage();
     let preparation = if kind.is_cacheable() { Preparation::Cached } else { Preparation::Uncached };
     let mut statement = connection.prepare(sql, preparation)?;
     if let Some(request) = request {
@@ -171,10 +172,16 @@ fn step_statement(
         statement.abort();
         return Err(failure);
     }
-    let affected_row_count = if kind.changes_rows() { connection.get_change_count() } else { 0 };
     if request.is_some() {
-        let rowid = (kind == StatementKind::Insert).then(|| connection.get_last_insert_rowid());
-        output.writer.end_statement(affected_row_count, rowid);
+        let usage = connection.get_usage();
+        output.writer.end_statement(&StatementSummary {
+            affected_row_count: if kind.changes_rows() { connection.get_change_count() } else { 0 },
+            last_insert_rowid: (kind == StatementKind::Insert)
+                .then(|| connection.get_last_insert_rowid()),
+            read_row_count: usage.read_row_count - initial_usage.read_row_count,
+            written_row_count: usage.written_row_count - initial_usage.written_row_count,
+            duration: usage.time.saturating_sub(initial_usage.time),
+        });
     }
     Ok(())
 }
@@ -182,6 +189,6 @@ fn step_statement(
 fn write_empty_result(output: &mut Output, request: Option<&Statement>) {
     if request.is_some() {
         output.writer.begin_statement(&[]);
-        output.writer.end_statement(0, None);
+        output.writer.end_statement(&StatementSummary::default());
     }
 }

@@ -106,6 +106,19 @@ fn incomplete_result_of_a_stopped_function_is_not_stored() {
 }
 
 #[test]
+fn waiting_for_a_core_does_not_count_against_the_timeout() {
+    let client = Client::new();
+    let timeout = EngineConfig::default().statement_timeout;
+    let response = start_statement(&client, ENDLESS_QUERY);
+    *client.platform.waiting_time.write() = timeout;
+    client.platform.advance_clock(timeout);
+    let yield_count = client.platform.get_yield_count();
+    wait_until(|| client.platform.get_yield_count() > yield_count + PROGRESS_CHECK_COUNT);
+    client.platform.advance_clock(timeout);
+    assert_starts_with(format_error(&wait_for(response).unwrap().results[0]), "STATEMENT_TIMEOUT");
+}
+
+#[test]
 fn functions_accept_long_arguments() {
     let mut client = Client::new();
     client.execute(SETUP[0]);

@@ -35,7 +35,8 @@ fn result_has_columns_and_counters() {
     let get_result = |index: usize| &response.results[index]["response"]["result"];
     assert_eq!(
         *get_result(1),
-        json!({"cols": [], "rows": [], "affected_row_count": 2, "last_insert_rowid": "8"})
+        json!({"cols": [], "rows": [], "affected_row_count": 2, "last_insert_rowid": "8",
+            "rows_read": 0, "rows_written": 2, "query_duration_ms": 0.0})
     );
     assert_eq!(
         *get_result(2),
@@ -44,8 +45,42 @@ fn result_has_columns_and_counters() {
             "rows": [[build_integer(1), build_integer(1)]],
             "affected_row_count": 0,
             "last_insert_rowid": null,
+            "rows_read": 1,
+            "rows_written": 0,
+            "query_duration_ms": 0.0,
         })
     );
+}
+
+#[test]
+fn result_counts_the_rows_read_and_written() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(id INTEGER PRIMARY KEY, tag, value)",
+        "CREATE INDEX items_tag ON items(tag)",
+        "CREATE TABLE audit(id)",
+        "CREATE TRIGGER record AFTER DELETE ON items BEGIN INSERT INTO audit VALUES (old.id); END",
+        "INSERT INTO items SELECT value, value % 2, value FROM json_each('[1,2,3,4,5,6,7,8,9,10]')",
+    ]);
+    for (sql, expected_counts) in [
+        ("SELECT 1", [0, 0]),
+        ("SELECT * FROM items WHERE id = 11", [0, 0]),
+        ("SELECT * FROM items LIMIT 3", [3, 0]),
+        ("SELECT * FROM items WHERE value = 3", [10, 0]),
+        ("SELECT * FROM items ORDER BY value DESC", [10, 0]),
+        ("SELECT value FROM items WHERE tag = 1", [5, 0]),
+        ("SELECT count(*) FROM items", [10, 0]),
+        ("SELECT max(id) FROM items", [1, 0]),
+        ("UPDATE items SET value = 0 WHERE id = 2", [1, 1]),
+        ("DELETE FROM items WHERE id = 2", [1, 2]),
+    ] {
+        let result = &client.send_statements(&[sql]).results[0]["response"]["result"];
+        assert_eq!(
+            [&result["rows_read"], &result["rows_written"]],
+            expected_counts.map(Value::from).each_ref(),
+            "{sql}"
+        );
+    }
 }
 
 #[test]
@@ -105,7 +140,8 @@ fn batch_follows_conditions() {
         Client::new().send(json!([{"type": "batch", "batch": build_conditional_batch()}]));
     let build_result = |name, rows| {
         let columns = json!([{"name": name, "decltype": null}]);
-        json!({"cols": columns, "rows": rows, "affected_row_count": 0, "last_insert_rowid": null})
+        json!({"cols": columns, "rows": rows, "affected_row_count": 0, "last_insert_rowid": null,
+            "rows_read": 0, "rows_written": 0, "query_duration_ms": 0.0})
     };
     let error = json!({"message": "no such column: missing", "code": "SQLITE_ERROR"});
     assert_eq!(

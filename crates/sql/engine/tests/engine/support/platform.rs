@@ -19,6 +19,8 @@ pub static TOKIO: LazyLock<Runtime> =
 pub struct ManualClockPlatform {
     time: watch::Sender<Duration>,
     yield_count: AtomicUsize,
+    /// What every job reports as its wait for a core.
+    pub waiting_time: RwLock<Duration>,
     /// Blocking jobs do not start while a test holds this lock for writing.
     pub job_lock: Arc<RwLock<()>>,
 }
@@ -52,6 +54,10 @@ impl Platform for ManualClockPlatform {
 
     fn yield_blocking(&self) {
         self.yield_count.fetch_add(1, Relaxed);
+    }
+
+    fn get_job_waiting_time(&self) -> Duration {
+        *self.waiting_time.read()
     }
 
     fn get_monotonic_time(&self) -> Duration {
