@@ -38,6 +38,7 @@ pub(crate) struct Context {
     pub has_call_committed: Cell<bool>,
     /// The work of allocations and file accesses since they last caused a call of `check_progress`.
     callback_work: Cell<usize>,
+    is_stopping: Cell<bool>,
     /// Why a callback failed during the current call, which a result code cannot express.
     cause: Cell<Option<Error>>,
     /// Permanent, because SQLite ignores some read errors, as in `PRAGMA integrity_check`.
@@ -58,6 +59,7 @@ impl Context {
             running_statement: Cell::new(ptr::null_mut()),
             has_call_committed: Cell::new(false),
             callback_work: Cell::new(0),
+            is_stopping: Cell::new(false),
             cause: Cell::new(None),
             volume_error: RefCell::new(None),
         }
@@ -81,6 +83,7 @@ impl Context {
     /// Starts the count of a request, so that a short one makes no progress check.
     pub fn reset_work(&self) {
         self.callback_work.set(0);
+        self.is_stopping.set(false);
         self.with_state(|state| (state.work_budget, state.value_work) = (INITIAL_WORK_BUDGET, 0));
     }
 
@@ -103,12 +106,13 @@ impl Context {
         let work = self.callback_work.get() + WORK_PER_CALLBACK + size_bytes;
         let is_check_due = work >= CALLBACK_WORK_PER_PROGRESS_CHECK;
         self.callback_work.set(if is_check_due { 0 } else { work });
-        let may_continue = !is_check_due || self.check_progress();
-        if !may_continue {
-            // The next opcode checks again, because SQLite ignores some failures of reads and allocations.
-            self.with_state(|state| state.work_budget = -1);
+        if !is_check_due || self.check_progress() {
+            return true;
         }
-        may_continue
+        // An interrupt at the next opcode leaves the transaction of a query open, which a failed callback does
+        // not. So a callback fails only if no opcode has followed the previous check.
+        self.with_state(|state| state.work_budget = -1);
+        !self.is_stopping.replace(true)
     }
 
     /// Does nothing while the handle opens.

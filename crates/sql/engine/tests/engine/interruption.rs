@@ -105,6 +105,26 @@ fn incomplete_result_of_a_stopped_function_is_not_stored() {
     assert_eq!(client.execute(COUNT), "0");
 }
 
+/// The query allocates more than it computes, so an allocation is the first to see the deadline.
+#[test]
+fn timeout_of_a_query_leaves_its_transaction_open() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    let query = ENDLESS_QUERY
+        .replace("max(n)", "max(length(hex(zeroblob(3000 + n % 2)))), (SELECT value FROM items)");
+    for _ in 0..10 {
+        let yield_count = client.platform.get_yield_count();
+        let response = client.start(build_requests(&[&query]));
+        wait_until(|| client.platform.get_yield_count() > yield_count + 10);
+        client.platform.advance_clock(EngineConfig::default().statement_timeout);
+        let response = wait_for(response).unwrap();
+        assert_starts_with(format_error(&response.results[0]), "STATEMENT_TIMEOUT");
+        client.baton = response.baton;
+    }
+    client.execute("COMMIT");
+    assert_eq!(client.execute(COUNT), "1");
+}
+
 #[test]
 fn waiting_for_a_core_does_not_count_against_the_timeout() {
     let client = Client::new();
