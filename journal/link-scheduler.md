@@ -57,6 +57,11 @@ On processes, with one of four links cut to a quarter of its demand, the longest
 whose overdue timers were fixed when a batch was sent, had sent 17 MB for 7 MB of records, and commits waited 2.1 s.
 What remains is probably the 5 MB that bulk uploads had already written to their sockets.
 
+With real TCP behind a token bucket of 170 Mbit/s (`bench/fleet/run-on-slow-links`, one node, 500 databases, no imports,
+30 s, a busy machine), commit p99 was 22.2 ms at a floor of 14.3 ms, and none failed. With the last row, the run at
+15,000 commits/s kept its backlog at about 445 MB, with 250 MB/s of uploads. It still failed 1.6% of its commits, for a cause
+that was not examined.
+
 ## Size
 
 | | Before | After |
