@@ -32,6 +32,10 @@ impl RunQueue {
         }
     }
 
+    pub fn get_length(&self) -> usize {
+        self.tasks.len() + self.jobs.len()
+    }
+
     pub fn has_work(&self, allows_jobs: bool) -> bool {
         !self.tasks.is_empty() || (allows_jobs && !self.jobs.is_empty())
     }

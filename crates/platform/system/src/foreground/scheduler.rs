@@ -17,6 +17,8 @@ use crate::tokio_runtime::TokioRuntime;
 /// A wake-up costs more than most tasks, so running threads get this long to finish the queue and to return
 /// to the I/O driver before a further thread is woken. Busy threads also poll for I/O at this interval.
 const WAKE_UP_INTERVAL: Duration = Duration::from_micros(500);
+/// A longer queue for each running thread, as after a large batch, wakes a further thread at once.
+const MAX_BACKLOG_PER_THREAD: usize = 8;
 /// A request's job follows its task on the same thread, and its task follows the job, unless the queue or the
 /// sockets have waited for this long. Their data is then still in that core's caches.
 const MAX_BYPASSED_DELAY: Duration = Duration::from_millis(2);
@@ -91,6 +93,8 @@ impl State {
         };
         let poll_time = self.poller.is_none().then_some(self.last_poll_time);
         let mut wait_times = self.queue.get_oldest_time().into_iter().chain(poll_time);
+        // The first task that a job wakes is the next holder of its database's lock, if there is one.
+        let is_continuation = is_continuation && self.slots[index].next_work.is_none();
         match is_continuation && wait_times.all(|time| now < time + MAX_BYPASSED_DELAY) {
             true => self.slots[index].next_work.replace(work),
             false => Some(work),
@@ -302,7 +306,8 @@ impl Scheduler {
 
     /// Wakes a thread if the queue or the I/O driver is unattended. Its system call is made without the lock.
     fn wake_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
-        let is_due = state.slots.is_empty() || now >= state.last_wake_up_time + WAKE_UP_INTERVAL;
+        let is_due = state.queue.get_length() >= MAX_BACKLOG_PER_THREAD * state.slots.len()
+            || now >= state.last_wake_up_time + WAKE_UP_INTERVAL;
         if !is_due || state.slots.len() >= self.slot_count || state.is_stopped {
             return;
         }
