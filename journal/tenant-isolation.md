@@ -35,7 +35,8 @@ The progress handler cannot stop a function call. `instr` on 1 MB and 0.5 MB of 
 extrapolates to three hours at 32 MiB. Lowering the value limit would break 10 MB blobs, and rewriting eight
 functions risks different results. The replacements check the product of the argument lengths, and evaluate
 the built-in function on a second connection, at the cost of a statement per call. `LIKE` is left alone,
-because replacing it turns off its use of indexes.
+because replacing it turns off its use of indexes. [sqlite-build.md](sqlite-build.md) has the design that replaced
+this one.
 
 ## Overload
 

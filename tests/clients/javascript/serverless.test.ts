@@ -88,7 +88,7 @@ const REFUSALS: Record<string, [(connection: Connection) => Promise<unknown>, Re
     (connection) => connection.exec(`SELECT '${"a".repeat(33 << 20)}'`),
     /larger than the limit/,
   ],
-  "an invalid request": [(connection) => connection.run("SELECT ?", "\ud800"), /invalid Hrana/],
+  "an invalid request": [(connection) => connection.run(7 as unknown as string), /invalid Hrana/],
   "an invalid token": [
     (connection) => connection.exec("SELECT 1", { requestHeaders: { Authorization: "Bearer a" } }),
     /token is invalid/,

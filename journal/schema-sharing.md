@@ -1,0 +1,69 @@
+# Sharing connections by schema
+
+## Problem
+
+Each database had its own SQLite connections, and each connection its own parsed schema. With 100 tables and 200
+indexes that is about 200 KiB, so 2,000 active databases overflowed the pool of 256 MiB and parsed again. A connection
+above 8 MiB was never kept, so every query on 3,000 tables parsed them all.
+
+## Roofline
+
+A point read copies about five pages of 4 KiB and runs about 20 opcodes; a commit also journals and writes about five
+pages. At 10 GB/s and 10 ns an opcode that is under 3 µs and 7 µs, whatever the number of tables. All above that is cache
+misses and work that depends on the schema. A connection per database is cold at each use, and a shared one is not.
+
+## Design
+
+A SHA-256 digest of `sqlite_schema`, without its root pages, selects the connection. It is computed from the pages, once
+for each schema cookie of a database. Tenants that ran the same migrations at different times have different root pages,
+so these are rewritten: in a cached statement when it next runs, and in the parsed schema when SQLite next compiles.
+
+| State of a connection | Why the next database cannot see it |
+|---|---|
+| Page cache | Freed at each release. SQLite's own validation would not do: two databases can have the same change counter |
+| Parsed schema, compiled statements | Built from the same texts in the same order. Bound values are cleared |
+| `sqlite_stat1`, `sqlite_stat4`, virtual tables | Such a schema has no digest. Statistics outlive `DROP TABLE sqlite_stat1`, so the parsed schema is checked too |
+| Rowid and change counters, pragmas, `data_version` | Loaded from the stream's session |
+| Temporary objects, connection pragmas | Such a connection stays with its stream and is then closed |
+| `module_list`, `function_list`, `collation_list`, `optimize` | Made independent of earlier statements |
+| Uncommitted or rolled-back schema changes | SQLite discards its parsed schema at the rollback. After a commit the cookie differs |
+
+## Measurements
+
+`cargo run --release -p flotilla-engine --example schema_cost`: µs of CPU for a point query on a random table of a
+random database, with the hand-off to a SQL thread. One run each, on a busy machine, where equal runs differ by 20%.
+Each column adds one change.
+
+| Databases, tables | Before | Sharing | Lazy relocation, no recompilation | Trimmed statement caches |
+|---|---|---|---|---|
+| 2,000, 2, equal | 43 | 37 | 35 | 32 |
+| 2,000, 2, all different | 40 | 50 | 62 | 51 |
+| 2,000, 100, equal | 796 | 38 | 39 | 37 |
+| 2,000, 100, different root pages | | 70 | 37 | 38 |
+| 2,000, 100, all different | | 243 | 223 | 79 |
+| 1, 3,000 | | 83 | 87 | 69 |
+
+A whole node, in µs of CPU per request, with `flotilla-load standard --local 1 --databases 2000 --active 2000
+--zipf-exponent 0 --database-size 8KB --commit-rate 500 --read-rate 4500 --import-period 1000s --idle-time 15s
+--duration 15s` on 8 cores of the same machine. The new build also has other changes, so compare within a column.
+
+| `--tables`, `--schemas` | 0.1.0, one run | Now, two runs |
+|---|---|---|
+| 2 | 484 | 235, 236 |
+| 100, 5 | 1,470, with timeouts | 260, 263 |
+| 100, 2,000 | | 324, 360 |
+
+The runs with 100 tables peaked at 1.3 to 2.8 GB, right after their set-up had written 2.4 GB of pages.
+
+## What did not work, or was not built
+
+- Rewriting the parsed schema at each change of database cost 30 µs for 300 objects.
+- A connection that had run a migration stayed in the pool: 7,700 of them, 250 MB, after the set-up of a benchmark. Now at
+  most 64 stay.
+- With schemas that all differ, 32 cached statements a connection kept a part of the schemas out of the pool. Dropping
+  statements before connections cut the cost to a third.
+- Small schemas that all differ are slower than before, probably because each request now starts without cached pages.
+- Parsing only the tables that a statement names would bound the cost for any schema. A write also needs every table
+  that refers to its own, and a missed one skips a cascade silently. Not built.
+- A smaller header in the allocator would save about 8 bytes a block. Its time is in the cache misses of the underlying
+  allocator, about 1% of a node's, and not in the accounting. Not built.
