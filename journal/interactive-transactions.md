@@ -10,7 +10,7 @@ revoked token's open transaction. Confirming all of them costs a round trip unde
 
 ## Options
 
-Only the last row of each table was built.
+Only the chosen rows were built.
 
 | For the confirmation | Why not |
 |---|---|
@@ -27,7 +27,7 @@ with `--read-lease`.
 
 | For durability | Why not |
 |---|---|
-| Run the statement on the durable state too, and compare | Twice the work, and wrong for `random()` |
+| **Run the request on the durable state too, and compare the responses** | Rejected at first as twice the work, then added: see below |
 | Compare each page read with the durable one | Says only whether to wait, not for which commit, and may fetch a page |
 | **Take the last commit that changed any page read** | Chosen: a changed page already has that number |
 
@@ -42,5 +42,18 @@ with `--read-lease`.
 | SQLite's page cache | It is emptied when tracking starts |
 | FTS5 keeps its index structure across the connection's own commits | A schema with a virtual table is not tracked |
 
-Interior pages and shared index leaves count as dependencies. The standard workload's updates change an index, so they
-still depend on each other; `hot --counters` has rows that do not.
+## Pages were not enough
+
+Interior pages and shared index leaves count as dependencies. With rows in different pages (`hot --counters --rate 500`), no
+transaction of 4,118 failed, where the release refused 3,337. But the application workload's writes share an index and the
+end of a table, and on three nodes its commit p99 was 364 ms. I attributed that to its busiest databases, whose transactions
+each held the lock for a round trip, although their responses, a count of 1, do not depend on each other.
+
+So a request that would wait now runs again on the durable state, in a connection that is then rolled back. If the bytes and
+the session are equal, the response is a function of durable state. `random()` only causes a mismatch. This holds until the
+transaction has written in an earlier request, since the replay lacks those writes. The page rule stays as the cheap first test,
+and covers the later requests.
+
+Two holes appeared on rereading it. SQLite skips the write of an equal value, so a transaction can commit no page because of a
+commit that is not durable; such a `COMMIT` now waits for its snapshot. And a temporary table can carry data past a `ROLLBACK`,
+so a stream that has one is not replayed.

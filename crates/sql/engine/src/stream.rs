@@ -27,6 +27,8 @@ pub(crate) struct Stream {
     pub stored_sql: StoredSql,
     pub transaction: Transaction,
     pub has_temporary_objects: bool,
+    /// Whether the open transaction has run a statement that may change state.
+    pub has_written: bool,
     /// Between requests, present only if the connection is not reusable.
     pub connection: Option<Connection>,
     /// Counts `connection` against the database's limit on streams.
@@ -42,6 +44,7 @@ impl Stream {
             stored_sql: StoredSql::new(&database.account),
             transaction: Transaction::None,
             has_temporary_objects: false,
+            has_written: false,
             connection: None,
             permit: None,
             write_lock: None,

@@ -44,8 +44,9 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
         let held_uploads = cluster.hold_requests(0, Method::Put, "log/");
         require_no_response(execute_requests(cluster, &[&format_update(0)]).await)?;
         execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(1), "ROLLBACK"]).await?;
+        execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(0), "ROLLBACK"]).await?;
         let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
-        require_no_response(execute_request(cluster, &baton, &format_update(0)).await)?;
+        require_no_response(execute_request(cluster, &baton, "SELECT x FROM t WHERE id = 0").await)?;
         drop(held_uploads);
 
         sleep(Duration::from_secs(120)).await;

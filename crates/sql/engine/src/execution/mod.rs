@@ -4,6 +4,7 @@ mod alter_column;
 mod arguments;
 mod failure;
 mod output;
+mod replay;
 mod statement;
 mod transaction;
 
@@ -13,6 +14,7 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
+use self::replay::{ReplayStart, Response};
 use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
@@ -33,6 +35,8 @@ struct Execution<'a> {
     snapshot_choice: Option<transaction::SnapshotChoice>,
     /// Whether that snapshot's reads are tracked, if it is the latest.
     tracks_reads: bool,
+    /// It writes to the durable snapshot, without the write lock, and is never published.
+    is_replay: bool,
     shown_state: transaction::ShownState,
 }
 
@@ -43,27 +47,13 @@ pub(crate) fn run(
     mut stream: Stream,
     committer: Committer,
 ) -> Result<SqlOutcome, SqlError> {
-    let Job { ref volume, ref plan, endpoint, access, .. } = *job;
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
-    let tracks_reads = stream.write_lock.is_some() && job.begins_write_transaction(&stream);
-    let mut execution = Execution {
-        engine,
-        database,
-        volume: &**volume,
-        access,
-        stream,
-        is_closed: false,
-        output: Output::new(endpoint, database, engine.config.max_response_bytes),
-        deadline: now + engine.config.statement_timeout,
-        statement_count: 0,
-        snapshot_choice: None,
-        tracks_reads,
-        shown_state: transaction::ShownState::default(),
-    };
-    let result = execution.run_requests(&plan.pipeline.requests);
+    let replay_start = ReplayStart::from_stream(&stream, now);
+    let mut execution = Execution::new(engine, database, job, stream, now);
+    let result = execution.run_requests(&job.plan.pipeline.requests);
     let shown_state = execution.shown_state;
-    let error = match result.and_then(|()| execution.finish(job, committer)) {
+    let error = match result.and_then(|()| execution.finish(job, committer, replay_start)) {
         Ok(outcome) => return Ok(outcome),
         Err(error) => error,
     };
@@ -76,7 +66,33 @@ pub(crate) fn run(
     Ok(shown_state.apply_to_failure(outcome))
 }
 
-impl Execution<'_> {
+impl<'a> Execution<'a> {
+    fn new(
+        engine: &'a Engine,
+        database: &'a Database,
+        job: &'a Job,
+        stream: Stream,
+        now: Duration,
+    ) -> Self {
+        let Job { ref volume, endpoint, access, .. } = *job;
+        let tracks_reads = stream.write_lock.is_some() && job.begins_write_transaction(&stream);
+        Self {
+            engine,
+            database,
+            volume: &**volume,
+            access,
+            stream,
+            is_closed: false,
+            output: Output::new(endpoint, database, engine.config.max_response_bytes),
+            deadline: now + engine.config.statement_timeout,
+            statement_count: 0,
+            snapshot_choice: None,
+            tracks_reads,
+            is_replay: false,
+            shown_state: transaction::ShownState::default(),
+        }
+    }
+
     fn run_requests(&mut self, requests: &[StreamRequest]) -> Result<(), SqlError> {
         if let Some(connection) = &self.stream.connection {
             connection.set_deadline(self.deadline);
@@ -190,7 +206,12 @@ impl Execution<'_> {
     }
 
     /// Publishes the request's commits with its response, and stores the stream.
-    fn finish(mut self, job: &Job, committer: Committer) -> Result<SqlOutcome, SqlError> {
+    fn finish(
+        mut self,
+        job: &Job,
+        committer: Committer,
+        replay_start: Option<ReplayStart>,
+    ) -> Result<SqlOutcome, SqlError> {
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(job.baton.as_ref()));
@@ -223,6 +244,16 @@ impl Execution<'_> {
         }
         let is_writing =
             stream.connection.as_ref().is_some_and(|connection| connection.is_writing());
+        if let Some(start) =
+            replay_start.filter(|_| is_writing && !has_committed && !stream.has_temporary_objects)
+        {
+            let response =
+                Response { body: &body, baton: baton_text.as_deref(), session: stream.session };
+            let shown_id = outcome.transaction_id;
+            let durable_id =
+                start.find_equivalent_commit(engine, database, job, shown_id, &response);
+            outcome.transaction_id = durable_id.unwrap_or(shown_id);
+        }
         let _write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {
             outcome.has_changed_stream |= stream.has_state();

@@ -23,7 +23,7 @@ pub(super) enum SnapshotChoice {
 #[derive(Clone, Copy, Default)]
 pub(super) struct ShownState {
     /// The last commit that their results can show.
-    transaction_id: u64,
+    pub transaction_id: u64,
     /// The last commit in their snapshots, which an error of the whole request can show.
     snapshot_id: u64,
     has_read: bool,
@@ -77,13 +77,20 @@ impl Execution<'_> {
             connection.track_reads(&*self.volume.get_durable_snapshot())?;
         }
         connection.set_max_size(self.volume.check_access().map_err(SqlError::from)?);
-        connection.set_writable(
-            has_write_lock && self.check_write_access().is_ok() && !self.is_snapshot_stale(),
-        );
+        let is_writer = has_write_lock && !self.is_snapshot_stale() || self.is_replay;
+        connection.set_writable(is_writer && self.check_write_access().is_ok());
+        let is_query = kind == StatementKind::Query || kind.is_transaction_control();
+        self.stream.has_written =
+            !is_query || self.stream.has_written && !connection.is_autocommit();
         let query_count = self.output.query_count;
+        // A COMMIT without changes relies on its snapshot: SQLite skips the write of an equal value.
+        let commits_writes = connection.is_writing() && kind != StatementKind::Rollback;
         let result = function(connection, &mut self.output);
         // A plain BEGIN shows nothing. Its transaction is confirmed by the request that first reads.
         if kind.is_transaction_control() && result.is_ok() && !connection.is_pinned() {
+            if commits_writes {
+                self.shown_state.record_read(get_transaction_id(connection));
+            }
             return result;
         }
         let (shown, snapshot_id) = (&mut self.shown_state, get_transaction_id(connection));
@@ -119,6 +126,9 @@ impl Execution<'_> {
     /// Takes the write lock for a statement that was not recognized as a write before the request began.
     pub(super) fn upgrade_to_writer(&mut self) -> Result<(), Failure> {
         self.check_write_access()?;
+        if self.is_replay {
+            return Err(SqlError::from(VolumeError::Closed).into());
+        }
         if self.stream.write_lock.is_none() {
             let (database, volume, deadline) = (self.database, self.volume, self.deadline);
             let acquisition = database.acquire_write_lock(volume, false, deadline);

@@ -21,10 +21,12 @@ fn create_client_with_paused_uploads(further_schema: &[&str]) -> (Client, u64) {
     (client, durable_id)
 }
 
-/// Returns the commit for which the last of `statements` waits, each in a request of its own.
+/// Returns the commit for which the last of `statements` waits, each in a request of its own. The first
+/// write rules out a replay.
 fn find_awaited_commit(client: &Client, statements: &[&str]) -> u64 {
     let mut stream = client.open_stream();
-    let mut transaction_id = stream.send_statements(&["BEGIN IMMEDIATE"]).transaction_id;
+    stream.execute_all(&["BEGIN IMMEDIATE", "DELETE FROM items WHERE 0"]);
+    let mut transaction_id = stream.send_statements(&["SELECT 1"]).transaction_id;
     for sql in statements {
         transaction_id = stream.send_statements(&[sql]).transaction_id;
     }
@@ -109,4 +111,48 @@ fn only_a_successful_write_without_rows_continues_on_a_recent_confirmation() {
         assert_eq!(response.needs_confirmation, expected, "{statements:?}");
         assert!(expected || response.needs_recent_confirmation, "{statements:?}");
     }
+}
+
+#[test]
+fn response_that_is_equal_on_the_durable_state_waits_for_no_commit() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[]);
+    client.execute_all(&[UPDATE_FIRST_ROW, "INSERT INTO rows VALUES (60, 0, 0)"]);
+    let mut find_lowest_commit = |requests: &[&[&str]]| {
+        // A busy machine can make one run too slow for a replay.
+        let runs = (0..50).map(|_| {
+            let responses = requests.iter().map(|statements| client.send_statements(statements));
+            let transaction_id = responses.last().unwrap().transaction_id;
+            client.execute("ROLLBACK");
+            transaction_id
+        });
+        runs.min().unwrap()
+    };
+    let (begin, insert) = ("BEGIN IMMEDIATE", "INSERT INTO rows VALUES (70, 0, 0)");
+    assert_eq!(find_lowest_commit(&[&[begin], &[UPDATE_FIRST_ROW, insert]]), durable_id);
+    assert_eq!(find_lowest_commit(&[&["BEGIN", insert]]), durable_id);
+    for sql in [
+        "SELECT value FROM rows WHERE id = 1",
+        "UPDATE rows SET value = 0 WHERE id = 60",
+        "INSERT INTO rows VALUES (60, 0, 0)",
+        "INSERT INTO rows VALUES (NULL, 0, 0)",
+    ] {
+        assert_eq!(find_lowest_commit(&[&[begin], &[sql]]), durable_id + 1, "{sql}");
+    }
+    // Without the first write, the query would return 2 on the durable state too.
+    let copy = "UPDATE rows SET value = (SELECT value - 1 FROM rows WHERE id = 1) WHERE id = 30";
+    let query = "SELECT value FROM rows WHERE id = 30";
+    assert_eq!(find_lowest_commit(&[&[begin], &[copy], &[query]]), durable_id + 1);
+    client.volume.set_uploads_paused(false);
+    assert_eq!(client.execute("SELECT count(*), sum(value) FROM rows"), "51,101");
+}
+
+#[test]
+fn commit_without_changes_waits_for_the_commit_that_made_its_write_redundant() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[]);
+    let update = "UPDATE rows SET value = 5 WHERE id = 1";
+    client.execute(update);
+    client.execute_all(&["BEGIN IMMEDIATE", update]);
+    let response = client.send_statements(&["COMMIT"]);
+    assert_eq!(client.volume.get_transaction_id(), durable_id + 1);
+    assert_eq!((response.transaction_id, response.needs_confirmation), (durable_id + 1, true));
 }

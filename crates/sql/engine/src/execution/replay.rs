@@ -1,0 +1,97 @@
+//! Runs a request of a write transaction again on the durable state. If the response is the same there, it
+//! shows no later commit, whatever pages it has read (journal/interactive-transactions.md).
+
+use std::time::Duration;
+
+use flotilla_sqlite::Session;
+
+use super::Execution;
+use crate::Engine;
+use crate::database::Database;
+use crate::job::Job;
+use crate::stream::{Stream, Transaction};
+
+/// A slower request would take longer to replay than to wait for the store.
+const MAX_EXECUTION_TIME: Duration = Duration::from_millis(5);
+const DURATION_FIELD: &[u8] = br#","query_duration_ms":"#;
+
+/// The state of a stream before a request, if a new stream can have the same.
+#[derive(Clone, Copy)]
+pub(super) struct ReplayStart {
+    time: Duration,
+    session: Session,
+    is_in_transaction: bool,
+}
+
+/// What the request has returned on the latest state.
+pub(super) struct Response<'a> {
+    pub body: &'a [u8],
+    pub baton: Option<&'a str>,
+    /// The baton shows it.
+    pub session: Session,
+}
+
+impl ReplayStart {
+    pub fn from_stream(stream: &Stream, time: Duration) -> Option<Self> {
+        let is_in_transaction = stream.has_open_transaction();
+        let has_private_state = stream.has_temporary_objects
+            || matches!(stream.transaction, Transaction::Aborted(_))
+            || is_in_transaction && stream.has_written;
+        let is_reproducible = stream.write_lock.is_some() && !has_private_state;
+        is_reproducible.then_some(Self { time, session: stream.session, is_in_transaction })
+    }
+
+    /// Returns a durable commit before `shown_id` after which `job` has `response` too.
+    pub fn find_equivalent_commit(
+        self,
+        engine: &Engine,
+        database: &Database,
+        job: &Job,
+        shown_id: u64,
+        response: &Response,
+    ) -> Option<u64> {
+        let now = database.runtime.get_monotonic_time();
+        if now > self.time + MAX_EXECUTION_TIME
+            || job.volume.get_durable_snapshot().get_transaction_id() >= shown_id
+        {
+            return None;
+        }
+        let stream = Stream::new(database, self.session);
+        let mut replay =
+            Execution { is_replay: true, ..Execution::new(engine, database, job, stream, now) };
+        if self.is_in_transaction {
+            replay.run_statement("BEGIN IMMEDIATE", None).ok()?;
+        }
+        replay.run_requests(&job.plan.pipeline.requests).ok()?;
+        let Execution { stream, output, shown_state, .. } = replay;
+        // Dropping the connection discards what it has committed.
+        let connection =
+            stream.connection.filter(|connection| !connection.has_unpublished_commits())?;
+        let is_same_stream =
+            connection.is_writing() && connection.save_session().ok()? == response.session;
+        connection.roll_back().ok()?;
+        if connection.is_reusable() {
+            connection.set_snapshot(None);
+            engine.pool.release_connection(database.pool_key, connection, now);
+        }
+        let (body, _reservation) = output.finish(response.baton, false);
+        let is_equal =
+            is_same_stream && split_at_durations(&body).eq(split_at_durations(response.body));
+        let result = if is_equal { "equal" } else { "different" };
+        metrics::counter!("flotilla_sql_replays_total", "result" => result).increment(1);
+        is_equal.then_some(shown_state.transaction_id)
+    }
+}
+
+/// Returns the parts of a response between the values of `DURATION_FIELD`, which no JSON string can contain.
+fn split_at_durations(body: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut remainder = Some(body);
+    std::iter::from_fn(move || {
+        let bytes = remainder.take()?;
+        let Some(index) = memchr::memmem::find(bytes, DURATION_FIELD) else { return Some(bytes) };
+        let value = &bytes[index + DURATION_FIELD.len()..];
+        let length = value.iter().take_while(|byte| !matches!(byte, b',' | b'}')).count();
+        remainder = Some(&value[length..]);
+        Some(&bytes[..index])
+    })
+}
