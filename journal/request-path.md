@@ -49,7 +49,7 @@ the queue and not inside a task, so when it blocks it holds up nothing, and give
 | Allocator cache for each thread | Four saturated nodes at the same time: commits (up to 7% refused); offered reads | 366; 260 µs | 330; 223 µs |
 | A job follows its task on the same thread | The same | 366; 260 µs | 409, with 19% refused; 236 µs |
 | Both | The same | 366; 260 µs | 326; 200 µs |
-| Waking at once for a backlog; passing a lock on without queueing | | | See the end |
+| Waking at once for a backlog; passing a lock on without queueing | `hot --rate 5000`, in turn, one run each, floor p99 19-21 ms | Its commits: p50 66, p99 437 ms. Others: p99 27, p99.9 35 ms | 16, 47 ms. Others: 29, 65 ms |
 
 - **The allocator cache** contradicts the earlier conclusion that the allocator's share is the first touch of cold memory,
   whoever allocates it. Which block is returned matters: the last one freed is warm.
