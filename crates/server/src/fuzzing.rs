@@ -46,7 +46,8 @@ pub fn check_token(text: &str) {
     static AUTHENTICATOR: LazyLock<Authenticator> = LazyLock::new(|| {
         let cluster = ClusterRecord { shard_count: 1, secret: [1; 32] };
         // The admin token is longer than any input.
-        Authenticator::new("a".repeat(1 << 20).parse().unwrap(), &cluster, Vec::new())
+        let admin_tokens = vec!["a".repeat(1 << 20).parse().unwrap()];
+        Authenticator::new(admin_tokens, &[Default::default()], &cluster, Vec::new())
     });
     let (database, time) = ("a".parse().unwrap(), Duration::from_secs(1000));
     assert!(AUTHENTICATOR.authenticate(text, &database, time).is_err());

@@ -18,7 +18,7 @@ mod selection;
 mod state;
 mod websocket;
 
-pub use auth::{AdminToken, Authenticator, ExternalKey};
+pub use auth::{AdminToken, Authenticator, ExternalKey, Secret};
 pub use connection::{Server, bind_listener, load_tls_acceptor};
 pub use error::SetupError;
 pub use exporter::MetricsExporter;

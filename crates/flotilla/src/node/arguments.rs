@@ -15,6 +15,10 @@ use super::logging::LogArguments;
 #[command(after_help = "\
 Environment:
   FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database (required)
+  FLOTILLA_TOKEN_SECRET  Signs database tokens [default: the bucket's secret]
+  FLOTILLA_PEER_SECRET   Authenticates other nodes [default: the bucket's secret]
+  FLOTILLA_SECONDARY_ADMIN_TOKEN, FLOTILLA_SECONDARY_TOKEN_SECRET
+                         Also accepted, during a rotation
   AWS_ENDPOINT_URL       Endpoint of the store; AWS_ENDPOINT_URL_S3 overrides it [default: AWS]
   AWS_REGION             [default: AWS_DEFAULT_REGION, or us-east-1]
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN

@@ -3,6 +3,7 @@
 mod arguments;
 mod cache_file;
 mod logging;
+mod secrets;
 mod supervisor;
 
 use std::net::SocketAddr;
@@ -13,8 +14,7 @@ use flotilla_node::{NodeServices, open_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
-    AdminToken, Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener,
-    load_tls_acceptor,
+    Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener, load_tls_acceptor,
 };
 use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
 use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
@@ -24,7 +24,7 @@ pub use arguments::NodeArguments;
 use supervisor::Supervisor;
 
 use crate::signals::StopSignals;
-use crate::store_arguments::{connect_store, describe_store, read_variable};
+use crate::store_arguments::{connect_store, describe_store};
 
 pub const ADMIN_TOKEN_VARIABLE: &str = "FLOTILLA_ADMIN_TOKEN";
 
@@ -62,7 +62,7 @@ async fn serve_node(
     runtime: &Runtime,
     drain_request: &CancellationToken,
 ) -> Result<()> {
-    let admin_token = read_admin_token()?;
+    let secrets = secrets::read_secrets()?;
     let client_port = &arguments.client_port;
     let external_keys = client_port.jwt_key_file.as_ref().map(|path| {
         let read_keys = || anyhow::Ok(ExternalKey::parse_all(&std::fs::read_to_string(path)?)?);
@@ -111,10 +111,15 @@ async fn serve_node(
     );
     crate::dev::announce_url(&url);
 
-    let peer_key = PeerKey::derive(&cluster.secret);
+    let peer_key = PeerKey::derive(&secrets.peer_secret.derive_key_material(&cluster));
     let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
     let server_config = ServerConfig {
-        authenticator: Authenticator::new(admin_token, &cluster, external_keys),
+        authenticator: Authenticator::new(
+            secrets.admin_tokens,
+            &secrets.token_secrets,
+            &cluster,
+            external_keys,
+        ),
         exporter,
         transfers: Transfers::new(
             runtime.clone(),
@@ -150,13 +155,6 @@ fn derive_client_url(scheme: &str, client_address: SocketAddr, peer_address: &st
         Some((peer_host, _)) => format!("{scheme}://{peer_host}:{}", client_address.port()),
         None => format!("{scheme}://{client_address}"),
     }
-}
-
-fn read_admin_token() -> Result<AdminToken> {
-    let token = read_variable(ADMIN_TOKEN_VARIABLE).with_context(|| {
-        format!("{ADMIN_TOKEN_VARIABLE} is not set: generate a token with `openssl rand -hex 32`")
-    })?;
-    token.trim().parse().with_context(|| format!("{ADMIN_TOKEN_VARIABLE} is invalid"))
 }
 
 fn bind_port(flag: &str, address: SocketAddr) -> Result<TcpListener> {

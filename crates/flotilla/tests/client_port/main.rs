@@ -9,6 +9,7 @@ mod monitoring;
 mod options;
 mod oversized_requests;
 mod revoked_tokens;
+mod rotation;
 mod socket;
 mod sql_routes;
 mod startup;

@@ -54,22 +54,16 @@ impl ExternalKey {
 
 pub struct TokenKeys {
     signing_key: EncodingKey,
-    cluster_key: DecodingKey,
+    cluster_keys: Vec<DecodingKey>,
     external_keys: Vec<ExternalKey>,
     validation: Validation,
 }
 
 impl TokenKeys {
-    /// All nodes derive the same key pair, so a token is valid on each without any set-up.
-    pub fn derive(cluster_secret: &[u8; 32], external_keys: Vec<ExternalKey>) -> Self {
-        let mut seed = [0; 32];
-        hkdf::Salt::new(hkdf::HKDF_SHA256, &[])
-            .extract(cluster_secret)
-            .expand(&[b"flotilla token signing key"], hkdf::HKDF_SHA256)
-            .and_then(|key_material| key_material.fill(&mut seed))
-            .expect("the seed has the length of a SHA-256 digest");
-        let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any seed is valid");
-        let document = key_pair.to_pkcs8v1().expect("a key pair can be serialized");
+    /// All nodes derive the same key pairs, so a token is valid on each. The first of `secrets` signs.
+    pub fn derive(secrets: &[[u8; 32]], external_keys: Vec<ExternalKey>) -> Self {
+        let key_pairs: Vec<_> = secrets.iter().map(derive_key_pair).collect();
+        let document = key_pairs[0].to_pkcs8v1().expect("a key pair can be serialized");
 
         // `Claims` checks the times, also of cached tokens.
         let mut validation = Validation::new(Algorithm::EdDSA);
@@ -77,7 +71,10 @@ impl TokenKeys {
         validation.validate_exp = false;
         Self {
             signing_key: EncodingKey::from_ed_der(document.as_ref()),
-            cluster_key: DecodingKey::from_ed_der(key_pair.public_key().as_ref()),
+            cluster_keys: key_pairs
+                .iter()
+                .map(|pair| DecodingKey::from_ed_der(pair.public_key().as_ref()))
+                .collect(),
             external_keys,
             validation,
         }
@@ -90,16 +87,29 @@ impl TokenKeys {
 
     pub fn verify_token(&self, token: &str) -> Result<VerifiedClaims, ApiError> {
         let decode = |key| jsonwebtoken::decode::<Claims>(token, key, &self.validation);
-        let mut result = decode(&self.cluster_key).map(|data| VerifiedClaims::Cluster(data.claims));
-        for ExternalKey(key) in &self.external_keys {
-            if result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature) {
-                result = decode(key).map(|data| VerifiedClaims::External(data.claims));
-            }
-        }
+        let cluster_results = (self.cluster_keys.iter())
+            .map(|key| decode(key).map(|data| VerifiedClaims::Cluster(data.claims)));
+        let external_results = (self.external_keys.iter())
+            .map(|ExternalKey(key)| decode(key).map(|data| VerifiedClaims::External(data.claims)));
+        let result = (cluster_results.chain(external_results))
+            .find(|result| {
+                !result.as_ref().is_err_and(|error| *error.kind() == ErrorKind::InvalidSignature)
+            })
+            .unwrap_or_else(|| Err(ErrorKind::InvalidSignature.into()));
         result.map_err(|error| match error.kind() {
             ErrorKind::InvalidSignature => build_token_error("its signature matches no key"),
             ErrorKind::InvalidAudience => build_token_error("the claim aud is not supported"),
             _ => build_token_error("it is neither the admin token nor a well-formed EdDSA JWT"),
         })
     }
+}
+
+fn derive_key_pair(secret: &[u8; 32]) -> Ed25519KeyPair {
+    let mut seed = [0; 32];
+    hkdf::Salt::new(hkdf::HKDF_SHA256, &[])
+        .extract(secret)
+        .expand(&[b"flotilla token signing key"], hkdf::HKDF_SHA256)
+        .and_then(|key_material| key_material.fill(&mut seed))
+        .expect("the seed has the length of a SHA-256 digest");
+    Ed25519KeyPair::from_seed_unchecked(&seed).expect("any seed is valid")
 }

@@ -3,6 +3,7 @@
 pub(crate) mod claims;
 mod keys;
 mod revocations;
+mod secrets;
 mod supervision;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use claims::{Claims, Grant};
 pub use keys::ExternalKey;
 use keys::TokenKeys;
 use revocations::Revocations;
+pub use secrets::Secret;
 
 use crate::error::{ApiError, SetupError};
 
@@ -45,7 +47,7 @@ impl FromStr for AdminToken {
 }
 
 pub struct Authenticator {
-    admin_token: AdminToken,
+    admin_tokens: Vec<AdminToken>,
     keys: TokenKeys,
     /// The grants of verified tokens, by a digest of the database name and the token.
     grants: Cache<[u8; 16], Grant>,
@@ -53,14 +55,18 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
+    /// The first of `token_secrets` signs tokens.
     pub fn new(
-        admin_token: AdminToken,
+        admin_tokens: Vec<AdminToken>,
+        token_secrets: &[Secret],
         cluster: &ClusterRecord,
         external_keys: Vec<ExternalKey>,
     ) -> Self {
-        let keys = TokenKeys::derive(&cluster.secret, external_keys);
+        let secrets: Vec<_> =
+            token_secrets.iter().map(|secret| secret.derive_key_material(cluster)).collect();
+        let keys = TokenKeys::derive(&secrets, external_keys);
         Self {
-            admin_token,
+            admin_tokens,
             keys,
             grants: Cache::new(CACHED_TOKEN_COUNT),
             revocations: Revocations::default(),
@@ -74,7 +80,7 @@ impl Authenticator {
         database: &DatabaseName,
         unix_time: Duration,
     ) -> Result<Credential, ApiError> {
-        if self.is_admin_token(token) {
+        if self.find_admin_token(token).is_some() {
             return Ok(Credential::Admin);
         }
         let cache_key = compute_cache_key(database, token);
@@ -92,7 +98,7 @@ impl Authenticator {
     }
 
     pub(crate) fn authenticate_admin(&self, token: &str) -> Result<(), ApiError> {
-        if self.is_admin_token(token) {
+        if self.find_admin_token(token).is_some() {
             return Ok(());
         }
         self.verify_token(token)?;
@@ -109,9 +115,11 @@ impl Authenticator {
         self.keys.sign_claims(&Claims::new(database, access, unix_time, lifetime))
     }
 
-    fn is_admin_token(&self, token: &str) -> bool {
-        constant_time::verify_slices_are_equal(token.as_bytes(), self.admin_token.0.as_bytes())
-            .is_ok()
+    /// Returns the index of `token` among the admin tokens.
+    pub(crate) fn find_admin_token(&self, token: &str) -> Option<usize> {
+        self.admin_tokens.iter().position(|AdminToken(expected)| {
+            constant_time::verify_slices_are_equal(token.as_bytes(), expected.as_bytes()).is_ok()
+        })
     }
 
     fn verify_token(&self, token: &str) -> Result<claims::VerifiedClaims, ApiError> {

@@ -18,7 +18,8 @@ fn create_authenticator(secret_byte: u8) -> Authenticator {
     let public_key = BASE64_URL_SAFE_NO_PAD.encode(create_external_key_pair().public_key());
     let cluster = ClusterRecord { shard_count: 1, secret: [secret_byte; 32] };
     Authenticator::new(
-        "admin".parse().unwrap(),
+        vec!["admin".parse().unwrap()],
+        &[Secret::default()],
         &cluster,
         ExternalKey::parse_all(&public_key).unwrap(),
     )
@@ -148,7 +149,7 @@ fn every_key_of_a_key_file_counts() {
         (format!("\u{feff}{other_pem}\n# The next key\n{pem}"), true),
         (format!("{other_line}\n{pem}"), true),
     ] {
-        let keys = TokenKeys::derive(&[1; 32], ExternalKey::parse_all(&text).unwrap());
+        let keys = TokenKeys::derive(&[[1; 32]], ExternalKey::parse_all(&text).unwrap());
         assert_eq!(keys.verify_token(&sign_externally(&json!({}))).is_ok(), is_accepted, "{text}");
     }
     for (text, cause) in [

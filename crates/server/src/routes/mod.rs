@@ -1,6 +1,7 @@
 //! The routes of the client port, which `docs/openapi.yaml` describes.
 
 mod admin;
+mod audit;
 mod cors;
 pub mod extract;
 mod hrana;
@@ -36,7 +37,11 @@ pub async fn route_request(state: &ServerState, router: &Router, mut request: Re
     if request.method() == Method::POST && hrana::is_pipeline_path(request.uri().path()) {
         return hrana::handle_pipeline(state, request).await;
     }
+    let audit_entry = audit::AuditEntry::begin(&state.config.authenticator, &request);
     let Ok(response) = router.clone().oneshot(request).await;
+    if let Some(mut entry) = audit_entry {
+        entry.status = Some(response.status().as_u16());
+    }
     response
 }
 

@@ -1,0 +1,36 @@
+//! Reads a node's secrets from its environment.
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use flotilla_server::{AdminToken, Secret, SetupError};
+
+use super::ADMIN_TOKEN_VARIABLE;
+use crate::store_arguments::read_variable;
+
+pub struct Secrets {
+    /// The primary one first.
+    pub admin_tokens: Vec<AdminToken>,
+    /// The first signs tokens, and all verify them.
+    pub token_secrets: Vec<Secret>,
+    pub peer_secret: Secret,
+}
+
+pub fn read_secrets() -> Result<Secrets> {
+    let admin_token = parse_variable(ADMIN_TOKEN_VARIABLE)?.with_context(|| {
+        format!("{ADMIN_TOKEN_VARIABLE} is not set: generate a token with `openssl rand -hex 32`")
+    })?;
+    let secondary_token = parse_variable("FLOTILLA_SECONDARY_ADMIN_TOKEN")?;
+    let token_secret = parse_variable("FLOTILLA_TOKEN_SECRET")?.unwrap_or_default();
+    let secondary_secret = parse_variable("FLOTILLA_SECONDARY_TOKEN_SECRET")?;
+    Ok(Secrets {
+        admin_tokens: [admin_token].into_iter().chain(secondary_token).collect(),
+        token_secrets: [token_secret].into_iter().chain(secondary_secret).collect(),
+        peer_secret: parse_variable("FLOTILLA_PEER_SECRET")?.unwrap_or_default(),
+    })
+}
+
+fn parse_variable<T: FromStr<Err = SetupError>>(name: &str) -> Result<Option<T>> {
+    let value = read_variable(name).map(|text| text.trim().parse());
+    value.transpose().with_context(|| format!("{name} is invalid"))
+}
