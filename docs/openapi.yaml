@@ -76,7 +76,7 @@ paths:
       operationId: configureDatabase
       tags: [Admin]
       summary: Change the given settings
-      requestBody: { $ref: "#/components/requestBodies/Settings" }
+      requestBody: { $ref: "#/components/requestBodies/Configuration" }
       responses: *namespace
   /v1/namespaces/{name}/tokens:
     parameters: *name
@@ -322,6 +322,23 @@ components:
                 minimum: 1
                 description: The size limit, in bytes or as text such as 2GiB. Also named max_db_size.
               max_db_size: *size
+    Configuration:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              max_size_bytes: *size
+              max_db_size: *size
+              block_reads: { type: [boolean, "null"], description: Refuse all SQL requests }
+              block_writes: { type: [boolean, "null"], description: Refuse commits }
+              delete_protection: { type: [boolean, "null"] }
+              max_requests_per_second:
+                type: [integer, "null"]
+                minimum: 0
+                maximum: 4294967295
+                description: 0 removes the limit
   responses:
     Namespace:
       description: The database
@@ -349,6 +366,10 @@ components:
         - last_commit_at_ms
         - size_bytes
         - max_size_bytes
+        - block_reads
+        - block_writes
+        - delete_protection
+        - max_requests_per_second
         - commit_count
         - written_bytes
       properties:
@@ -359,6 +380,10 @@ components:
         last_commit_at_ms: { type: integer, description: Unix time }
         size_bytes: { type: integer }
         max_size_bytes: { type: integer }
+        block_reads: { type: boolean }
+        block_writes: { type: boolean }
+        delete_protection: { type: boolean }
+        max_requests_per_second: { type: integer, description: 0 for no limit }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
     Status:

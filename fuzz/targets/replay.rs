@@ -67,6 +67,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
             max_size_bytes: 0,
             token_generation: 0,
             tokens_valid_from_ms: 0,
+            restrictions: Default::default(),
         },
         created_at_ms: 0,
         last_commit_at_ms: 0,

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
+use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,7 @@ pub enum Operation {
     /// Changes the given settings and replies with `Info`.
     Configure {
         max_size_bytes: Option<u64>,
+        restrictions: RestrictionChanges,
         revokes_tokens: bool,
     },
     /// Pins the current durable state and replies with `Export`. Any valid token may export.
@@ -106,6 +107,28 @@ pub enum Operation {
     EndTransfer {
         transfer: TransferId,
     },
+}
+
+/// New values for some fields of `Restrictions`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RestrictionChanges {
+    pub block_reads: Option<bool>,
+    pub block_writes: Option<bool>,
+    pub delete_protection: Option<bool>,
+    pub max_requests_per_second: Option<u32>,
+}
+
+impl RestrictionChanges {
+    pub fn apply_to(&self, old: Restrictions) -> Restrictions {
+        Restrictions {
+            block_reads: self.block_reads.unwrap_or(old.block_reads),
+            block_writes: self.block_writes.unwrap_or(old.block_writes),
+            delete_protection: self.delete_protection.unwrap_or(old.delete_protection),
+            max_requests_per_second: self
+                .max_requests_per_second
+                .unwrap_or(old.max_requests_per_second),
+        }
+    }
 }
 
 /// An import or export in progress on an owner. It is lost, with code `TRANSFER_LOST`, if the
@@ -143,6 +166,7 @@ pub struct DatabaseInfo {
     pub last_commit_at_ms: u64,
     pub size_bytes: u64,
     pub max_size_bytes: u64,
+    pub restrictions: Restrictions,
     /// The number of requests that have committed changes since creation.
     pub commit_count: u64,
     /// The log bytes of those commits.

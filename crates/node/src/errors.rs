@@ -38,6 +38,9 @@ impl Failure {
             ShardError::AlreadyExists => {
                 (ErrorCode::DatabaseExists, format!("database {name} already exists"))
             }
+            ShardError::Protected => {
+                (ErrorCode::Blocked, format!("database {name} has delete_protection set"))
+            }
             ShardError::Unauthorized => {
                 let message =
                     "the token is revoked, or was issued for an earlier database of this name";

@@ -26,7 +26,7 @@ impl ApiError {
                 StatusCode::BAD_REQUEST
             }
             AuthExpired | AuthInvalid | AuthMissing | Unauthorized => StatusCode::UNAUTHORIZED,
-            Forbidden => StatusCode::FORBIDDEN,
+            Blocked | Forbidden => StatusCode::FORBIDDEN,
             DatabaseNotFound | RouteNotFound => StatusCode::NOT_FOUND,
             MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             RequestTimeout | TransferTimeout => StatusCode::REQUEST_TIMEOUT,
@@ -34,8 +34,8 @@ impl ApiError {
                 StatusCode::PAYLOAD_TOO_LARGE
             }
             IdempotencyKeyReused => StatusCode::UNPROCESSABLE_ENTITY,
-            IdempotencyLimit | OutOfMemory | Overloaded | TooManyRequests | TooManyStreams
-            | TooManyTransfers => StatusCode::TOO_MANY_REQUESTS,
+            IdempotencyLimit | OutOfMemory | Overloaded | RateLimited | TooManyRequests
+            | TooManyStreams | TooManyTransfers => StatusCode::TOO_MANY_REQUESTS,
             InternalError | StorageError | TransferFailed => StatusCode::INTERNAL_SERVER_ERROR,
             NotReady | QueueTimeout | TransferCancelled | TransferLost | Unavailable => {
                 StatusCode::SERVICE_UNAVAILABLE

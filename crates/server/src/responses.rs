@@ -1,6 +1,6 @@
 //! The response bodies of the admin API, in which a database is called a namespace, as in sqld.
 
-use flotilla_format::DatabaseName;
+use flotilla_format::{DatabaseName, Restrictions};
 use flotilla_node::{ClusterStatus, DatabaseInfo, DatabasePage, MemberHealth};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct Namespace {
     pub last_commit_at_ms: u64,
     pub size_bytes: u64,
     pub max_size_bytes: u64,
+    #[serde(flatten)]
+    pub restrictions: Restrictions,
     pub commit_count: u64,
     pub written_bytes: u64,
 }
@@ -27,6 +29,7 @@ impl From<DatabaseInfo> for Namespace {
             last_commit_at_ms: info.last_commit_at_ms,
             size_bytes: info.size_bytes,
             max_size_bytes: info.max_size_bytes,
+            restrictions: info.restrictions,
             commit_count: info.commit_count,
             written_bytes: info.written_bytes,
         }

@@ -227,7 +227,11 @@ fn convert_request(request: Request) -> Result<flotilla_node::Request, NodeError
         Action::Delete => (Operation::Delete, Bytes::new(), None),
         Action::IssueToken => (Operation::Describe, Bytes::new(), None),
         Action::RevokeTokens => (
-            Operation::Configure { max_size_bytes: None, revokes_tokens: true },
+            Operation::Configure {
+                max_size_bytes: None,
+                restrictions: Default::default(),
+                revokes_tokens: true,
+            },
             Bytes::new(),
             None,
         ),

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use flotilla_format::DatabaseName;
+use flotilla_format::{DatabaseName, Restrictions};
 use flotilla_server::responses::{Namespace, NamespaceList};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -32,6 +32,12 @@ pub enum DatabaseCommand {
     List,
     /// Show a database's URL, size and usage
     Show { name: DatabaseName },
+    /// Change the given settings of a database
+    Config {
+        name: DatabaseName,
+        #[command(flatten)]
+        settings: Settings,
+    },
     /// Delete a database permanently
     Delete {
         name: DatabaseName,
@@ -47,6 +53,27 @@ pub enum DatabaseCommand {
     Fork { source: DatabaseName, target: DatabaseName },
     /// Apply versioned SQL files to all databases, once to each
     Migrate(MigrateArguments),
+}
+
+#[derive(clap::Args, serde::Serialize)]
+#[group(required = true)]
+pub struct Settings {
+    /// Size limit of the database, such as 500MiB
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().map(|size: ByteSize| size.0))]
+    #[serde(rename = "max_size_bytes")]
+    max_size: Option<u64>,
+    /// Refuse all SQL requests
+    #[arg(long, value_name = "BOOL")]
+    block_reads: Option<bool>,
+    /// Refuse commits
+    #[arg(long, value_name = "BOOL")]
+    block_writes: Option<bool>,
+    /// Refuse to delete the database
+    #[arg(long, value_name = "BOOL")]
+    delete_protection: Option<bool>,
+    /// Rate limit on SQL requests; 0 removes it
+    #[arg(long, value_name = "COUNT")]
+    max_requests_per_second: Option<u32>,
 }
 
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
@@ -69,6 +96,11 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
         }
         DatabaseCommand::Show { name } => {
             let database = client.get_json(&format!("v1/namespaces/{name}")).await?;
+            print_result(api.json, &database, |database| format_details(client, database))
+        }
+        DatabaseCommand::Config { name, settings } => {
+            let path = format!("v1/namespaces/{name}/config");
+            let database = client.post_json(&path, &json!(settings)).await?;
             print_result(api.json, &database, |database| format_details(client, database))
         }
         DatabaseCommand::Delete { name, yes } => {
@@ -147,7 +179,20 @@ fn format_details(client: &ApiClient, database: &Namespace) -> String {
         ["Last commit", &format_time(database.last_commit_at_ms)],
         ["Size", &format_size(database.size_bytes)],
         ["Size limit", &format_size(database.max_size_bytes)],
+        ["Restrictions", &format_restrictions(database.restrictions)],
         ["Commits", &database.commit_count.to_string()],
         ["Written", &format_size(database.written_bytes)],
     ])
+}
+
+fn format_restrictions(restrictions: Restrictions) -> String {
+    let rate_limit = format!("{} requests per second", restrictions.max_requests_per_second);
+    let descriptions = [
+        restrictions.block_reads.then_some("reads blocked"),
+        (!restrictions.allows_writes()).then_some("writes blocked"),
+        restrictions.delete_protection.then_some("delete protection"),
+        (restrictions.max_requests_per_second > 0).then_some(&rate_limit),
+        (restrictions == Restrictions::default()).then_some("none"),
+    ];
+    descriptions.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

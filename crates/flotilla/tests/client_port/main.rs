@@ -8,6 +8,7 @@ mod lifecycle;
 mod monitoring;
 mod options;
 mod oversized_requests;
+mod restrictions;
 mod revoked_tokens;
 mod rotation;
 mod socket;

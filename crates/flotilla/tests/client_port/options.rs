@@ -49,7 +49,7 @@ async fn options_of_sqld_are_accepted_only_if_they_are_off() {
     for (method, path, field, value) in [
         ("POST", "app/fork/copy", "timestamp", json!("2024-01-01T00:00:00")),
         ("DELETE", "app", "keep_backup", json!(true)),
-        ("POST", "app/config", "block_writes", json!(true)),
+        ("POST", "app/config", "allow_attach", json!(true)),
         ("POST", "new/create", "shared_schema", json!(true)),
         ("POST", "new/create", "txn_timeout_s", json!(0)),
     ] {

@@ -32,6 +32,16 @@ async fn databases_and_tokens_are_managed() {
     harness.run_with_input(&shell, "SELECT 1;").await.expect_failure(1, "revoked");
     harness.run_command(&export).await.expect_failure(1, "revoked");
 
+    harness.run_command("db config shop").await.expect_failure(2, "--block-reads");
+    let config =
+        "db config shop --delete-protection true --max-requests-per-second 9 --max-size 1MiB";
+    let details = harness.run_command(config).await.expect_success();
+    assert!(details.contains("delete protection, 9 requests per second"), "{details}");
+    harness.run_command("db delete shop --yes").await.expect_failure(1, "delete_protection");
+    let config = "db config shop --delete-protection false --json";
+    let database = harness.run_command(config).await.expect_json();
+    assert_eq!([&database["max_size_bytes"], &database["max_requests_per_second"]], [1 << 20, 9]);
+
     harness.run_command("db delete shop").await.expect_failure(1, "--yes");
     harness.run_command("db delete shop --yes").await.expect_success();
     harness.run_command("db show shop").await.expect_failure(1, "does not exist");

@@ -5,7 +5,9 @@ use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
 
 use super::{Execution, create_volume_id};
 use crate::errors::{Failure, report_bad_request, report_unknown_outcome};
-use crate::{DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply};
+use crate::{
+    DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply, RestrictionChanges,
+};
 
 pub(crate) fn describe_database(
     name: DatabaseName,
@@ -22,6 +24,7 @@ pub(crate) fn describe_database(
         last_commit_at_ms: metadata.last_commit_at_ms,
         size_bytes: version.get_size(),
         max_size_bytes: metadata.settings.max_size_bytes,
+        restrictions: metadata.settings.restrictions,
         commit_count: version.transaction_id,
         written_bytes: metadata.written_bytes,
     }
@@ -65,6 +68,7 @@ impl Execution {
     pub(super) async fn configure_database(
         &mut self,
         max_size_bytes: Option<u64>,
+        restrictions: RestrictionChanges,
         revokes_tokens: bool,
     ) -> Result<Reply, Failure> {
         validate_size_limit(max_size_bytes)?;
@@ -72,6 +76,7 @@ impl Execution {
         let now_ms = self.executor.context.get_unix_time_ms();
         let change_settings = |settings: &mut DatabaseSettings| {
             settings.max_size_bytes = max_size_bytes.unwrap_or(settings.max_size_bytes);
+            settings.restrictions = restrictions.apply_to(settings.restrictions);
             if revokes_tokens {
                 settings.token_generation += 1;
                 settings.tokens_valid_from_ms = settings.tokens_valid_from_ms.max(now_ms);

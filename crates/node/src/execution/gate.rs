@@ -45,9 +45,12 @@ impl Execution {
         }
     }
 
-    /// Converts `result`. `NotFound` and `AlreadyExists` show state, so they first pass the gate.
+    /// Converts `result`. An error that shows state first passes the gate.
     pub(super) async fn check<T>(&self, result: Result<T, ShardError>) -> Result<T, Failure> {
-        if matches!(result, Err(ShardError::NotFound | ShardError::AlreadyExists)) {
+        if matches!(
+            result,
+            Err(ShardError::NotFound | ShardError::AlreadyExists | ShardError::Protected)
+        ) {
             self.wait_until_shard_is_visible().await?;
         }
         result.map_err(|error| Failure::from_shard_error(error, &self.request.database))

@@ -4,6 +4,8 @@ mod admin;
 mod attempts;
 mod duplicates;
 mod gate;
+mod rate_limiter;
+mod restrictions;
 mod sql;
 mod transfers;
 mod volume;
@@ -22,6 +24,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
+use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
@@ -36,6 +39,7 @@ pub(crate) struct Executor {
     request_timeout: Duration,
     attempts: Attempts,
     transfers: Transfers,
+    rate_limiter: RateLimiter,
     /// A monotonic time, in milliseconds, after which the ownership was confirmed.
     confirmed_time_ms: AtomicU64,
     /// The monotonic time before which no unreadable page is logged.
@@ -96,6 +100,7 @@ impl Executor {
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
             transfers: Transfers::default(),
+            rate_limiter: RateLimiter::default(),
             confirmed_time_ms: AtomicU64::new(0),
             next_storage_log_time: Mutex::default(),
         })
@@ -136,6 +141,7 @@ impl Executor {
 
     /// Frees what idle transfers and finished or sealed senders have left.
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
+        self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {
             let first_open_id = if is_sealed(sender) { u64::MAX } else { 0 };
@@ -175,8 +181,9 @@ impl Execution {
             }
             Operation::Delete => self.delete_database().await,
             Operation::Describe => self.describe().await,
-            Operation::Configure { max_size_bytes, revokes_tokens } => {
-                let reply = self.configure_database(max_size_bytes, revokes_tokens).await?;
+            Operation::Configure { max_size_bytes, restrictions, revokes_tokens } => {
+                let reply =
+                    self.configure_database(max_size_bytes, restrictions, revokes_tokens).await?;
                 if let Reply::Info(database) = &reply {
                     self.wait_for_accepted_commits(database.id).await?;
                 }

@@ -5,7 +5,7 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
     continues_transaction,
 };
-use flotilla_format::{DatabaseId, Receipt};
+use flotilla_format::{DatabaseId, Receipt, Restrictions};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_shard::{Commit, CommitTicket, ShardError};
 use futures::future::try_join;
@@ -47,6 +47,9 @@ impl Execution {
         {
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
+        if database.metadata.settings.restrictions != Restrictions::default() {
+            Box::pin(self.admit_restricted_request(&database.metadata)).await?;
+        }
         let request = SqlRequest {
             endpoint: match self.request.operation {
                 Operation::Cursor => Endpoint::Cursor,
@@ -71,6 +74,9 @@ impl Execution {
         let ticket = match commit_receiver.try_recv() {
             Ok(Err(error @ ShardError::ReceiptLimit { .. })) => {
                 return self.check(Err(error)).await;
+            }
+            Ok(Err(ShardError::Unauthorized)) => {
+                return Err(Box::pin(self.explain_refused_access(Access::ReadWrite)).await);
             }
             result => result.ok().and_then(Result::ok),
         };
@@ -144,8 +150,10 @@ impl Execution {
             let receipt = receipt
                 .map(|receipt| Receipt { response: Bytes::copy_from_slice(response), ..receipt });
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
-            let result =
-                shard.commit(&name, id, commit, |database| credential.is_still_valid_for(database));
+            let result = shard.commit(&name, id, commit, |database| {
+                credential.is_still_valid_for(database)
+                    && database.settings.restrictions.allows_writes()
+            });
             let error = result.as_ref().err().copied().map(convert_commit_error);
             drop(sender.send(result));
             error.map_or(Ok(base_transaction_id + 1), Err)
@@ -179,7 +187,7 @@ impl Execution {
                 NodeError::new(ErrorCode::AuthExpired, message).into()
             }
             SqlError::Volume(VolumeError::Closed) => {
-                self.open_database().await.err().unwrap_or(Failure::Moved)
+                Box::pin(self.explain_refused_access(Access::ReadOnly)).await
             }
             SqlError::Volume(VolumeError::Overloaded(message)) => {
                 NodeError::new(ErrorCode::Overloaded, message).into()

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_engine::Access;
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
 use flotilla_pages::{Layer, PageError};
 use flotilla_runtime::Pool;
@@ -49,7 +50,11 @@ fn report_lost_transfer() -> Failure {
 
 impl Execution {
     pub(super) async fn begin_export(&self) -> Result<Reply, Failure> {
-        let id = self.open_database().await?.metadata.id;
+        let metadata = self.open_database().await?.metadata;
+        if !matches!(self.request.credential, Credential::Admin) {
+            self.check_blocks(&metadata, Access::ReadOnly).await?;
+        }
+        let id = metadata.id;
         let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Durable);
         let pin = self.check(pin).await?;
         self.confirm_ownership().await?;

@@ -73,6 +73,7 @@ impl Volume for ShardVolume {
         let (DatabaseView { metadata, .. }, _) =
             self.shard.find_database(&self.name).map_err(|_| VolumeError::Closed)?;
         let is_allowed = metadata.id == self.database_id
+            && !metadata.settings.restrictions.block_reads
             && self.credential.is_still_valid_for(&metadata)
             && !self.credential.is_expired(&self.context.runtime);
         is_allowed.then_some(metadata.settings.max_size_bytes).ok_or(VolumeError::Closed)

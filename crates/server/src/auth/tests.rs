@@ -35,6 +35,7 @@ fn issue_token(authenticator: &Authenticator, access: Access) -> String {
         last_commit_at_ms: 0,
         size_bytes: 0,
         max_size_bytes: 0,
+        restrictions: Default::default(),
         commit_count: 0,
         written_bytes: 0,
     };

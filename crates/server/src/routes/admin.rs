@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
-use flotilla_format::DatabaseName;
-use flotilla_node::{DatabaseInfo, ListQuery, Operation, Reply};
+use flotilla_format::{DatabaseName, Restrictions};
+use flotilla_node::{DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -40,10 +40,12 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 struct DatabaseSettings {
     #[serde(alias = "max_db_size")]
     max_size_bytes: Option<ByteSize>,
+    block_reads: Option<bool>,
+    block_writes: Option<bool>,
+    delete_protection: Option<bool>,
+    max_requests_per_second: Option<u32>,
     allow_attach: Disabled,
-    block_reads: Disabled,
     block_reason: Disabled,
-    block_writes: Disabled,
     bottomless_db_id: Disabled,
     dump_url: Disabled,
     durability_mode: Disabled,
@@ -53,6 +55,14 @@ struct DatabaseSettings {
     shared_schema: Disabled,
     shared_schema_name: Disabled,
     txn_timeout_s: Disabled,
+}
+
+impl DatabaseSettings {
+    fn get_restrictions(&self) -> RestrictionChanges {
+        let Self { block_reads, block_writes, delete_protection, max_requests_per_second, .. } =
+            *self;
+        RestrictionChanges { block_reads, block_writes, delete_protection, max_requests_per_second }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -96,6 +106,10 @@ async fn create_database(
     NamePath(database): NamePath,
     Options { body, .. }: Options<DatabaseSettings>,
 ) -> NamespaceResult {
+    if body.get_restrictions().apply_to(Restrictions::default()) != Restrictions::default() {
+        let message = "blocks, delete_protection and max_requests_per_second are set with /config";
+        return Err(ApiError::new(ErrorCode::BadRequest, message));
+    }
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
     Ok(Json(fetch_info(&state, database, Operation::Create { max_size_bytes }).await?.into()))
 }
@@ -116,7 +130,8 @@ async fn configure_database(
     Options { body, .. }: Options<DatabaseSettings>,
 ) -> NamespaceResult {
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
-    let operation = Operation::Configure { max_size_bytes, revokes_tokens: false };
+    let restrictions = body.get_restrictions();
+    let operation = Operation::Configure { max_size_bytes, restrictions, revokes_tokens: false };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
 
@@ -149,7 +164,9 @@ async fn revoke_tokens(
     NamePath(database): NamePath,
     _: Options,
 ) -> NamespaceResult {
-    let operation = Operation::Configure { max_size_bytes: None, revokes_tokens: true };
+    let restrictions = RestrictionChanges::default();
+    let operation =
+        Operation::Configure { max_size_bytes: None, restrictions, revokes_tokens: true };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
 

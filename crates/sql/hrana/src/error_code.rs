@@ -47,6 +47,8 @@ pub enum ErrorCode {
     Unauthorized,
     Unavailable,
     Unsupported,
+    Blocked,
+    RateLimited,
 }
 
 impl ErrorCode {

@@ -74,6 +74,24 @@ pub struct DatabaseSettings {
     pub token_generation: u32,
     /// Tokens that were issued elsewhere before this time are revoked.
     pub tokens_valid_from_ms: u64,
+    pub restrictions: Restrictions,
+}
+
+/// What an operator has forbidden. The names are those of the admin API.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restrictions {
+    /// Blocks writes too.
+    pub block_reads: bool,
+    pub block_writes: bool,
+    pub delete_protection: bool,
+    /// 0 for no limit.
+    pub max_requests_per_second: u32,
+}
+
+impl Restrictions {
+    pub fn allows_writes(&self) -> bool {
+        !self.block_reads && !self.block_writes
+    }
 }
 
 /// What a manifest records of a database, apart from its pages.

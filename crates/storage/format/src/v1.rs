@@ -5,10 +5,72 @@
 
 use serde::Deserialize;
 
+use crate::validation::decode_page_size;
 use crate::{
-    Change, DatabaseEntry, DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog,
-    LostRecords, Lsn, NodeStatus, PackId, Receipt, SectionRef, SegmentRef, Sequence, Slot,
+    DatabaseId, DatabaseName, Epoch, IncarnationId, InheritedLog, LayerRef, LostRecords, Lsn,
+    NodeStatus, PackId, PageDiff, Receipt, Restrictions, SectionRef, SegmentRef, Sequence, Slot,
 };
+
+#[derive(Deserialize)]
+#[serde(remote = "crate::DatabaseSettings")]
+struct DatabaseSettings {
+    max_size_bytes: u64,
+    token_generation: u32,
+    tokens_valid_from_ms: u64,
+    #[serde(skip)]
+    restrictions: Restrictions,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "crate::DatabaseMetadata")]
+struct DatabaseMetadata {
+    id: DatabaseId,
+    #[serde(with = "DatabaseSettings")]
+    settings: crate::DatabaseSettings,
+    created_at_ms: u64,
+    last_commit_at_ms: u64,
+    written_bytes: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "crate::DatabaseEntry")]
+struct DatabaseEntry {
+    name: DatabaseName,
+    #[serde(with = "DatabaseMetadata")]
+    metadata: crate::DatabaseMetadata,
+    transaction_id: u64,
+    #[serde(deserialize_with = "decode_page_size")]
+    page_size: u32,
+    page_count: u32,
+    layers: Vec<LayerRef>,
+}
+
+#[derive(Deserialize)]
+struct Database(#[serde(with = "DatabaseEntry")] crate::DatabaseEntry);
+
+#[derive(Deserialize)]
+#[serde(remote = "crate::Change")]
+enum Change {
+    Create {
+        #[serde(with = "DatabaseSettings")]
+        settings: crate::DatabaseSettings,
+        #[serde(deserialize_with = "decode_page_size")]
+        page_size: u32,
+        page_count: u32,
+        layers: Vec<LayerRef>,
+    },
+    Configure {
+        #[serde(with = "DatabaseSettings")]
+        settings: crate::DatabaseSettings,
+    },
+    Delete,
+    Commit {
+        transaction_id: u64,
+        page_count: u32,
+        diffs: Vec<PageDiff>,
+    },
+    Unchanged,
+}
 
 #[derive(Deserialize)]
 pub(crate) struct Manifest {
@@ -18,7 +80,7 @@ pub(crate) struct Manifest {
     epoch: Epoch,
     checkpoint: Sequence,
     inherited: Vec<SectionRef>,
-    databases: Vec<DatabaseEntry>,
+    databases: Vec<Database>,
     pack_sizes: Vec<(PackId, u32)>,
     receipts: Vec<Receipt>,
 }
@@ -40,7 +102,7 @@ impl From<Manifest> for crate::Manifest {
             checkpoint: manifest.checkpoint,
             inherited: inherited.collect(),
             lost: LostRecords::default(),
-            databases: manifest.databases,
+            databases: manifest.databases.into_iter().map(|Database(entry)| entry).collect(),
             pack_sizes: manifest.pack_sizes,
             receipts: manifest.receipts,
             receipt_files: Vec::new(),
@@ -53,7 +115,8 @@ pub(crate) struct Record {
     name: DatabaseName,
     database_id: DatabaseId,
     unix_time_ms: u64,
-    change: Change,
+    #[serde(with = "Change")]
+    change: crate::Change,
     receipt: Option<Receipt>,
 }
 

@@ -12,8 +12,17 @@ use xxhash_rust::xxh3::xxh3_64;
 const INCARNATION: IncarnationId = IncarnationId(0x0123_4567_89ab_cdef);
 const DATABASE: DatabaseId = DatabaseId(0x0011_2233_4455_6677_8899_aabb_ccdd_eeff);
 const PACK: PackId = PackId { epoch: 3, id: 0xfeed };
-const SETTINGS: DatabaseSettings =
-    DatabaseSettings { max_size_bytes: 1 << 30, token_generation: 2, tokens_valid_from_ms: 1234 };
+const SETTINGS: DatabaseSettings = DatabaseSettings {
+    max_size_bytes: 1 << 30,
+    token_generation: 2,
+    tokens_valid_from_ms: 1234,
+    restrictions: flotilla_format::Restrictions {
+        block_reads: false,
+        block_writes: false,
+        delete_protection: false,
+        max_requests_per_second: 0,
+    },
+};
 const PAGE_SIZE: u32 = 512;
 
 fn create_page(seed: u8, period: usize) -> Vec<u8> {

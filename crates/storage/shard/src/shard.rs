@@ -30,6 +30,8 @@ pub enum ShardError {
     NotFound,
     #[error("the database already exists")]
     AlreadyExists,
+    #[error("the database has delete protection")]
+    Protected,
     #[error("the request's token is revoked")]
     Unauthorized,
     #[error(
@@ -221,8 +223,12 @@ impl Shard {
         let runtime = &self.context.runtime;
         let [high, low] = [(); 2].map(|()| u128::from(runtime.generate_random_u64()));
         let tokens_valid_from_ms = self.context.get_unix_time_ms();
-        let settings =
-            DatabaseSettings { max_size_bytes, token_generation: 0, tokens_valid_from_ms };
+        let settings = DatabaseSettings {
+            max_size_bytes,
+            token_generation: 0,
+            tokens_valid_from_ms,
+            restrictions: Default::default(),
+        };
         let mut state = self.lock_if_serving()?;
         if state.contents.databases.contains_key(name) {
             return Err(ShardError::AlreadyExists);
@@ -256,7 +262,11 @@ impl Shard {
         receipt: Option<Receipt>,
     ) -> Result<(), ShardError> {
         let mut state = self.lock_if_serving()?;
-        self.drop_unlogged_commits(state.get_database(name, id)?);
+        let database = state.get_database(name, id)?;
+        if database.metadata.settings.restrictions.delete_protection {
+            return Err(ShardError::Protected);
+        }
+        self.drop_unlogged_commits(database);
         self.log_change(&mut state, name, id, Change::Delete, receipt);
         Ok(())
     }

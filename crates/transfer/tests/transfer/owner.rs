@@ -60,6 +60,7 @@ impl OwnerState {
             created_at_ms: 0,
             last_commit_at_ms: 0,
             max_size_bytes: u64::MAX,
+            restrictions: Default::default(),
             commit_count: 0,
             written_bytes: 0,
         }))

@@ -1,0 +1,99 @@
+//! An operator blocks, protects and limits a database.
+
+use flotilla_testkit::{CacheState, Client, Response, build_pipeline};
+use serde_json::{Value, json};
+
+use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+
+async fn configure_database(client: &Client, settings: Value) {
+    let response = client.post_json("/v1/namespaces/app/config", &settings).await;
+    response.unwrap().require_success().unwrap();
+}
+
+/// Leaves the stream open.
+async fn send_statement(client: &Client, baton: &Value, sql: &str) -> Response {
+    let requests = [flotilla_testkit::build_execute_request(sql)];
+    client.send_pipeline("app", &json!({"baton": baton, "requests": requests})).await.unwrap()
+}
+
+/// Returns the baton after the statement, which succeeds.
+async fn continue_stream(client: &Client, baton: &Value, sql: &str) -> Value {
+    let body = send_statement(client, baton, sql).await.parse_json().unwrap();
+    assert_eq!(body["results"][0]["type"], "ok", "{sql}: {body}");
+    body["baton"].clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restrictions_apply_on_every_node_and_survive_a_crash() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    let token = create_token(&client, "app", json!({"access": "rw"})).await;
+    let response = client.post_json("/v1/namespaces/b/create", &json!({"block_reads": true})).await;
+    check_error(&response.unwrap(), 400, "BAD_REQUEST");
+    configure_database(&client, json!({"block_writes": true})).await;
+    configure_database(&client, json!({"delete_protection": true})).await;
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Deleted).await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    let client = cluster.get_client(0);
+    for node in cluster.get_nodes() {
+        let response = send_statement(&node.client, &Value::Null, INSERT).await;
+        assert!(check_error(&response, 403, "BLOCKED").contains("block_writes"));
+        assert_eq!(count_items(&node.client).await, 0);
+        let response = node.client.send_request("DELETE", "/v1/namespaces/app", &[], "").await;
+        assert!(check_error(&response.unwrap(), 403, "BLOCKED").contains("delete_protection"));
+    }
+
+    configure_database(&client, json!({"block_reads": true, "block_writes": false})).await;
+    let tenant = client.with_token(Some(&token));
+    for sql in ["SELECT 1", INSERT] {
+        let response = send_statement(&tenant, &Value::Null, sql).await;
+        assert!(check_error(&response, 403, "BLOCKED").contains("block_reads"));
+    }
+    let path = "/v1/namespaces/app/export";
+    check_error(&tenant.send_request("GET", path, &[], "").await.unwrap(), 403, "BLOCKED");
+    assert_eq!(client.send_request("GET", path, &[], "").await.unwrap().status, 200);
+
+    configure_database(&client, json!({"block_reads": false, "delete_protection": false})).await;
+    tenant.execute_sql("app", &[INSERT]).await.unwrap();
+    assert_eq!(count_items(&tenant).await, 1);
+    client.delete_database("app").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn block_stops_an_open_transaction_and_the_writers_queued_behind_it() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for setting in ["block_writes", "block_reads"] {
+        let baton = continue_stream(&client, &Value::Null, "BEGIN IMMEDIATE").await;
+        let baton = continue_stream(&client, &baton, INSERT).await;
+        let write =
+            async { client.send_pipeline("app", &build_pipeline(&[INSERT])).await.unwrap() };
+        let block = async {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+            configure_database(&client, json!({setting: true})).await;
+            send_statement(&client, &baton, "COMMIT").await
+        };
+        for response in <[_; 2]>::from(tokio::join!(write, block)) {
+            assert!(check_error(&response, 403, "BLOCKED").contains(setting));
+        }
+        configure_database(&client, json!({setting: false})).await;
+        assert_eq!(count_items(&client).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_refuses_new_requests_and_lets_a_transaction_finish() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let mut baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    for sql in [INSERT, INSERT, INSERT, "COMMIT"] {
+        baton = continue_stream(&client, &baton, sql).await;
+    }
+    let writes = (0..50).map(|_| send_statement(&client, &Value::Null, INSERT));
+    let mut refusals = futures::future::join_all(writes).await;
+    refusals.retain(|response| response.status != 200);
+    assert!(check_error(&refusals[0], 429, "RATE_LIMITED").contains("= 1"));
+    configure_database(&client, json!({"max_requests_per_second": 0})).await;
+    assert_eq!(count_items(&client).await, 3 + 50 - refusals.len() as i64);
+}
