@@ -168,6 +168,40 @@ paths:
           description: The members
           content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } }
         default: *error
+  /v1/top:
+    get:
+      operationId: measureActivity
+      tags: [Admin]
+      summary: Observe the cluster for a second, and list its 20 busiest databases
+      responses:
+        "200":
+          description: The databases, the busiest first
+          content: { application/json: { schema: { $ref: "#/components/schemas/Activity" } } }
+        default: *error
+  /v1/namespaces/{name}/cancel:
+    parameters: *name
+    post:
+      operationId: cancelStatements
+      tags: [Admin]
+      summary: Cancel one running statement of the database, or all
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                statement_id: { type: [integer, "null"], minimum: 0, description: An id of /v1/top }
+      responses:
+        "200":
+          description: The number of cancelled statements
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cancelled_count]
+                properties: { cancelled_count: { type: integer } }
+        default: *error
   /v1/drain:
     post:
       operationId: drainNode
@@ -386,6 +420,29 @@ components:
         max_requests_per_second: { type: integer, description: 0 for no limit }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
+    Activity:
+      type: object
+      required: [databases, unreachable_member_count]
+      properties:
+        unreachable_member_count: { type: integer }
+        databases:
+          type: array
+          items:
+            type: object
+            required: [name, busy_ms, statements_per_second, running, slowest]
+            properties:
+              name: { $ref: "#/components/schemas/Name" }
+              busy_ms: { type: number, description: The total time of its statements in that second }
+              statements_per_second: { type: integer }
+              running: { type: array, items: { $ref: "#/components/schemas/StatementActivity" } }
+              slowest: { oneOf: [{ $ref: "#/components/schemas/StatementActivity" }, { type: "null" }] }
+    StatementActivity:
+      type: object
+      required: [id, duration_ms, sql]
+      properties:
+        id: { type: integer }
+        duration_ms: { type: number }
+        sql: { type: string, description: "The first 200 bytes, without literals and comments" }
     Status:
       type: object
       required: [incarnation, shard_count, members]

@@ -80,6 +80,10 @@ pub enum Operation {
         restrictions: RestrictionChanges,
         revokes_tokens: bool,
     },
+    /// Cancels one running statement, or all. Replies with their `Count`.
+    Cancel {
+        statement_id: Option<u64>,
+    },
     /// Pins the current durable state and replies with `Export`. Any valid token may export.
     BeginExport,
     /// Replies with bytes `region * REGION_BYTES ..` of the pinned SQLite file, up to `REGION_BYTES`.
@@ -150,6 +154,7 @@ pub struct Request {
 pub enum Reply {
     Done,
     Body(Bytes),
+    Count(usize),
     Info(DatabaseInfo),
     Export { transfer: TransferId, page_size: u32, page_count: u32 },
     Import { transfer: TransferId },

@@ -1,5 +1,6 @@
 //! One node incarnation: routes each request to the owner of its database and executes it there.
 
+mod activity;
 mod api;
 mod bootstrap;
 mod config;
@@ -13,6 +14,7 @@ mod protocol;
 mod routing;
 mod status;
 
+pub use activity::ClusterActivity;
 pub use api::*;
 pub use bootstrap::{StartError, open_cluster};
 pub use config::NodeConfig;

@@ -32,6 +32,8 @@ pub(crate) enum PeerRequest {
     PrepareShard(Preparation),
     /// The reply is `Node::is_ready`.
     CheckReadiness,
+    /// The reply is a `DatabaseActivity` for each of the node's busiest databases.
+    MeasureActivity,
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -107,6 +109,9 @@ async fn dispatch_request(
         }
         PeerRequest::PrepareShard(preparation) => {
             encode_reply(&node.prepare_replica(preparation).await, Bytes::new())
+        }
+        PeerRequest::MeasureActivity => {
+            encode_reply(&node.measure_own_activity().await, Bytes::new())
         }
         PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
         PeerRequest::RequestShards(request) => {

@@ -38,6 +38,13 @@ pub enum DatabaseCommand {
         #[command(flatten)]
         settings: Settings,
     },
+    /// Cancel the running statements of a database
+    Cancel {
+        name: DatabaseName,
+        /// Cancel only the statement with this ID in `flotilla top`
+        #[arg(long, value_name = "ID")]
+        statement: Option<u64>,
+    },
     /// Delete a database permanently
     Delete {
         name: DatabaseName,
@@ -102,6 +109,13 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
             let path = format!("v1/namespaces/{name}/config");
             let database = client.post_json(&path, &json!(settings)).await?;
             print_result(api.json, &database, |database| format_details(client, database))
+        }
+        DatabaseCommand::Cancel { name, statement } => {
+            let (path, body) =
+                (format!("v1/namespaces/{name}/cancel"), json!({"statement_id": statement}));
+            print_result(api.json, &client.post_json(&path, &body).await?, |response: &Value| {
+                format!("Cancelled statements: {}", response["cancelled_count"])
+            })
         }
         DatabaseCommand::Delete { name, yes } => {
             if !yes {

@@ -12,6 +12,7 @@ mod migration_files;
 mod output;
 mod shell;
 mod token;
+mod top;
 
 use anyhow::{Result, bail};
 
@@ -42,6 +43,8 @@ pub enum ClientCommand {
     Shell(shell::ShellArguments),
     /// Show the cluster's nodes and their shards
     Status(ApiArguments),
+    /// Show the busiest databases, with their running and slowest statements
+    Top(ApiArguments),
     /// Move all databases off the node at --url, which then exits
     Drain(cluster::DrainArguments),
 }
@@ -56,6 +59,7 @@ pub fn run_client_command(command: ClientCommand) -> Result<()> {
             ClientCommand::Token { command, api } => token::run_token_command(command, &api).await,
             ClientCommand::Shell(arguments) => shell::run_shell(arguments).await,
             ClientCommand::Status(api) => cluster::print_status(&api).await,
+            ClientCommand::Top(api) => top::print_activity(&api).await,
             ClientCommand::Drain(arguments) => cluster::drain_node(arguments).await,
         }
     });

@@ -7,4 +7,5 @@ mod harness;
 mod migrate;
 mod repair;
 mod shell;
+mod top;
 mod transfer;

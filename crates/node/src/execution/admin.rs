@@ -100,6 +100,14 @@ impl Execution {
         Ok(Reply::Done)
     }
 
+    pub(super) async fn cancel_statements(
+        &self,
+        statement_id: Option<u64>,
+    ) -> Result<Reply, Failure> {
+        let volume_id = create_volume_id(&self.shard, self.open_database().await?.metadata.id);
+        Ok(Reply::Count(self.executor.engine.cancel_statements(volume_id, statement_id)))
+    }
+
     pub(super) async fn describe(&self) -> Result<Reply, Failure> {
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;

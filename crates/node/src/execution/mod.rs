@@ -189,6 +189,7 @@ impl Execution {
                 }
                 Ok(reply)
             }
+            Operation::Cancel { statement_id } => self.cancel_statements(statement_id).await,
             Operation::BeginExport => self.begin_export().await,
             Operation::ReadExport { transfer, region } => {
                 self.executor.context.log.request_confirmation();

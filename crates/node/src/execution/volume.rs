@@ -65,6 +65,10 @@ impl Volume for ShardVolume {
         create_volume_id(&self.shard, self.database_id)
     }
 
+    fn get_name(&self) -> &str {
+        self.name.as_str()
+    }
+
     fn get_page_size(&self) -> u32 {
         self.page_size
     }

@@ -10,7 +10,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use flotilla_format::{DatabaseName, Restrictions};
-use flotilla_node::{DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges};
+use flotilla_node::{
+    ClusterActivity, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -31,6 +33,8 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .route("/v1/namespaces/{name}/config", post(configure_database))
         .route("/v1/namespaces/{name}/tokens", post(create_token))
         .route("/v1/namespaces/{name}/tokens/revoke", post(revoke_tokens))
+        .route("/v1/namespaces/{name}/cancel", post(cancel_statements))
+        .route("/v1/top", get(measure_activity))
         .route("/v1/status", get(get_cluster_status))
         .route("/v1/drain", post(request_drain))
 }
@@ -76,6 +80,12 @@ struct DeletionSettings {
 struct TokenSettings {
     access: Access,
     expires_in_seconds: Option<NonZeroU32>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Cancellation {
+    statement_id: Option<u64>,
 }
 
 async fn fetch_info(
@@ -131,6 +141,7 @@ async fn configure_database(
 ) -> NamespaceResult {
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
     let restrictions = body.get_restrictions();
+    tracing::info!(target: "audit", %database, max_size_bytes, ?restrictions, "new settings");
     let operation = Operation::Configure { max_size_bytes, restrictions, revokes_tokens: false };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
 }
@@ -168,6 +179,26 @@ async fn revoke_tokens(
     let operation =
         Operation::Configure { max_size_bytes: None, restrictions, revokes_tokens: true };
     Ok(Json(fetch_info(&state, database, operation).await?.into()))
+}
+
+async fn cancel_statements(
+    _: Admin,
+    State(state): SharedState,
+    NamePath(database): NamePath,
+    Options { body: Cancellation { statement_id }, .. }: Options<Cancellation>,
+) -> Result<Json<Value>, ApiError> {
+    match state.execute_as_admin(database, Operation::Cancel { statement_id }).await? {
+        Reply::Count(count) => Ok(Json(json!({"cancelled_count": count}))),
+        _ => Err(ApiError::from_unexpected_reply()),
+    }
+}
+
+async fn measure_activity(
+    _: Admin,
+    State(state): SharedState,
+    _: Options,
+) -> Json<ClusterActivity> {
+    Json(state.node.measure_cluster_activity().await)
 }
 
 async fn get_cluster_status(_: Admin, State(state): SharedState, _: Options) -> Json<Status> {

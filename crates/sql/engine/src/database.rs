@@ -11,6 +11,7 @@ use flotilla_sqlite::MemoryAccount;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::activity::Activity;
 use crate::admission::{BacklogCounters, Permit, Queue};
 use crate::connection_pool::PoolKey;
 use crate::stream_table::StreamTable;
@@ -49,6 +50,7 @@ pub(crate) struct Database {
     pub runtime: Runtime,
     pub pool_key: PoolKey,
     pub account: Arc<MemoryAccount>,
+    pub activity: Activity,
     pub streams: Mutex<StreamTable>,
     pub request_count: Counter,
     pub transaction_count: Counter,
@@ -79,6 +81,7 @@ impl Database {
             runtime,
             pool_key,
             account,
+            activity: Activity::default(),
             streams: Mutex::default(),
             request_count: Counter::default(),
             transaction_count: Counter::default(),

@@ -3,6 +3,7 @@
 //! `Engine::execute` decodes a request into a `Plan`, takes its `Stream`, waits for the `Database`'s
 //! write lock or for a thread, and runs one `Execution` in a blocking job.
 
+mod activity;
 mod admission;
 mod baton;
 mod config;
@@ -20,6 +21,7 @@ mod stream;
 mod stream_table;
 mod volume;
 
+pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActivity};
 pub use admission::PageWait;
 pub use config::EngineConfig;
 pub use engine::Engine;

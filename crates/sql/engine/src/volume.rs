@@ -17,6 +17,11 @@ pub struct VolumeId {
 pub trait Volume: Send + Sync {
     fn get_id(&self) -> VolumeId;
 
+    /// Returns the name under which an operator sees the volume's statements.
+    fn get_name(&self) -> &str {
+        ""
+    }
+
     /// Returns the page size, which never changes.
     fn get_page_size(&self) -> u32;
 

@@ -1,6 +1,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -213,6 +214,11 @@ impl Connection {
     pub fn set_deadline(&self, deadline: Duration) {
         self.context.deadline.set(deadline);
         self.context.reset_work();
+    }
+
+    /// Returns a flag that makes statements fail with `Error::Timeout` while it is set.
+    pub fn get_cancellation_flag(&self) -> &Arc<AtomicBool> {
+        &self.context.cancellation
     }
 
     pub fn is_autocommit(&self) -> bool {

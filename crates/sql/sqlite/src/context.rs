@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::ptr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -32,6 +34,8 @@ pub(crate) struct Context {
     pub pending_relocation: Cell<Option<PendingRelocation>>,
     /// The monotonic time at which statements are interrupted, if their job never waits for a core.
     pub deadline: Cell<Duration>,
+    /// Another thread sets it to make a finite deadline pass at once.
+    pub cancellation: Arc<AtomicBool>,
     /// The statement that is inside `sqlite3_step`, or null.
     pub running_statement: Cell<*mut ffi::sqlite3_stmt>,
     /// Whether the current call has committed. It must then succeed, however late.
@@ -56,6 +60,7 @@ impl Context {
             state: Cell::new(ptr::null_mut()),
             pending_relocation: Cell::new(None),
             deadline: Cell::new(Duration::MAX),
+            cancellation: Arc::default(),
             running_statement: Cell::new(ptr::null_mut()),
             has_call_committed: Cell::new(false),
             callback_work: Cell::new(0),
@@ -135,6 +140,7 @@ impl Context {
         }
         if runtime.get_monotonic_time()
             >= self.deadline.get().saturating_add(runtime.get_job_waiting_time())
+            || self.cancellation.load(Relaxed) && self.deadline.get() != Duration::MAX
         {
             self.set_cause(Error::Timeout);
             return false;

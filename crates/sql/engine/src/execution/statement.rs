@@ -7,6 +7,7 @@ use super::arguments::bind_arguments;
 use super::failure::Failure;
 use super::output::{self, Output};
 use super::{Execution, alter_column};
+use crate::database::Database;
 use crate::sql::StatementKind;
 use crate::stream::Transaction;
 use crate::{SqlError, VolumeError};
@@ -101,7 +102,7 @@ impl Execution<'_> {
         kind: StatementKind,
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
-        self.with_connection(kind, |connection, output| match kind {
+        let run = |connection: &Connection, output: &mut Output| match kind {
             StatementKind::AlterColumn => {
                 alter_column::alter_column(connection, sql)?;
                 write_empty_result(output, request);
@@ -116,7 +117,22 @@ impl Execution<'_> {
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => step_statement(connection, output, kind.rewrite(sql), kind, request),
-        })
+        };
+        let (Database { activity, runtime, .. }, name) = (self.database, self.volume.get_name());
+        let mut is_cancelled = false;
+        let result = self.with_connection(kind, |connection, output| {
+            let cancellation = connection.get_cancellation_flag();
+            activity.begin_statement(name, sql, cancellation, runtime.get_monotonic_time());
+            let result = run(connection, output);
+            is_cancelled = activity.end_statement(cancellation, runtime.get_monotonic_time());
+            result
+        });
+        match result {
+            Err(Failure::Sqlite(SqliteError::Timeout)) if is_cancelled => {
+                Err(Error::new("STATEMENT_CANCELLED", "an operator cancelled the statement").into())
+            }
+            result => result,
+        }
     }
 }
 

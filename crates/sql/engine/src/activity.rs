@@ -1,0 +1,214 @@
+//! What a database is running, for an operator who watches it or cancels a statement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arrayvec::ArrayString;
+use flotilla_sqlite::lexer::Lexer;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Engine, VolumeId};
+
+const MAX_NAME_BYTES: usize = 64;
+const MAX_SQL_BYTES: usize = 200;
+/// How long a statement remains the slowest, unless a slower one ends.
+const SLOWEST_RETENTION: Duration = Duration::from_secs(10);
+/// Shorter than the period at which the engine drops idle databases.
+const SCAN_PERIOD: Duration = Duration::from_millis(100);
+/// Together they take a second, so the counts of a measurement are rates.
+const SCAN_COUNT: usize = 10;
+pub const MAX_REPORTED_DATABASE_COUNT: usize = 20;
+
+/// The fields are those of the admin API.
+#[derive(Serialize, Deserialize)]
+pub struct DatabaseActivity {
+    pub name: String,
+    /// The total time of its statements during one second.
+    pub busy_ms: f64,
+    pub statements_per_second: u64,
+    pub running: Vec<StatementActivity>,
+    pub slowest: Option<StatementActivity>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StatementActivity {
+    pub id: u64,
+    pub duration_ms: f64,
+    /// The start of the text, without its literals.
+    pub sql: String,
+}
+
+#[derive(Clone, Copy)]
+struct Statement {
+    sql: ArrayString<MAX_SQL_BYTES>,
+    start_time: Duration,
+}
+
+impl Statement {
+    fn get_id(&self) -> u64 {
+        self.start_time.as_micros() as u64
+    }
+
+    fn describe(&self, end_time: Duration) -> StatementActivity {
+        let duration_ms = convert_to_ms(end_time.saturating_sub(self.start_time));
+        StatementActivity { id: self.get_id(), duration_ms, sql: redact_literals(&self.sql) }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    name: ArrayString<MAX_NAME_BYTES>,
+    /// With the cancellation flags of their connections.
+    running: Vec<(Statement, Arc<AtomicBool>)>,
+    /// With its end time.
+    slowest: Option<(Statement, Duration)>,
+    finished_time: Duration,
+    finished_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Activity(Mutex<State>);
+
+impl Activity {
+    pub fn begin_statement(
+        &self,
+        name: &str,
+        sql: &str,
+        cancellation: &Arc<AtomicBool>,
+        now: Duration,
+    ) {
+        let statement = Statement { sql: truncate_text(sql), start_time: now };
+        let mut state = self.0.lock();
+        if state.running.capacity() == 0 {
+            state.name = truncate_text(name);
+            state.running.reserve_exact(1);
+        }
+        state.running.push((statement, cancellation.clone()));
+    }
+
+    /// Returns whether the statement was cancelled. That does not affect the connection's next one.
+    pub fn end_statement(&self, cancellation: &Arc<AtomicBool>, now: Duration) -> bool {
+        let mut state = self.0.lock();
+        let index = state.running.iter().position(|(_, flag)| Arc::ptr_eq(flag, cancellation));
+        let (statement, _) = state.running.swap_remove(index.expect("the statement has begun"));
+        let duration = now.saturating_sub(statement.start_time);
+        state.finished_time += duration;
+        state.finished_count += 1;
+        if state.slowest.as_ref().is_none_or(|(slowest, end_time)| {
+            duration > end_time.saturating_sub(slowest.start_time)
+                || now > *end_time + SLOWEST_RETENTION
+        }) {
+            state.slowest = Some((statement, now));
+        }
+        cancellation.swap(false, Relaxed)
+    }
+
+    /// Returns the time of all statements up to `now`, and the number that have ended.
+    fn get_totals(&self, now: Duration) -> (Duration, u64) {
+        let state = self.0.lock();
+        let times =
+            state.running.iter().map(|(statement, _)| now.saturating_sub(statement.start_time));
+        (state.finished_time + times.sum(), state.finished_count)
+    }
+}
+
+impl Engine {
+    /// Cancels the volume's running statement `statement_id`, or all of them. Returns their number.
+    pub fn cancel_statements(&self, id: VolumeId, statement_id: Option<u64>) -> usize {
+        let Some(database) = self.databases.read().get(&id).cloned() else { return 0 };
+        let (state, mut count) = (database.activity.0.lock(), 0);
+        for (statement, cancellation) in &state.running {
+            if statement_id.is_none_or(|id| id == statement.get_id()) {
+                cancellation.store(true, Relaxed);
+                count += 1;
+            }
+        }
+        count
+    }
+
+    /// Observes the databases for a second, and returns the busiest, in descending order.
+    pub async fn measure_activity(&self) -> Vec<DatabaseActivity> {
+        // A reference keeps the engine from dropping a database, and its totals with it.
+        let mut observed = BTreeMap::new();
+        for scan_index in 0..SCAN_COUNT {
+            let databases: Vec<_> = self.databases.read().values().cloned().collect();
+            let now = self.runtime.get_monotonic_time();
+            for database in databases {
+                observed.entry(database.pool_key).or_insert_with(|| {
+                    let totals = (scan_index == 0).then(|| database.activity.get_totals(now));
+                    (database, totals.unwrap_or_default())
+                });
+            }
+            self.runtime.sleep(SCAN_PERIOD).await;
+        }
+        let now = self.runtime.get_monotonic_time();
+        let mut ranking = Vec::new();
+        for (database, (initial_time, initial_count)) in observed.into_values() {
+            let (time, count) = database.activity.get_totals(now);
+            if time > initial_time {
+                ranking.push((time - initial_time, count - initial_count, database));
+            }
+        }
+        ranking.sort_unstable_by_key(|(busy_time, ..)| std::cmp::Reverse(*busy_time));
+        ranking.truncate(MAX_REPORTED_DATABASE_COUNT);
+        let describe = ranking.into_iter().map(|(busy_time, count, database)| {
+            let state = database.activity.0.lock();
+            DatabaseActivity {
+                name: state.name.to_string(),
+                busy_ms: convert_to_ms(busy_time),
+                statements_per_second: count,
+                running: state
+                    .running
+                    .iter()
+                    .map(|(statement, _)| statement.describe(now))
+                    .collect(),
+                slowest: state.slowest.map(|(statement, end_time)| statement.describe(end_time)),
+            }
+        });
+        describe.collect()
+    }
+}
+
+fn convert_to_ms(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}
+
+fn truncate_text<const CAPACITY: usize>(text: &str) -> ArrayString<CAPACITY> {
+    ArrayString::from(&text[..text.floor_char_boundary(CAPACITY)]).unwrap_or_default()
+}
+
+/// Also removes comments, and the control characters with which a tenant could affect a terminal.
+fn redact_literals(sql: &str) -> String {
+    let (mut output, mut previous_end) = (String::new(), 0);
+    for token in Lexer::new(sql) {
+        if token.start > previous_end && !output.is_empty() {
+            output.push(' ');
+        }
+        previous_end = token.get_end();
+        if token.text.starts_with(|first: char| first == '\'' || first.is_ascii_digit()) {
+            output.push('?');
+        } else {
+            output.extend(token.text.chars().filter(|character| !character.is_control()));
+        }
+    }
+    output
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn literals_and_comments_are_removed_from_a_truncated_text() {
+        let sql = format!(
+            "/* a */ SELECT t1.a, x'ff', 1.5e3, 'it''s',\n\"\u{1b}b\" -- c\n, '{}'",
+            "é".repeat(200)
+        );
+        let redacted = redact_literals(&truncate_text::<MAX_SQL_BYTES>(&sql));
+        assert_eq!(redacted, r#"SELECT t1.a, x?, ?.?, ?, "b" , ?"#);
+    }
+}
