@@ -89,3 +89,34 @@ pub fn build_error_response(status: StatusCode, code: &str, message: &str) -> Re
     }
     response
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The engine's tests check only the codes of these refusals, which are slow to cause on a process.
+    #[test]
+    fn refusals_have_their_documented_status() {
+        use ErrorCode::*;
+        let manual = include_str!("../../../docs/api.md");
+        for code in [
+            BadRequest,
+            BatonInvalid,
+            Forbidden,
+            IdempotencyLimit,
+            OutOfMemory,
+            Overloaded,
+            QueueTimeout,
+            ResponseTooLarge,
+            TooManyRequests,
+            TooManyStreams,
+        ] {
+            let status = ApiError::new(code, "refused").into_response().status().as_u16();
+            let (prefix, name) = (format!("| {status} |"), format!("`{}`", code.get_name()));
+            assert!(
+                manual.lines().any(|line| line.starts_with(&prefix) && line.contains(&name)),
+                "docs/api.md does not list {name} under status {status}"
+            );
+        }
+    }
+}
