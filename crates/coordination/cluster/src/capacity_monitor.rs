@@ -198,7 +198,13 @@ impl CapacityMonitor {
     fn suspects_slowness(&self) -> bool {
         let now = self.runtime.get_monotonic_time();
         let Some(reference) = self.get_watched_delays() else { return false };
-        if self.controller.lock().find_slowness(&reference, now).is_none() {
+        let find_slowness =
+            |may_be_unfit| self.controller.lock().find_slowness(&reference, may_be_unfit, now);
+        if find_slowness(true).is_none() {
+            return false;
+        }
+        let may_be_unfit = self.directory.get_view().allows_unfit_member();
+        if find_slowness(may_be_unfit).is_none() {
             return false;
         }
         // A node whose writes have stopped cannot release a shard, and is replaced instead.
@@ -218,9 +224,13 @@ impl CapacityMonitor {
     /// Returns `None` if the capacity is unchanged.
     async fn limit_capacity(&self) -> Option<()> {
         let reference = self.fetch_peer_report().await?.delays;
+        let (may_be_unfit, weight_floor) = {
+            let view = self.directory.get_view();
+            (view.allows_unfit_member(), view.get_weight_floor())
+        };
         self.update_capacity(|controller, now| {
-            let slowness = controller.find_slowness(&reference, now)?;
-            controller.record_slowness(slowness.resource, now);
+            let slowness = controller.find_slowness(&reference, may_be_unfit, now)?;
+            controller.record_slowness(slowness, weight_floor, now);
             tracing::warn!(
                 ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0,
                 "this node is slower than its peers in store, link, processor or network delay"
@@ -230,10 +240,11 @@ impl CapacityMonitor {
         })
     }
 
-    /// Returns the median report of a sample of the healthy members, if most of them answer.
+    /// Returns the median report of a sample of the members, if most of them answer. It includes slow
+    /// members, since the median would otherwise fall with each that is found.
     async fn fetch_peer_report(&self) -> Option<PeerReport> {
         let mut peers = self.directory.get_peers();
-        peers.retain(|peer| peer.is_accepting() && !peer.get_capacity().is_limited());
+        peers.retain(|peer| peer.is_accepting());
         peers.sort_by_cached_key(|_| self.runtime.generate_random_u64());
         peers.truncate(COMPARED_PEER_COUNT);
         let calls = peers

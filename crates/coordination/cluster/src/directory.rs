@@ -73,7 +73,7 @@ impl Directory {
     pub fn get_own_weight(&self) -> f64 {
         let capacity = self.own.get_capacity();
         let floor = if capacity.is_limited() { self.get_view().get_weight_floor() } else { 0.0 };
-        capacity.get_weight().max(floor)
+        capacity.get_weight_above(floor)
     }
 
     /// Returns whether load balancers should skip this node, which holds only for a minority.

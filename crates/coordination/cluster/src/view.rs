@@ -196,10 +196,20 @@ impl View {
         members.map(|member| member.get_capacity()).collect()
     }
 
-    /// Returns the least weight of any accepting member, however slow it is.
+    /// Returns the least weight of an accepting member that is not unfit.
     pub(crate) fn get_weight_floor(&self) -> f64 {
-        let weights = self.list_capacities().iter().map(Capacity::get_weight).collect();
-        compute_weight_floor(weights, self.expected_count.0)
+        let capacities = self.list_capacities();
+        let list_weights = |is_unfit| -> Vec<_> {
+            let capacities = capacities.iter().filter(|capacity| capacity.is_unfit == is_unfit);
+            capacities.map(Capacity::get_weight).collect()
+        };
+        compute_weight_floor(list_weights(false), &list_weights(true), self.expected_count.0)
+    }
+
+    /// Returns whether one more member may be unfit, which at most a third are.
+    pub(crate) fn allows_unfit_member(&self) -> bool {
+        let capacities = self.list_capacities();
+        capacities.iter().filter(|capacity| capacity.is_unfit).count() < capacities.len() / 3
     }
 
     pub(crate) fn expire_losses(&mut self, now: Duration) {
@@ -215,7 +225,7 @@ impl View {
             let state = member.state.lock();
             (state.phase == Phase::Accepting).then(|| Usage {
                 member: member.incarnation,
-                weight: state.capacity.get_weight().max(weight_floor),
+                weight: state.capacity.get_weight_above(weight_floor),
                 shard_count: self.get_shard_count(member.incarnation),
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),

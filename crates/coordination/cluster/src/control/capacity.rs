@@ -4,6 +4,7 @@
 //! use no client traffic, and then with a share that grows in steps, slowly near the one at which it
 //! was slow. `compute_weight_floor` bounds what the slow nodes give away together.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,9 @@ const MIN_MARGIN: Duration = Duration::from_millis(1);
 /// by the factor.
 const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
 const BUSY_PEER_FACTOR: u32 = 20;
+/// A node is unfit if it exceeds the peers by this many margins for this much of `WINDOW_DURATION`.
+const UNFIT_MARGIN_COUNT: u32 = 10;
+const UNFIT_DURATION: Duration = Duration::from_secs(2);
 /// The weights by level.
 const WEIGHTS: [f64; 6] = [0.0, 1.0 / 32.0, 1.0 / 8.0, 1.0 / 4.0, 1.0 / 2.0, 1.0];
 const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
@@ -44,6 +48,8 @@ pub struct Capacity {
     level: u8,
     /// The node also delays the requests that it only forwards.
     pub is_slow_entry: bool,
+    /// The node is so slow that the floor on the weights does not apply to it.
+    pub is_unfit: bool,
     relapse_count: u8,
     /// The level at which the node was last slow.
     slow_level: u8,
@@ -51,7 +57,13 @@ pub struct Capacity {
 
 impl Default for Capacity {
     fn default() -> Self {
-        Self { level: FULL_LEVEL, is_slow_entry: false, relapse_count: 0, slow_level: FULL_LEVEL }
+        Self {
+            level: FULL_LEVEL,
+            is_slow_entry: false,
+            is_unfit: false,
+            relapse_count: 0,
+            slow_level: FULL_LEVEL,
+        }
     }
 }
 
@@ -59,6 +71,10 @@ impl Capacity {
     /// Returns the node's share of the load, relative to that of a healthy node.
     pub fn get_weight(&self) -> f64 {
         WEIGHTS[usize::from(self.level.min(FULL_LEVEL))]
+    }
+
+    pub(crate) fn get_weight_above(&self, floor: f64) -> f64 {
+        if self.is_unfit { self.get_weight() } else { self.get_weight().max(floor) }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -85,7 +101,8 @@ impl PeerReport {
             delays: Delays::from_fn(|resource| {
                 find_median(reports.iter().map(|report| report.delays.get_delay(resource)))
             }),
-            upload_rate: find_median(reports.iter().map(|report| report.upload_rate)),
+            // Slow members upload little, so this is the upper median.
+            upload_rate: find_median(reports.iter().map(|report| Reverse(report.upload_rate))).0,
         })
     }
 
@@ -100,6 +117,7 @@ impl PeerReport {
 pub(crate) struct Slowness {
     pub resource: Resource,
     pub excess_delay: Duration,
+    pub is_unfit: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -176,20 +194,33 @@ impl CapacityController {
     }
 
     /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
-    pub fn find_slowness(&self, reference: &Delays, now: Duration) -> Option<Slowness> {
-        let is_relevant = |resource: &Resource| {
-            self.capacity.level > 0 || resource.is_entry() && !self.capacity.is_slow_entry
-        };
+    pub fn find_slowness(
+        &self,
+        reference: &Delays,
+        may_be_unfit: bool,
+        now: Duration,
+    ) -> Option<Slowness> {
         // The entry's resources come first, since they delay the log too.
-        Resource::ALL.into_iter().rev().filter(is_relevant).find_map(|resource| {
-            let limit = compute_limit(reference, resource);
+        Resource::ALL.into_iter().rev().find_map(|resource| {
+            let (limit, peer_delay) =
+                (compute_limit(reference, resource), reference.get_delay(resource));
             self.list_delays(resource, now).next().filter(|delay| *delay > limit)?;
-            let slow_delays = self.list_delays(resource, now).filter(|delay| *delay > limit);
-            let (count, sum) =
-                slow_delays.fold((0, Duration::ZERO), |(n, sum), d| (n + 1, sum + d));
-            let excess_delay = sum / count - reference.get_delay(resource);
-            (count as usize >= get_slow_count(resource))
-                .then_some(Slowness { resource, excess_delay })
+            let list_above =
+                |limit| self.list_delays(resource, now).filter(move |delay| *delay > limit);
+            let slow_count = list_above(limit).count();
+            let excess_delay = list_above(limit).sum::<Duration>() / slow_count as u32 - peer_delay;
+            let unfit_count =
+                list_above(peer_delay + (limit - peer_delay) * UNFIT_MARGIN_COUNT).count();
+            let is_unfit = may_be_unfit
+                && resource.get_sample_interval() * unfit_count as u32 >= UNFIT_DURATION;
+            let is_change = self.capacity.level > 0
+                || resource.is_entry() && !self.capacity.is_slow_entry
+                || is_unfit && !self.capacity.is_unfit;
+            (is_change && slow_count >= get_slow_count(resource)).then_some(Slowness {
+                resource,
+                excess_delay,
+                is_unfit,
+            })
         })
     }
 
@@ -204,16 +235,23 @@ impl CapacityController {
         })
     }
 
-    pub fn record_slowness(&mut self, resource: Resource, now: Duration) {
+    pub fn record_slowness(&mut self, slowness: Slowness, weight_floor: f64, now: Duration) {
         let capacity = &mut self.capacity;
-        if capacity.level > 0 {
+        let weight = capacity.get_weight_above(weight_floor);
+        // A load that the floor has imposed is no failed step of a return.
+        if capacity.level > 0 && weight == capacity.get_weight() {
             let is_relapse = capacity.is_limited()
                 || self.return_time.is_some_and(|time| now < time + RELAPSE_TIME);
             capacity.relapse_count =
                 if is_relapse { MAX_RELAPSE_COUNT.min(capacity.relapse_count + 1) } else { 0 };
-            capacity.slow_level = std::mem::take(&mut capacity.level);
         }
-        capacity.is_slow_entry |= resource.is_entry();
+        if weight > 0.0 {
+            capacity.slow_level =
+                WEIGHTS.partition_point(|level_weight| *level_weight < weight) as u8;
+        }
+        capacity.level = 0;
+        capacity.is_slow_entry |= slowness.resource.is_entry();
+        capacity.is_unfit |= slowness.is_unfit;
         (self.passed_probe_count, self.next_step_time) = (0, now + WINDOW_DURATION);
     }
 
@@ -256,6 +294,7 @@ impl CapacityController {
         capacity.level += 1;
         // A load balancer sends a node its whole share or nothing, so the entry returns last.
         capacity.is_slow_entry &= capacity.is_limited();
+        capacity.is_unfit &= capacity.is_limited();
         let interval = if capacity.level + 1 >= capacity.slow_level {
             RETRIAL_INTERVAL * 4_u32.pow(capacity.relapse_count.min(MAX_RELAPSE_COUNT).into())
         } else {
@@ -289,8 +328,8 @@ mod tests {
             let delay = if is_slow { SLOW } else { REFERENCE.get_delay(resource) };
             controller.record_delay(resource, delay, now);
             controller.update(now);
-            if let Some(slowness) = controller.find_slowness(&REFERENCE, now) {
-                controller.record_slowness(slowness.resource, now);
+            if let Some(slowness) = controller.find_slowness(&REFERENCE, true, now) {
+                controller.record_slowness(slowness, 0.0, now);
             } else if controller.is_probe_due(now) {
                 let result = match controller.is_fast(&REFERENCE, now) {
                     true if passes_probe(time_ms) => ProbeResult::Passed,
@@ -327,6 +366,24 @@ mod tests {
         assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(18_333_333));
         reference.0[Resource::Processor as usize] = Duration::from_millis(7);
         assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(120_333_333));
+    }
+
+    #[test]
+    fn only_a_very_slow_node_falls_below_the_floor() {
+        let get_weight = |delay_ms, may_be_unfit| {
+            let mut controller = CapacityController::default();
+            for now in (0..40).map(|index| Duration::from_millis(50 * index)) {
+                controller.record_delay(Resource::Store, Duration::from_millis(delay_ms), now);
+                if let Some(slowness) = controller.find_slowness(&REFERENCE, may_be_unfit, now) {
+                    controller.record_slowness(slowness, 0.5, now);
+                }
+            }
+            controller.get_capacity().get_weight_above(0.5)
+        };
+        assert_eq!(
+            [get_weight(80, true), get_weight(300, true), get_weight(300, false)],
+            [0.5, 0.0, 0.5]
+        );
     }
 
     #[test]

@@ -16,22 +16,27 @@ const LOAD_TOLERANCE: f64 = 0.15;
 /// One round brings a member about this fraction of its share as load, since new shards are not cached.
 const MAX_LOAD_PER_ROUND: f64 = 1.0 / 16.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
-const MAX_WEIGHT_FLOOR: f64 = 0.5;
 
 /// A shard and its requests per second.
 pub type ShardLoad = (ShardId, f64);
 
 /// Returns the weight that each slow member keeps, so that the others are not overloaded. Slow and lost
 /// members together give up a fifth of the weight of `expected_count` members, or up to 3 as a minority.
-pub(crate) fn compute_weight_floor(mut weights: Vec<f64>, expected_count: usize) -> f64 {
-    let member_count = expected_count.max(weights.len());
+/// `weights` are those of the members that the floor applies to, and `unfit_weights` the others'.
+pub(crate) fn compute_weight_floor(
+    mut weights: Vec<f64>,
+    unfit_weights: &[f64],
+    expected_count: usize,
+) -> f64 {
+    let member_count = expected_count.max(weights.len() + unfit_weights.len());
     let spare_count = (member_count.saturating_sub(1) / 2).min(3).max(member_count / 5);
     weights.sort_by(f64::total_cmp);
-    let mut missing_weight = (member_count - spare_count) as f64 - weights.iter().sum::<f64>();
+    let mut missing_weight =
+        (member_count - spare_count) as f64 - weights.iter().chain(unfit_weights).sum::<f64>();
     if missing_weight <= 0.0 {
         return 0.0;
     }
-    let mut floor = MAX_WEIGHT_FLOOR;
+    let mut floor: f64 = 1.0;
     for (index, weight) in weights.iter().enumerate() {
         missing_weight += weight;
         floor = floor.min(missing_weight / (index + 1) as f64);
