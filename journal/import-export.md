@@ -76,3 +76,11 @@ The effect of a transfer on other tenants' latency has not been measured.
   checks every node record that is listed or has a heartbeat, with all its segments.
 - SQLite has no limit on its temporary files, such as those of a sort. They are bounded only by the
   timeout and by the check of the volume's free space every 20 ms.
+
+## The rollback journal of a dump
+
+Executing a dump's `ROLLBACK` needs a journal. With it on for all statements, 100,000 autocommit INSERTs took 2.1 s instead of 0.7-1.0 s,
+and 602,000 write calls instead of 101,000. It is now off for an INSERT or CREATE outside a transaction, which restores the 101,000.
+
+A slower import of a 325 MB dump was blamed on the journal too, wrongly: one transaction on an empty file journals nothing, and made
+91,000 write calls with it and 105,000 in 0.1.0. Alternating runs on a busy machine took 8.8-9.9 s, and 6.7-11.1 s with 0.1.0.

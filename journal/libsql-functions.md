@@ -22,7 +22,10 @@ databases share holds no state for them. The two table-valued functions are regi
 The added condition gets the column's type, so it also validates each vector. `vector_top_k` runs an `ORDER BY ... LIMIT`
 on the table, and so inherits the timeout, the memory limit and the count of rows read.
 
-**Sums keep libSQL's order and precision**, so distances have the same bits, which `tests/clients` checks.
+**Sums keep libSQL's order and precision**, so distances have the same bits, which `tests/clients` checks. That order
+cannot use SIMD, so `vector_top_k`, which shows no distance, sums in 32 lanes. For the top 10 of 10,000 x 768, its median CPU time
+fell from 52 ms to 23-38 ms, in separate runs on a busy machine; the ordered sum took 44 and 36-42 ms in the same runs. The goal was
+20 ms. In the profile, the sums are now 14%, copying and zeroing 27%, and finding the 10,000 pages in the node's cache 12%.
 
 **`RANDOM ROWID` is one token for the parser.** The amalgamation has only the generated parser tables, and they have a
 rule for a table option of one name.

@@ -51,6 +51,26 @@ fn databases_that_share_a_connection_search_their_own_rows() {
 }
 
 #[test]
+fn search_of_long_vectors_has_the_order_of_the_distance_functions() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items (embedding F32_BLOB(77))",
+        "CREATE INDEX cos ON items (libsql_vector_idx(embedding))",
+        "CREATE INDEX l2 ON items (libsql_vector_idx(embedding, 'metric=l2'))",
+        "INSERT INTO items SELECT vector(json_group_array(sin(value * value)))
+         FROM generate_series(0, 77 * 100 - 1) GROUP BY value / 77",
+    ]);
+    let query = "(SELECT embedding FROM items WHERE rowid = 50)";
+    for metric in ["cos", "l2"] {
+        let order = format!("vector_distance_{metric}(embedding, {query})");
+        assert_eq!(
+            client.execute(&format!("SELECT id FROM vector_top_k('{metric}', {query}, 20)")),
+            client.execute(&format!("SELECT rowid FROM items ORDER BY {order} LIMIT 20")),
+        );
+    }
+}
+
+#[test]
 fn search_of_a_table_without_rowid_returns_its_keys() {
     let mut client = Client::new();
     client.execute_all(&[

@@ -1,5 +1,4 @@
-//! Distances between two vectors of the same type and dimensions. The precision and the order of each sum
-//! are libSQL's, so that the results have the same bits.
+//! Distances between two vectors of the same type and dimensions.
 
 use std::ops::{Add, Mul, Sub};
 
@@ -11,6 +10,7 @@ pub(super) enum Metric {
     Euclidean,
 }
 
+/// The precision and the order of each sum are libSQL's, so that the results have the same bits.
 pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) -> f32 {
     fn decode_pairs<'a, const SIZE: usize, F>(
         vectors: [&'a Vector; 2],
@@ -33,6 +33,35 @@ pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) ->
             }
         }
     }
+}
+
+/// Like `compute_distance`, but with a sum for each SIMD lane, so the last bits can differ.
+pub(super) fn compute_parallel_distance(metric: Metric, left: &Vector, right: &Vector) -> f32 {
+    if left.element_type != ElementType::Float32 {
+        return compute_distance(metric, left, right);
+    }
+    let (left, right) = (left.get_items(), right.get_items());
+    if metric == Metric::Euclidean {
+        return sum_terms(left, right, |left, right| (left - right) * (left - right)).sqrt();
+    }
+    let multiply = |left, right| sum_terms(left, right, |left, right| left * right);
+    let product_of_squares = multiply(left, left) * multiply(right, right);
+    compute_cosine_distance(multiply(left, right).into(), product_of_squares.into())
+}
+
+fn sum_terms(left: &[[u8; 4]], right: &[[u8; 4]], compute_term: impl Fn(f32, f32) -> f32) -> f32 {
+    const LANE_COUNT: usize = 32;
+    let compute = |left, right| compute_term(f32::from_le_bytes(left), f32::from_le_bytes(right));
+    let (left_groups, left_rest) = left.as_chunks::<LANE_COUNT>();
+    let (right_groups, right_rest) = right.as_chunks::<LANE_COUNT>();
+    let mut sums = [0.0; LANE_COUNT];
+    for (left, right) in left_groups.iter().zip(right_groups) {
+        for lane in 0..LANE_COUNT {
+            sums[lane] += compute(left[lane], right[lane]);
+        }
+    }
+    let rest = left_rest.iter().zip(right_rest).map(|(&left, &right)| compute(left, right));
+    sums.into_iter().chain(rest).sum()
 }
 
 fn reduce_pairs<F>(metric: Metric, pairs: impl Iterator<Item = (F, F)>) -> f32

@@ -4,7 +4,7 @@ mod distance;
 mod format;
 mod search;
 
-use distance::{Metric, compute_distance};
+use distance::{Metric, compute_distance, compute_parallel_distance};
 use format::{ELEMENT_TYPES, ElementType, MAX_DIMENSIONS, Vector};
 use rusqlite::types::{Value, ValueRef};
 pub(super) use search::SEARCH_FUNCTION;
@@ -26,10 +26,17 @@ pub(super) const FUNCTIONS: &[Function] = &[
     define_function(&[c"vectorb16"], 1..=1, |call| convert_vector(call, ElementType::BrainFloat16)),
     define_function(&[c"vector_extract"], 1..=1, format_vector),
     define_function(&[c"vector_distance_cos"], 2..=2, |call| {
-        measure_distance(call, Metric::Cosine)
+        measure_distance(call, Metric::Cosine, compute_distance)
     }),
     define_function(&[c"vector_distance_l2"], 2..=2, |call| {
-        measure_distance(call, Metric::Euclidean)
+        measure_distance(call, Metric::Euclidean, compute_distance)
+    }),
+    // For `vector_top_k`, which shows only the order.
+    define_function(&[c"flotilla_rank_cos"], 2..=2, |call| {
+        measure_distance(call, Metric::Cosine, compute_parallel_distance)
+    }),
+    define_function(&[c"flotilla_rank_l2"], 2..=2, |call| {
+        measure_distance(call, Metric::Euclidean, compute_parallel_distance)
     }),
     // It only marks an index, which never evaluates it: see `flotillaRestrictVectorIndex`.
     define_function(&[c"libsql_vector_idx"], 1..=VARIADIC, |_| {
@@ -82,7 +89,11 @@ fn format_vector(call: &Call) -> CallResult {
     Ok(Value::Text(format!("[{}]", elements.join(","))))
 }
 
-fn measure_distance(call: &Call, metric: Metric) -> CallResult {
+fn measure_distance(
+    call: &Call,
+    metric: Metric,
+    compute: fn(Metric, &Vector, &Vector) -> f32,
+) -> CallResult {
     let (left, right) =
         (read_vector(call, 0, ElementType::Float32)?, read_vector(call, 1, ElementType::Float32)?);
     let problem = if left.element_type != right.element_type {
@@ -95,7 +106,7 @@ fn measure_distance(call: &Call, metric: Metric) -> CallResult {
     } else if left.element_type == ElementType::Bit && metric == Metric::Euclidean {
         "l2 distance is not supported for float1bit vectors".to_owned()
     } else {
-        return Ok(Value::Real(compute_distance(metric, &left, &right).into()));
+        return Ok(Value::Real(compute(metric, &left, &right).into()));
     };
     Err(Exit::from_message(format!("vector_distance: {problem}")))
 }

@@ -30,10 +30,10 @@ fn parse_definition(sql: &str) -> Option<IndexDefinition<'_>> {
     let mut next_word = || lexer.find(|token| !token.is("("));
     next_word()?.get_name().eq_ignore_ascii_case("libsql_vector_idx").then_some(())?;
     let column = quote_identifier(&next_word()?.get_name());
-    let mut distance_function = "vector_distance_cos";
+    let mut distance_function = "flotilla_rank_cos";
     for token in lexer.by_ref().take_while(|token| !token.is("WHERE")) {
         if token.is("'metric=l2'") {
-            distance_function = "vector_distance_l2";
+            distance_function = "flotilla_rank_l2";
         }
     }
     let condition = match (lexer.clone().next(), lexer.last()) {
