@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use flotilla_checker::get_database_name;
-use flotilla_testkit::{Cluster, build_execute_request, wait_until};
+use flotilla_testkit::{CacheState, Cluster, build_execute_request, wait_until};
 use flotilla_teststore::KeyClass;
 use futures::FutureExt;
 use futures::future::select_all;
@@ -62,6 +62,9 @@ async fn nested_virtual_tables_do_not_overflow_the_stack() -> Result<()> {
     let response = client.send_pipeline("app", &request).await?.parse_json()?;
     ensure!(response["results"][0]["type"] == "ok", "{response}");
 
+    // The recursion happens when a new connection first connects the virtual tables.
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Kept).await?;
     let result = client.execute_sql("app", &[&format!("SELECT * FROM t{TABLE_COUNT}")]).await;
     let message = format!("{:#}", result.expect_err("the statement is past the limit"));
     ensure!(message.contains("nested too deeply"), "{message}");
