@@ -65,6 +65,7 @@ async fn nested_virtual_tables_do_not_overflow_the_stack() -> Result<()> {
     // The recursion happens when a new connection first connects the virtual tables.
     cluster.kill_all_nodes();
     cluster.start_stopped_nodes(CacheState::Kept).await?;
+    cluster.wait_until_healthy().await?;
     let result = client.execute_sql("app", &[&format!("SELECT * FROM t{TABLE_COUNT}")]).await;
     let message = format!("{:#}", result.expect_err("the statement is past the limit"));
     ensure!(message.contains("nested too deeply"), "{message}");
