@@ -3,6 +3,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY testing testing
 RUN cargo build --release --locked --package flotilla && mkdir /cache
 
 # This image has the C library and the CA certificates, and no shell.
