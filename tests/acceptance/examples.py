@@ -21,7 +21,11 @@ NODE_MODULES = REPOSITORY / "tests/clients/javascript/node_modules"
 PAGES = {
     "README.md": "",
     "docs/api.md": "",
-    "docs/cli.md": "",
+    "docs/cli.md": """
+        mkdir migrations
+        echo 'CREATE TABLE users(name TEXT);' >migrations/0001_users.sql
+        echo 'ALTER TABLE orders ADD COLUMN user_name TEXT;' >migrations/0002_orders.sql
+    """,
     "docs/import-export.md": "",
     "docs/operations.md": "",
     "docs/security.md": "flotilla db create shop",
