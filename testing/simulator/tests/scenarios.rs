@@ -64,6 +64,11 @@ fn moves_abort_no_interactive_transaction() {
 }
 
 #[test]
+fn bucket_is_read_in_one_pass_beside_a_busy_node() {
+    assert_seeds_pass(Scenario::ReadBesideBusyNode, 3);
+}
+
+#[test]
 fn h1_large_commit_delays_no_other_database() {
     assert_seeds_pass(Scenario::LargeCommit, 2);
 }

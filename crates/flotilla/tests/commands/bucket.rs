@@ -52,7 +52,7 @@ async fn export_shows_every_acknowledged_commit_without_a_node_or_a_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn verify_reports_each_deleted_or_damaged_object() {
-    let (harness, objects) = load_fixture(crate::fixture::NEWEST_FIXTURE_VERSION).await;
+    let (harness, objects) = load_fixture(flotilla_format::FORMAT_VERSION).await;
     let (store, bucket) = (harness.cluster.get_store(), harness.get_bucket());
     for prefix in ["shards/", "nodes/", "layers/", "segments/", "blobs/"] {
         let (key, bytes) = objects
@@ -82,7 +82,7 @@ async fn verify_reports_each_deleted_or_damaged_object() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn verify_reads_a_damaged_log_once_and_not_for_each_shard() {
-    let (harness, objects) = load_fixture(crate::fixture::NEWEST_FIXTURE_VERSION).await;
+    let (harness, objects) = load_fixture(flotilla_format::FORMAT_VERSION).await;
     let (store, bucket) = (harness.cluster.get_store(), harness.get_bucket());
     for key in objects.keys().filter(|key| key.starts_with("segments/")) {
         store.delete_object(&bucket, &format!("{STORE_PREFIX}/{key}")).await.unwrap();

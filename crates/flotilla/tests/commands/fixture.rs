@@ -11,15 +11,14 @@ use anyhow::ensure;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use bytes::Bytes;
-use flotilla_format::{FORMAT_VERSION, NodeRecord, NodeStatus, StoredFormat};
+use flotilla_format::{FORMAT_VERSION, NodeRecord, NodeStatus, StoredFormat, get_format_version};
 use flotilla_store::{PutCondition, S3Credentials, S3Settings, StoreBackends, create_s3_backends};
-use flotilla_testkit::{Cluster, ClusterConfig, STORE_PREFIX, wait_until};
+use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
-pub const NEWEST_FIXTURE_VERSION: u16 = 1;
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.
@@ -76,7 +75,7 @@ pub async fn load_fixture(format_version: u16) -> (Harness, BTreeMap<String, Byt
 
 #[tokio::test(flavor = "multi_thread")]
 async fn bucket_of_every_format_version_opens() {
-    for format_version in 1..=NEWEST_FIXTURE_VERSION {
+    for format_version in 1..=FORMAT_VERSION {
         let (harness, _) = load_fixture(format_version).await;
         let report = harness.run_command("verify --store STORE --json").await.expect_json();
         assert_eq!(report["database_count"], DATABASE_NAMES.len());
@@ -106,6 +105,35 @@ async fn bucket_of_every_format_version_opens() {
         assert!(node.terminate().await.unwrap().success());
         harness.run_command("verify --store STORE").await.expect_success();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_version_is_raised_only_when_no_earlier_node_runs() {
+    let (harness, objects) = load_fixture(1).await;
+    let backend = connect_bucket(&harness).background;
+    let read_version =
+        async || get_format_version(&backend.get("cluster", None).await.unwrap().bytes);
+    let (key, heartbeat) = objects.iter().find(|(key, _)| key.starts_with("heartbeats/")).unwrap();
+    let write_heartbeats = async {
+        for counter in 0u32.. {
+            let bytes = [heartbeat, &counter.to_le_bytes()[..]].concat().into();
+            write_objects(&harness, [(key, &bytes)]).await;
+        }
+    };
+    let node = tokio::select! {
+        () = write_heartbeats => unreachable!("the counter does not end"),
+        node = async {
+            let node = harness.cluster.add_node().await.unwrap();
+            assert_eq!(node.wait_for_exit().await.unwrap().code(), Some(1));
+            node
+        } => node,
+    };
+    assert!(node.read_log().contains("a node of an earlier release is running"));
+    assert_eq!(read_version().await, Some(1));
+
+    node.start(CacheState::Deleted).await.unwrap();
+    node.wait_until_healthy().await.unwrap();
+    assert_eq!(read_version().await, Some(FORMAT_VERSION));
 }
 
 async fn insert_rows(harness: &Harness, node_index: usize, row_ids: std::ops::RangeInclusive<u64>) {

@@ -12,7 +12,7 @@ use super::script::{
     wait_for_match,
 };
 use crate::client::Target;
-use crate::cluster::{Cluster, ClusterConfig};
+use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
@@ -184,6 +184,27 @@ pub async fn run_moves_between_transactions() -> Result<(), Failure> {
             Ok(())
         };
         try_join(try_join_all((0..40).map(run_transactions)), move_shards).await.map(drop)
+    })
+    .await
+}
+
+/// A tool with a latency of 250 ms reads the bucket, while a busy node changes its record more often.
+pub async fn run_read_beside_busy_node() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 2);
+    config.node.segment_period = Duration::from_millis(200);
+    run_script(config, async |cluster| {
+        let delay = Effect::Delay(Duration::from_millis(250));
+        let _slow_tool = cluster
+            .intercept_store(Phase::Request, delay, |request| request.machine == TOOL_MACHINE);
+        cluster.add_pending_operations(cluster.run_burst(
+            Target::Any,
+            600,
+            Duration::from_secs(12),
+        ));
+        sleep(Duration::from_secs(1)).await;
+        let (files, duration) = measure_duration(cluster.read_files_from_bucket()).await;
+        require(files?.len() == 2, || "a database is missing from the bucket".to_owned())?;
+        require_duration("the read", duration, Duration::from_secs(5))
     })
     .await
 }

@@ -82,6 +82,8 @@ pub enum Scenario {
     DelayedClaim,
     /// Listings and deletions never complete.
     StalledListings,
+    /// A distant tool reads the log of a busy node.
+    ReadBesideBusyNode,
     /// Shards move while interactive transactions overlap.
     MovesBetweenTransactions,
     /// The store is unreachable for 30 s.
@@ -173,6 +175,7 @@ impl Scenario {
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
+            Self::ReadBesideBusyNode => hand_over::run_read_beside_busy_node().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,
