@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 /// Ranges that are at most this far apart are read in one request.
-const MAX_GAP_BYTES: u64 = 32 << 10;
+const MAX_GAP_BYTES: u64 = 128 << 10;
 const MAX_REQUEST_BYTES: u64 = 1 << 20;
 /// More would open connections and touch fresh memory, which costs more than the round trips it saves.
 const MAX_CONCURRENT_READS: usize = 96;
@@ -133,7 +133,7 @@ mod tests {
         let ranges = [
             ("a", 300, 310),
             ("b", 0, 10),
-            ("b", 270, 280),
+            ("b", 200, 210),
             ("b", 300, 310),
             ("b", 320, 1100),
             ("b", 1100, 1400),

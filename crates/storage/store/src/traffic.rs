@@ -12,9 +12,9 @@ pub enum TrafficClass {
     Control,
     /// Log slots and read confirmations.
     Log,
-    /// Transfers that a client waits for: blobs, imports, page fetches, seals and claims.
+    /// Transfers that a client waits for: blobs, imports, page fetches, segments, seals and claims.
     Awaited,
-    /// Segments, snapshots and the collection of garbage.
+    /// Snapshots and the collection of garbage.
     Checkpoint,
     /// Copies to history or to another bucket.
     Archive,
