@@ -8,8 +8,17 @@ use flotilla_runtime::{MemoryPressure, get_memory_pressure};
 use parking_lot::Mutex;
 
 const MIB: usize = 1 << 20;
-/// This fraction of the base pool is kept for running statements.
-const EXECUTION_HEADROOM_DIVISOR: usize = 8;
+
+/// Returns the part of the base pool that a database which would hold `used_bytes` must leave free. So
+/// queues are refused before running statements fail, and databases that hold much before those that do not.
+fn compute_headroom(pool_bytes: usize, used_bytes: usize, is_for_queue: bool) -> usize {
+    match is_for_queue {
+        true if used_bytes > 64 << 10 => pool_bytes / 8,
+        false if used_bytes > 512 << 10 => pool_bytes / 32,
+        true => pool_bytes / 64,
+        false => 0,
+    }
+}
 
 /// A database's first `base_bytes_per_database` come from the base pool and the rest from the burst
 /// pool, so databases that exhaust the burst pool leave the base pool to ordinary requests.
@@ -168,8 +177,7 @@ impl MemoryAccount {
                 |used: usize| Some(used + increase).filter(|&sum| !is_enforced || sum <= limit);
             increase == 0 || pool.try_update(Relaxed, Relaxed, add).is_ok()
         };
-        let headroom_bytes =
-            if is_for_queue { limits.base_pool_bytes / EXECUTION_HEADROOM_DIVISOR } else { 0 };
+        let headroom_bytes = compute_headroom(limits.base_pool_bytes, new_used_bytes, is_for_queue);
         let base_limit = limits.base_pool_bytes - headroom_bytes;
         if !try_add(&budget.base_bytes, new_base - old_base, base_limit) {
             return Err(MemoryLimitError::Node { pool_bytes: base_limit });
@@ -262,5 +270,19 @@ mod tests {
         let queue: Vec<_> = std::iter::from_fn(reserve_for_queue).collect();
         assert_eq!(queue.len(), 448);
         budget.create_account().create_reservation().resize(2 * MIB).unwrap();
+    }
+
+    #[test]
+    fn databases_that_fill_the_base_pool_leave_memory_to_one_that_holds_none() {
+        let budget = MemoryBudget::new(MemoryLimits::default());
+        let reserve_for_stream = || {
+            let mut reservation = budget.create_account().create_reservation();
+            reservation.resize(MIB).ok().map(|()| reservation)
+        };
+        let _streams: Vec<_> = std::iter::from_fn(reserve_for_stream).collect();
+        let account = budget.create_account();
+        let mut request = account.create_queue_reservation();
+        request.resize(32 << 10).unwrap();
+        account.create_reservation().resize(400 << 10).unwrap();
     }
 }
