@@ -44,6 +44,23 @@ With all rules, single ownership, references and recovery hold in 1,259,527 stat
 | Three slow nodes moved shards to each other | Simulator: 5 of 8 seeds had not recovered in time, since each such move waited for its timeout | A move ends when its target's weight falls: 2 of 8 |
 | The giver waited for a moment without open transactions | A busy shard has none, and a request that ends a transaction can be lost after that moment | New requests wait for ten log latencies while running ones end. Attempts back off |
 | Snapshots stayed suspended between attempts | Simulator, 1 of 1,500 seeds: the awaited write needed a snapshot to get budget | They are suspended for one attempt |
+| Segments shared the snapshots' upload queue | Packs throttled to 1 MB/s: segments stalled, a seal took 8.2 s with 468 MB of slot reads, and the survivors' writes paused for good | Segments have their own queue: 4 MB of slot reads, and commits continue |
+| Replay shared one download queue with page fetches | 24 machines, 8 kills: 100-186 transfers waited on the nodes whose last claims took 5-8 s | Replay and each seal have a fair share. Not measured |
+
+## Measurements
+
+All ran on a machine with a load average of 35-150 on 32 cores, so only the counts are reliable.
+
+| Change | Run | Before | After |
+|---|---|---|---|
+| Byte ranges, with the bounds on reads | `degraded-node --local 12 --scale 3`, 25 shards leave; one run each | 18.3 MB of slots read; p99 2,023 ms while recovering | 2.5 MB; 204 ms |
+| Successors replay during the seal, and then also fetched pages | `takeover --local 3`, 4 cores a node; two runs each | 841 and 1,118 ms; `fetch` + `replay` 447 and 675 ms | 849 and 993 ms; 113 and 70 ms |
+
+The second change moves work out of the claim, but its gain at the client is within the noise. Its page fetches were
+removed, since they compete with the sealer for the failed node's part of the store. Lazy replay by database was not tried:
+after the seal, replay took 1-2 ms in those runs.
+
+A rolling restart of 3 nodes failed no commit; the longest drain took 4.0 s, and the longest commit 58-193 ms.
 
 ## Size
 

@@ -17,7 +17,7 @@ mod uploads;
 pub use blobs::read_record_bytes;
 pub use confirmation::ConfirmationTicket;
 pub use log::{Log, LogConfig};
-pub use reader::{LogReader, LogReaders};
+pub use reader::{LogReader, LogReaders, REPLAY_FAIRNESS_KEY};
 pub use sealed::{append_salvaged_entries, delete_log_objects, read_log_tail, salvage_entries};
 pub use sealing::{FreezeOutcome, freeze_log, seal_log};
 pub use segments::RetentionGuard;

@@ -20,6 +20,8 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use crate::ranges::RangeReader;
 
+/// Keeps the reads of a shard that does not serve yet from queueing behind the page fetches of others.
+pub const REPLAY_FAIRNESS_KEY: u64 = u64::MAX - 1;
 /// Later loads get a new reader, so that an error is not kept for long.
 const MAX_READER_AGE: Duration = Duration::from_secs(2);
 /// For each shard. All receivers of a node's shards read from the same keys, and so from the same part of
@@ -51,6 +53,7 @@ pub struct LogReader {
 
 impl LogReaders {
     pub fn new(store: Store) -> Self {
+        let store = store.with_fairness_key(REPLAY_FAIRNESS_KEY);
         let ranges = Arc::new(RangeReader::new(store.clone()));
         Self { store, ranges, readers: Mutex::default() }
     }

@@ -58,7 +58,8 @@ pub async fn seal_log(
     target: IncarnationId,
     frozen: Versioned<NodeRecord>,
 ) -> Result<(), ObjectError> {
-    let record = frozen.value;
+    // All successors wait for the seal, so it does not queue behind this node's other transfers.
+    let (store, record) = (&store.with_fairness_key(target.0), frozen.value);
     if record.status == NodeStatus::Sealed {
         return Ok(());
     }

@@ -9,7 +9,7 @@ use flotilla_format::{
     DatabaseName, FormatError, InheritedLog, LayerRef, LogEntry, Manifest, Payload, Record,
     Sequence, ShardId,
 };
-use flotilla_log::{LogReader, LogReaders, read_record_bytes};
+use flotilla_log::{LogReader, LogReaders, REPLAY_FAIRNESS_KEY, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, Versioned};
@@ -101,7 +101,7 @@ impl Replica {
 
     /// Applies `entries`, which must be the next records in order.
     pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
-        let store = &self.store;
+        let store = &self.store.with_fairness_key(REPLAY_FAIRNESS_KEY);
         let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
             .filter(|payload| !matches!(payload, Payload::Inline(_)))
             .cloned()
