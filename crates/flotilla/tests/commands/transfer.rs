@@ -195,7 +195,8 @@ async fn interrupted_import_leaves_no_database_and_no_file() {
     for kills_node in [false, true] {
         let mut import = harness.spawn_command("db import app -");
         // Any prefix of this input that ends after a line is a valid script.
-        let script = "CREATE TABLE t(a);\n".to_owned() + &"SELECT 1;     \n".repeat(200_000);
+        let script =
+            "BEGIN; CREATE TABLE t(a); COMMIT;\n".to_owned() + &"SELECT 1;     \n".repeat(200_000);
         import.stdin.as_mut().unwrap().write_all(script.as_bytes()).await.unwrap();
         wait_until("the import has a file", || check_file_count(1)).await.unwrap();
         if kills_node {

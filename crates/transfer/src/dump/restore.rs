@@ -14,6 +14,7 @@ use super::splitter::count_newlines;
 use super::{Splitter, Statement};
 use crate::TransferError;
 use crate::integrity::check_integrity;
+use crate::local::append_suffix;
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 
@@ -37,30 +38,34 @@ pub fn restore_dump(
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
     let (authorizer, collations) = (DumpAuthorizer::default(), PlaceholderCollations::default());
-    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
-        connection.pragma_update(None, "synchronous", "off")?;
-        #[allow(unsafe_code)]
-        // SAFETY: `run_in_sandbox` closes the connection.
-        unsafe {
-            collations.install(connection)
-        };
-        let restoration = Restoration {
-            connection,
-            authorizer: &authorizer,
-            collations: &collations,
-            supervisor,
-            has_journal: Cell::new(true),
-        };
-        authorizer.run_restricted(connection, || restoration.execute_input(input))?;
-        let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
-        if !has_schema && !authorizer.has_seen_commit.get() {
-            return Err(TransferError::Invalid(
-                "the input is empty or truncated: it commits neither a table nor a transaction"
-                    .into(),
-            ));
-        }
-        Ok(())
-    })?;
+    let result =
+        run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
+            connection.pragma_update(None, "synchronous", "off")?;
+            #[allow(unsafe_code)]
+            // SAFETY: `run_in_sandbox` closes the connection.
+            unsafe {
+                collations.install(connection)
+            };
+            let restoration = Restoration {
+                connection,
+                authorizer: &authorizer,
+                collations: &collations,
+                supervisor,
+                has_journal: Cell::new(true),
+            };
+            authorizer.run_restricted(connection, || restoration.execute_input(input))?;
+            let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
+            if !has_schema && !authorizer.has_seen_commit.get() {
+                return Err(TransferError::Invalid(
+                    "the input is empty or truncated: it commits neither a table nor a transaction"
+                        .into(),
+                ));
+            }
+            Ok(())
+        });
+    // Under an exclusive lock, SQLite closes the journal without deleting it when the mode becomes `off`.
+    drop(std::fs::remove_file(append_suffix(path, "-journal")));
+    result?;
     if authorizer.has_seen_writable_schema.get() || !collations.is_empty() {
         check_integrity(path, supervisor)?;
     }

@@ -289,6 +289,17 @@ fn imports_have_size_and_memory_limits() {
 }
 
 #[test]
+fn journal_is_deleted_after_statements_outside_a_transaction() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let dump = "BEGIN; CREATE TABLE t (a); COMMIT; INSERT INTO t VALUES (1);";
+            fixture.import_bytes("app", dump, ImportOptions::default()).await.unwrap();
+        },
+    );
+}
+
+#[test]
 fn temporary_files_of_a_dump_have_a_quota() {
     run_test(
         |_| {},
