@@ -1,18 +1,21 @@
 //! Moves the shards of a node that is shutting down, or that is slower than its peers, all at once.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_cluster::ShardLoad;
 use flotilla_format::{IncarnationId, ShardId};
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 
 use super::moves::MoveReason;
 use super::{Balancer, ShardMover};
 
 /// Shards that a drain has not moved within this time are taken over once the node has sealed its log.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(15);
+/// The same once some shards have moved, and then none for this time.
+const MAX_DRAIN_STALL_TIME: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The pause after a slow node has found no receiver.
 const SHEDDING_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -28,13 +31,22 @@ impl Balancer {
                 self.runtime.sleep(RETRY_DELAY).await;
             }
         };
-        if self.runtime.run_with_timeout(MAX_DRAIN_TIME, drain).await.is_none() {
+        let deadline = self.runtime.run_with_timeout(MAX_DRAIN_TIME, self.wait_for_drain_stall());
+        if let Either::Right(_) = select(pin!(drain), pin!(deadline)).await {
             let shard_count = self.list_shard_loads().len();
-            tracing::warn!(
-                shard_count,
-                ?MAX_DRAIN_TIME,
-                "leaving the remaining shards to a takeover"
-            );
+            tracing::warn!(shard_count, "leaving the remaining shards to a takeover");
+        }
+    }
+
+    async fn wait_for_drain_stall(&self) {
+        let (mut shard_count, mut progress_time) = (self.list_shard_loads().len(), None);
+        while progress_time
+            .is_none_or(|time| self.runtime.get_elapsed_time(time) < MAX_DRAIN_STALL_TIME)
+        {
+            self.runtime.sleep(RETRY_DELAY).await;
+            if std::mem::replace(&mut shard_count, self.list_shard_loads().len()) > shard_count {
+                progress_time = Some(self.runtime.get_monotonic_time());
+            }
         }
     }
 
