@@ -1,5 +1,7 @@
 # Balancing
 
+[Placement](placement.md) has replaced this design.
+
 ## Problem
 
 Shard counts say little about load. The first design evened out counts with each node's least busy shards,

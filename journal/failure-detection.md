@@ -8,6 +8,32 @@ outage, and a watcher that is itself slow.
 
 ## Design
 
+`docs/membership.md` has the rules. A majority of the members confirms a failure, and the store only does when no majority answers.
+
+| Option | Result |
+|---|---|
+| Five heartbeats a second, read by the watchers | The first design, below: six branches, a second protocol for isolated nodes, and 15 PUTs a second on three idle nodes |
+| Fast heartbeats only while pings fail | Not built. A node cannot know that a new watcher is reading, and isolated nodes would still need their own protocol |
+| A vote | Chosen. A dead node and an isolated one are the same case, and a refusal needs no wait |
+
+| Simulator, 100 nodes | Before (6,554 shards) | After (1,638 shards) |
+|---|---|---|
+| Idle store requests per node per second | 8.1 | 4.2, of which 1 is a write |
+| Takeover after a kill; a pause; a third killed | 0.48; 0.89; 1.6 s | 0.07; 0.72; 0.28 s |
+
+The takeover times include a faster claim. On 24 and 40 virtual machines, a kill was confirmed after 0.1-0.2 s and a pause after
+0.7-0.8 s. The cost is 1.7-3.6 s when half of the nodes or more fail at once.
+
+| Wrong guess | Observation | Change |
+|---|---|---|
+| Heartbeats show how long a node's writes may stall | With one a second, a node whose link had just slowed down was fenced after 0.53 s | The latest log uploads count too |
+| The highest of eight heartbeats is a fair 95th percentile | On 40 machines a cut from the store was reported after 2.7 s, the upper limit | The second highest |
+| Then throttling raises the timeout enough | With 60% of the PUTs refused, a model node was impaired after 400 s | A refusal that is followed by a success gives the longest timeout for 30 s |
+
+A stall of 3 s of all writes cannot be told from a cut, so credentials are renewed in the background instead.
+
+## The first design
+
 Three peers ping each node every 100 ms. A failed ping, or one that is 100 ms late, only starts a suspicion. The
 watcher then reads the node's heartbeat in the store every 20 ms, and fences the node once it has stood still:
 
@@ -28,7 +54,7 @@ nobody pings it, probes its peers in both directions, and seals its own log if i
 A cut between two nodes leaves both on the larger side. After 400 ms without a reply, and a failed ping, the sender
 relays its requests through a third node that does reach the target, until a direct ping succeeds.
 
-## What was tried
+### What was tried
 
 | Version | Problem | Change |
 |---|---|---|
@@ -42,7 +68,7 @@ after a kill came at 616 and 705 ms, of which 280 and 340 ms were sealing, claim
 
 Not changed: 600 ms for a silent node. It is also the longest freeze of a process that costs no takeover.
 
-## False takeovers on separate machines
+### False takeovers on separate machines
 
 | Observation | Change | Scenario |
 |---|---|---|
@@ -56,7 +82,7 @@ reported that no write had succeeded, and one stopped answering. Tolerating that
 But a cut comes without warning, and a saturated link queues first. So a node whose last writes were late now reports
 itself healthy for 2 s longer. `saturated-link` fenced it on 10 of 10 seeds before, and on none after.
 
-## Known weakness
+### Known weakness
 
 Pings are answered on the foreground pool and heartbeats are written on the log pool. In one run, throttled
 snapshots let writes queue without a limit in an 8-core VM, each polling every 10 ms. Pings timed out while

@@ -1,0 +1,71 @@
+# Placement and slow nodes
+
+## Problem
+
+On 40 machines one node with a slow link owned 2.5% of the commits and set the cluster's p99. Its weight fell by a
+quarter every 5-10 s, down to an eighth, each move uploaded three snapshots through the slow link, and takeovers ignored
+weights. Three separate rules chose a shard's next owner. One unreadable manifest stopped all balancing, because a round was
+skipped while any shard had no owner. [Balancing](balancing.md) describes that design.
+
+## Design
+
+`docs/membership.md` has the rules. The reasons:
+
+- **Probes, not commit latency.** A tenant with slow SQL would make each of its owners shed in turn.
+- **A node's 90th percentile against its peers' 95th.** When the store slows down for all, the peers' figure rises 0.4 s before a
+  node's own, and falls after it. Before it acts, a node also has up to eight peers write a probe, since idle ones know nothing.
+- **Weight 0 at once.** One node of five has 20% of the commits. Halving would need five steps of about a second to get under 1%.
+- **Five link probes in 20 s.** An idle link has no queue, so latency alone passes a slow link, and one probe passes a flapping one.
+- **One cost for count and load.** Two kinds of move needed rules that kept them from undoing each other.
+- **The receiver asks.** It knows its own deficit, so reservations and their timeouts are gone.
+
+## Shedding or sealing the own log
+
+Simulator, 5 nodes, 80 commits/s each, two seeds. Both start 0.8-1.5 s after the fault.
+
+| Case | Shedding: p99 of the first 3 s; later; failed | Sealing: time until sealed; failed |
+|---|---|---|
+| Link at a quarter of the demand | 92-231 ms; 12 ms; 0 | 0.09-0.12 s; 1-2 |
+| 35 ms of added delay | 45 ms; 12 ms; 0 | 0.09-0.10 s; 0-2 |
+| Starved processor | 66-68 ms; 12 ms; 0 | 0.17-0.8 s; 1-3 |
+
+Sealing is quick, but fails the requests that entered through the node, and closes its connections. Shedding was chosen.
+
+## What failed
+
+| Version | Observation | Change |
+|---|---|---|
+| Any accepting node takes shed shards | Of three nodes that slowed down together, each gave shards to the others, and one needed a second round 5.6 s later | A node refuses shards while its newest samples are slow |
+| Log latency alone | At three quarters of the demand the link scheduler kept the log at 22-29 ms, around the limit of a noisy machine, and nothing moved | The `link` resource |
+| `link` slow after 0.8 s | With a load average of 100 on 32 cores, healthy nodes measured false capacities and shed, which overloaded the rest | 6 s, only while saturated; a wider margin beside busy peers |
+| At most 11 of 40 nodes limited, the slowest first | About 15 machines were weak. Each new one displaced another, which got its full share and was slow within seconds: spikes of 1.5-4.4 s. The rest carried 2,300 commits/s. After 13 kills, about 20 nodes carried all load, and the cluster never recovered | No displacement. A floor on the weights, which counts lost nodes. A node stays at half of the weight at which it failed |
+| A floor of at most 1/2 for every node; comparison with unlimited peers only | On 24 machines the reference fell with each node that left it, until 17 were limited and the other 7 had 1.5 times their share. A node with a log latency of 5 s kept 33 shards | The median of all members; a floor of up to 1; unfit nodes are exempt |
+| A sixteenth of the load per round | Rounds took 3-7 s on those machines, so a restarted node needed 20-30 s to refill | An eighth per second |
+
+The same 24 machines at 36,000 commits/s, one run each. A bare PUT had a p99 of 77-85 ms. The second build also has changes
+to the hand-over and the link scheduler, and its nodes were restarted after the set-up, so the gain is not this change's alone.
+
+| | Floor of 1/2 | Floor of up to 1, unfit nodes |
+|---|---|---|
+| p99 in periods of 5 s, from 5 to 85 s | 75-288 ms | 54-94 ms, and once 285 ms |
+| After 8 kills | 429s and timeouts until the end | No failure after the first 5 s; p99 0.5-1.8 s until the nodes returned |
+| Failed commits, with a kill, a pause and the 8 kills | 305,920 | 2,381 |
+
+## Size
+
+| | Before | After |
+|---|---|---|
+| Adaptive mechanisms | 6: detector, own health, isolation and relay, sealer order, weight, four kinds of move | 6: detector, own health, relay, sealer order, capacity, placement |
+| Of them, types without I/O that have tests | 1 | 4 |
+| Named constants | 49 | 70 |
+| Lines without tests, in `cluster` and the balancer | 2,003 | About 3,650 |
+
+The code did not get smaller. It covers more: slow processors and peer links, probes, hanging requests, and gauges.
+
+## Open
+
+- A rolling restart of those 24 machines, one node every 6 s whether or not the last had finished, failed 62,576 commits. Drains took
+  0.7-16 s, so up to three nodes were out, and the restarted ones refilled slowly. The pacing by time and the end of a stalled drain
+  followed, and have not run on separate machines.
+- When most machines are marginal, nodes are found slow again every 30-60 s, and each time some shards move.
+- A tenant that saturates a node's processor or link can make that node shed, and then the next.
