@@ -199,6 +199,11 @@ fn slow_node_gets_no_shard_until_it_is_fast() {
 }
 
 #[test]
+fn restarted_node_makes_no_peer_count_as_slow() {
+    assert_seeds_pass(Scenario::RestartOnVariableNetwork, 3);
+}
+
+#[test]
 fn slow_store_moves_no_shard() {
     assert_seeds_pass(Scenario::SlowStore, 1);
 }

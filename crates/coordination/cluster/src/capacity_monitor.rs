@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use crate::announcer::Announcer;
 use crate::control::{
     CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, ProbeResult, Resource,
-    compute_limit, compute_link_delay,
+    WINDOW_DURATION, compute_limit, compute_link_delay,
 };
 use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
 use crate::messenger::Messenger;
@@ -36,6 +36,8 @@ pub(crate) struct CapacityMonitor {
     controller: Mutex<CapacityController>,
     sample_signal: Notify,
     min_shedding_load: u32,
+    /// Before this time the node has too few samples, and too little load, for peers to compare with.
+    first_report_time: Duration,
     runtime: Runtime,
     store: Store,
     log: Arc<Log>,
@@ -56,6 +58,7 @@ impl CapacityMonitor {
             controller: Mutex::default(),
             sample_signal: Notify::new(),
             min_shedding_load: services.min_shedding_load,
+            first_report_time: messenger.runtime.get_monotonic_time() + WINDOW_DURATION,
             runtime: messenger.runtime.clone(),
             store: services.control_store.clone(),
             log: services.log.clone(),
@@ -263,6 +266,7 @@ impl CapacityMonitor {
     /// The receiving side of `fetch_peer_report`. An idle node may not have noticed a slow store yet.
     pub async fn create_peer_report(&self) -> Option<PeerReport> {
         let start_time = self.runtime.get_monotonic_time();
+        (start_time >= self.first_report_time).then_some(())?;
         self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.write_probe()).await?;
         let mut report = self.directory.own.state.lock().report;
         let store_delay = &mut report.delays.0[Resource::Store as usize];

@@ -137,6 +137,29 @@ pub async fn run_slow_restart() -> Result<(), Failure> {
     .await
 }
 
+/// All peer messages are delayed in alternate periods. A node that has just started has sampled only a
+/// fast period, and the others must not count as slow in comparison.
+pub async fn run_restart_on_variable_network() -> Result<(), Failure> {
+    const HALF_CYCLE: Duration = Duration::from_secs(2);
+    run_script(configure_cluster(3), async |cluster| {
+        let (interceptor, delay) = (&cluster.network.interceptor, Effect::Delay(ADDED_DELAY));
+        cluster.measure_p99(PERIOD).await?;
+        for cycle in 0..8 {
+            let slow_network = interceptor.add_rule(Phase::Request, delay, |_| true);
+            cluster.measure_p99(HALF_CYCLE).await?;
+            drop(slow_network);
+            if cycle == 2 {
+                cluster.machines[2].shut_down().await;
+                cluster.machines[2].start();
+            }
+            cluster.measure_p99(HALF_CYCLE).await?;
+        }
+        let count = get_statistics().get_count("flotilla_capacity_reductions_total");
+        require(count == 0, || format!("nodes were found slow {count} times"))
+    })
+    .await
+}
+
 /// The store slows down for all nodes, whose load is uneven, and then recovers. No shard may be shed.
 pub async fn run_slow_store() -> Result<(), Failure> {
     run_script(configure_cluster(5), async |cluster| {

@@ -108,6 +108,8 @@ pub enum Scenario {
     ThreeSlowNodes,
     /// A slow node restarts, and later becomes fast.
     SlowRestart,
+    /// A node restarts on a network whose delay varies for all nodes.
+    RestartOnVariableNetwork,
     /// The store is slow for all nodes.
     SlowStore,
     /// An owner gets no response from the store or its peers.
@@ -187,6 +189,7 @@ impl Scenario {
             Self::FlappingLink => run_degraded_nodes(&[Flapping]).await,
             Self::ThreeSlowNodes => run_degraded_nodes(&[Link(25), Link(75), StoreDelay]).await,
             Self::SlowRestart => degradation::run_slow_restart().await,
+            Self::RestartOnVariableNetwork => degradation::run_restart_on_variable_network().await,
             Self::SlowStore => degradation::run_slow_store().await,
             Self::LostResponses => run_impaired_owner(Hang::Responses).await,
             Self::HangingGets => run_impaired_owner(Hang::Gets).await,

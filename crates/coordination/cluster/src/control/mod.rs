@@ -8,7 +8,7 @@ mod placement;
 
 pub use capacity::Capacity;
 pub(crate) use capacity::{CapacityController, PeerReport, ProbeResult, compute_limit};
-pub(crate) use delays::{Delays, Resource, compute_link_delay};
+pub(crate) use delays::{Delays, Resource, WINDOW_DURATION, compute_link_delay};
 pub(crate) use detector::{
     CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Symptom, Votes,
 };
