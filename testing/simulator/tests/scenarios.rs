@@ -64,6 +64,11 @@ fn moves_abort_no_interactive_transaction() {
 }
 
 #[test]
+fn open_transactions_do_not_keep_other_shards_from_a_joining_node() {
+    assert_seeds_pass(Scenario::JoinBesideOpenTransactions, 5);
+}
+
+#[test]
 fn bucket_is_read_in_one_pass_beside_a_busy_node() {
     assert_seeds_pass(Scenario::ReadBesideBusyNode, 3);
 }

@@ -37,6 +37,8 @@ pub(crate) struct Balancer {
     loads: Mutex<LoadMeter>,
     /// The shards that this node has selected for a receiver.
     leaving_shards: Mutex<BTreeSet<ShardId>>,
+    /// Those whose last move has failed, as with an open transaction. Others are tried first.
+    failed_shards: Mutex<BTreeSet<ShardId>>,
 }
 
 impl Balancer {
@@ -47,7 +49,7 @@ impl Balancer {
         shard_count: u32,
         base_load: u32,
     ) -> Arc<Self> {
-        let (loads, leaving_shards) = Default::default();
+        let (loads, leaving_shards, failed_shards) = Default::default();
         let balancer = Arc::new(Self {
             runtime,
             cluster,
@@ -56,6 +58,7 @@ impl Balancer {
             base_load,
             loads,
             leaving_shards,
+            failed_shards,
         });
         balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads());
         balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
@@ -174,7 +177,11 @@ impl Balancer {
             mover.move_shards(moves, MoveReason::Balance).await.into_iter().collect();
         shards.retain(|(shard, _)| {
             self.leaving_shards.lock().remove(shard);
-            moved_shards.contains(shard)
+            let has_moved = moved_shards.contains(shard);
+            if !has_moved {
+                self.failed_shards.lock().insert(*shard);
+            }
+            has_moved
         });
         self.publish_load();
         shards
@@ -186,7 +193,16 @@ impl Balancer {
         shards.retain(|(shard, _)| !leaving_shards.contains(shard));
         let own = self.compute_usage(&shards);
         let placement = self.create_placement(&[own, request.receiver]);
-        let shards = placement.select_shards(own, shards, request);
+        let mut failed_shards = self.failed_shards.lock();
+        let untried_shards =
+            shards.iter().copied().filter(|(shard, _)| !failed_shards.contains(shard)).collect();
+        let shards = match placement.select_shards(own, untried_shards, request) {
+            selection if selection.is_empty() => {
+                failed_shards.clear();
+                placement.select_shards(own, shards, request)
+            }
+            selection => selection,
+        };
         leaving_shards.extend(shards.iter().map(|(shard, _)| *shard));
         if !shards.is_empty() {
             let (shard_count, load) = (shards.len(), self.compute_usage(&shards).load);

@@ -4,13 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::OperationKind;
+use flotilla_checker::{OperationKind, get_database_name};
 use futures::future::{try_join, try_join_all};
+use serde_json::Value;
 
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
     wait_for_match,
 };
+use super::transactions::execute_request;
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
@@ -184,6 +186,27 @@ pub async fn run_moves_between_transactions() -> Result<(), Failure> {
             Ok(())
         };
         try_join(try_join_all((0..40).map(run_transactions)), move_shards).await.map(drop)
+    })
+    .await
+}
+
+/// Up to a quarter of the shards cannot move, so a joining node must get its share from the others.
+pub async fn run_join_beside_open_transactions() -> Result<(), Failure> {
+    const DATABASE_COUNT: usize = 4;
+    run_script(ClusterConfig::new(2, 16, DATABASE_COUNT), async |cluster| {
+        cluster.machines[1].shut_down().await;
+        let mut batons = Vec::new();
+        for database in (0..DATABASE_COUNT).map(get_database_name) {
+            let baton =
+                execute_request(cluster, &database, &Value::Null, "BEGIN IMMEDIATE").await?;
+            batons.push((database, baton));
+        }
+        cluster.machines[1].start();
+        wait_for_condition("even shard counts", || count_shards(cluster, 1) == 8).await?;
+        for (database, baton) in &batons {
+            execute_request(cluster, database, baton, "COMMIT").await?;
+        }
+        Ok(())
     })
     .await
 }

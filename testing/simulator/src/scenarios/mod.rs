@@ -86,6 +86,8 @@ pub enum Scenario {
     ReadBesideBusyNode,
     /// Shards move while interactive transactions overlap.
     MovesBetweenTransactions,
+    /// A node joins while some shards have transactions that stay open.
+    JoinBesideOpenTransactions,
     /// The store is unreachable for 30 s.
     StoreOutage,
     /// One node owns all of a few busy databases.
@@ -177,6 +179,9 @@ impl Scenario {
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
+            Self::JoinBesideOpenTransactions => {
+                hand_over::run_join_beside_open_transactions().await
+            }
             Self::ReadBesideBusyNode => hand_over::run_read_beside_busy_node().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,

@@ -46,14 +46,14 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
         execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(1), "ROLLBACK"]).await?;
         execute_requests(cluster, &["BEGIN IMMEDIATE", &format_update(0), "ROLLBACK"]).await?;
         let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
-        require_no_response(execute_request(cluster, &baton, "SELECT x FROM t WHERE id = 0").await)?;
+        require_no_response(execute_request(cluster, DATABASE, &baton, "SELECT x FROM t WHERE id = 0").await)?;
         drop(held_uploads);
 
         sleep(Duration::from_secs(120)).await;
         let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
         let _outage = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
         sleep(Duration::from_millis(250)).await;
-        require_no_response(execute_request(cluster, &baton, &format_update(1)).await)
+        require_no_response(execute_request(cluster, DATABASE, &baton, &format_update(1)).await)
     })
     .await
 }
@@ -68,14 +68,19 @@ fn require_no_response(result: Result<Value, String>) -> Result<(), Failure> {
 async fn execute_requests(cluster: &Cluster, statements: &[&str]) -> Result<Value, String> {
     let mut baton = Value::Null;
     for sql in statements {
-        baton = execute_request(cluster, &baton, sql).await?;
+        baton = execute_request(cluster, DATABASE, &baton, sql).await?;
     }
     Ok(baton)
 }
 
-async fn execute_request(cluster: &Cluster, baton: &Value, sql: &str) -> Result<Value, String> {
+pub(super) async fn execute_request(
+    cluster: &Cluster,
+    database: &str,
+    baton: &Value,
+    sql: &str,
+) -> Result<Value, String> {
     let body = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
-    let request = create_request(DATABASE, Operation::Pipeline, body.to_string().into());
+    let request = create_request(database, Operation::Pipeline, body.to_string().into());
     let reply =
         cluster.send_request(Target::Any, 0, request).await.map_err(|error| error.message)?;
     let Reply::Body(body) = reply else { panic!("a pipeline returned {reply:?}") };
