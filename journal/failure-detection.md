@@ -16,10 +16,10 @@ outage, and a watcher that is itself slow.
 | Fast heartbeats only while pings fail | Not built. A node cannot know that a new watcher is reading, and isolated nodes would still need their own protocol |
 | A vote | Chosen. A dead node and an isolated one are the same case, and a refusal needs no wait |
 
-| Simulator, 100 nodes | Before (6,554 shards) | After (1,638 shards) |
+| Simulator, 100 nodes, 6,554 shards | Before | After |
 |---|---|---|
-| Idle store requests per node per second | 8.1 | 4.2, of which 1 is a write |
-| Takeover after a kill; a pause; a third killed | 0.48; 0.89; 1.6 s | 0.07; 0.72; 0.28 s |
+| Idle store requests per node per second | 8.1 | 5.7, of which 1 is a heartbeat |
+| Takeover after a kill; a pause; a third killed | 0.48; 0.89; 1.6 s | 0.16; 0.67; 1.2 s |
 
 The takeover times include a faster claim. On 24 and 40 virtual machines, a kill was confirmed after 0.1-0.2 s and a pause after
 0.7-0.8 s. The cost is 1.7-3.6 s when half of the nodes or more fail at once.

@@ -67,5 +67,7 @@ The code did not get smaller. It covers more: slow processors and peer links, pr
 - A rolling restart of those 24 machines, one node every 6 s whether or not the last had finished, failed 62,576 commits. Drains took
   0.7-16 s, so up to three nodes were out, and the restarted ones refilled slowly. The pacing by time and the end of a stalled drain
   followed, and have not run on separate machines.
+- With 1,000 simulated nodes, the 10 s after the join have 49 peer requests per node and second, against 33 with 100. The last moves,
+  each announced to all members, are the likely cause. This was not checked.
 - When most machines are marginal, nodes are found slow again every 30-60 s, and each time some shards move.
 - A tenant that saturates a node's processor or link can make that node shed, and then the next.
