@@ -46,6 +46,7 @@ With all rules, single ownership, references and recovery hold in 1,259,527 stat
 | Snapshots stayed suspended between attempts | Simulator, 1 of 1,500 seeds: the awaited write needed a snapshot to get budget | They are suspended for one attempt |
 | Segments shared the snapshots' upload queue | Packs throttled to 1 MB/s: segments stalled, a seal took 8.2 s with 468 MB of slot reads, and the survivors' writes paused for good | Segments have their own queue: 4 MB of slot reads, and commits continue |
 | Replay shared one download queue with page fetches | 24 machines, 8 kills: 100-186 transfers waited on the nodes whose last claims took 5-8 s | Replay and each seal have a fair share. Not measured |
+| A catch-up named only the slots after the receiver's last record | 24 machines: 32 preparations failed with a missing record or blob. The likely cause is a snapshot that ended during the move | Every step names all slots, and a preparation follows a changed manifest. Not repeated on machines |
 
 ## Measurements
 

@@ -28,7 +28,7 @@ pub(crate) enum PeerRequest {
     ListDatabases(ListQuery),
     /// The sender no longer waits for the forwarded request with this id, and will not repeat it.
     Abandon(ShardId, u64),
-    /// Asks the node to replay a shard that it is about to get. The reply is its last record, if any.
+    /// Asks the node to replay a shard that it is about to get. The reply is `None` if it refuses.
     PrepareShard(Preparation),
     /// The reply is `Node::is_ready`.
     CheckReadiness,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
 use flotilla_engine::VolumeId;
-use flotilla_format::{Sequence, ShardId};
+use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, join_all, select};
@@ -94,7 +94,7 @@ impl Node {
         };
         let mut snapshot_lock = suspend_snapshots().await;
         let warming = Warming { blocks: self.list_hot_blocks(&shard), timeout };
-        let mut sequence = self.prepare_target(&shard, target, 0, Some(warming)).await?;
+        self.prepare_target(&shard, target, Some(warming)).await?;
 
         let deadline = runtime.get_monotonic_time() + timeout;
         let Range { start, end } = SUSPENSION_TIME_RANGE;
@@ -108,7 +108,7 @@ impl Node {
                 MoveReason::Shed => None,
                 _ => Some(self.ownership.stop_permits.0.acquire().await),
             };
-            sequence = self.prepare_target(&shard, target, sequence, None).await?;
+            self.prepare_target(&shard, target, None).await?;
             let start_time = runtime.get_monotonic_time();
             retry_delay *= 2;
             let is_last_attempt = start_time + suspension_time + retry_delay >= deadline;
@@ -149,19 +149,18 @@ impl Node {
             .collect()
     }
 
-    /// Has `target` replay the durable records after `known_sequence`. Returns the last that it has.
+    /// Has `target` replay the records that are durable now. Returns `None` if it does not.
     async fn prepare_target(
         &self,
         shard: &Shard,
         target: Option<&Member>,
-        known_sequence: Sequence,
         warming: Option<Warming>,
-    ) -> Option<Sequence> {
-        let Some(target) = target else { return Some(known_sequence) };
+    ) -> Option<()> {
+        let Some(target) = target else { return Some(()) };
         let timeout = PREPARATION_TIMEOUT + warming.as_ref().map_or(Duration::ZERO, |w| w.timeout);
-        let log = shard.locate_records(known_sequence);
+        let log = shard.locate_records();
         let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, warming });
-        let call = self.cluster.call::<Option<Sequence>>(target, &request, Bytes::new());
+        let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let get_weight = || target.get_capacity().get_weight();
         let (initial_weight, call) = (get_weight(), self.runtime.run_with_timeout(timeout, call));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{IncarnationId, InheritedLog, Sequence, ShardId};
+use flotilla_format::{IncarnationId, InheritedLog, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
 use futures::{StreamExt, stream};
@@ -58,11 +58,8 @@ impl Replicas {
 }
 
 impl Node {
-    /// The receiving side of `prepare_target`. Returns the replica's last record, or `None` as a refusal.
-    pub(crate) async fn prepare_replica(
-        self: &Arc<Self>,
-        preparation: Preparation,
-    ) -> Option<Sequence> {
+    /// The receiving side of `prepare_target`. `None` is a refusal.
+    pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
         let Preparation { shard: id, log, warming } = preparation;
         if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
@@ -76,8 +73,7 @@ impl Node {
             let log_error =
                 |error: &_| tracing::warn!(shard = %id, %error, "cannot prepare a shard");
             let replica = stored.insert(result.inspect_err(log_error).ok()??);
-            let sequence = replica.get_sequence();
-            let Some(Warming { blocks, timeout }) = warming else { return Some(sequence) };
+            let Some(Warming { blocks, timeout }) = warming else { return Some(()) };
             let layers: BTreeMap<_, _> = replica.list_layers().map(|l| (l.index_hash, l)).collect();
             drop(stored);
             let blocks =
@@ -95,7 +91,7 @@ impl Node {
                     .await;
             };
             runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, warming)).await;
-            Some(sequence)
+            Some(())
         };
         self.runtime.run_on(Pool::Background, preparation).await
     }

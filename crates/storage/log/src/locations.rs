@@ -56,27 +56,21 @@ impl Locations {
 }
 
 impl Log {
-    /// Locates the durable records of `shard` after `known_sequence`. `appended_sequence` is the last
+    /// Locates the durable records of `shard`. `appended_sequence` is the last
     /// record that the shard has appended or replayed.
-    pub fn locate_records(
-        &self,
-        shard: ShardId,
-        known_sequence: Sequence,
-        appended_sequence: Sequence,
-    ) -> InheritedLog {
+    pub fn locate_records(&self, shard: ShardId, appended_sequence: Sequence) -> InheritedLog {
         let state = self.state.lock();
         let Locations { removed_lsn, entries, .. } = &state.locations;
         let durable_count = (state.batcher.get_durable_lsn() - removed_lsn) as usize;
         let first_pending = entries.range(durable_count..).find(|entry| entry.shard == shard);
         let last_sequence = first_pending
             .map_or(appended_sequence, |entry| appended_sequence.min(entry.sequence - 1));
-        let mut parts: Vec<_> = (entries.range(..durable_count).rev())
+        let mut parts: Vec<_> = entries
+            .range(..durable_count)
             .filter(|entry| entry.shard == shard && entry.sequence <= last_sequence)
-            .take_while(|entry| entry.sequence > known_sequence)
             .filter_map(|entry| Some((entry.sequence, entry.part?)))
             .collect();
         drop(state);
-        parts.reverse();
         parts.dedup_by_key(|(_, part)| part.slot);
         InheritedLog { incarnation: self.incarnation, last_sequence, parts }
     }

@@ -31,18 +31,28 @@ pub enum ClaimOutcome {
 pub async fn prepare_shard(
     context: &ShardContext,
     id: ShardId,
-    replica: Option<Replica>,
+    mut replica: Option<Replica>,
     log: &InheritedLog,
 ) -> Result<Option<Replica>, PageError> {
     let min_free_bytes = context.config.max_backlog_bytes / MIN_FREE_BUDGET_DIVISOR;
     if replica.is_none() && context.budget.get_share_bytes() < min_free_bytes {
         return Ok(None);
     }
-    let manifest = context.store.read_value::<Manifest>(&format_manifest_key(id)).await?;
-    if manifest.value.owner != Some(log.incarnation) {
-        return Ok(None);
+    let key = format_manifest_key(id);
+    let mut manifest = context.store.read_value::<Manifest>(&key).await?;
+    while manifest.value.owner == Some(log.incarnation) {
+        let version = manifest.value.version;
+        let error = match load_replica(context, id, manifest, replica.take(), Some(log)).await {
+            Ok(replica) => return Ok(Some(replica)),
+            Err(error) => error,
+        };
+        // After a snapshot, the owner deletes the records that the previous manifest needed.
+        manifest = context.store.read_value(&key).await?;
+        if manifest.value.version == version {
+            return Err(error);
+        }
     }
-    load_replica(context, id, manifest, replica, Some(log)).await.map(Some)
+    Ok(None)
 }
 
 /// Replays the segments that `owner` has published, while its log is being sealed. Call it on

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, Sequence};
+use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -40,10 +40,10 @@ impl Shard {
         self.write_snapshot(&mut *self.stored.lock().await).await
     }
 
-    /// Locates the records after `known_sequence` that are durable now.
-    pub fn locate_records(&self, known_sequence: Sequence) -> InheritedLog {
+    /// Locates all records that are durable now, since a snapshot can make the next owner replay anew.
+    pub fn locate_records(&self) -> InheritedLog {
         let appended_sequence = self.state.lock().contents.sequence;
-        self.context.log.locate_records(self.id, known_sequence, appended_sequence)
+        self.context.log.locate_records(self.id, appended_sequence)
     }
 
     /// Stops the shard for good in this epoch if `may_stop`. No response passes the output gate between
@@ -69,7 +69,7 @@ impl Shard {
         if !is_mutated(Mutation::GrantBeforeDurable) {
             self.wait_until_durable().await;
         }
-        Grant { epoch: self.epoch, log: self.locate_records(0) }
+        Grant { epoch: self.epoch, log: self.locate_records() }
     }
 
     /// Stores the manifest without an owner, unless a node has used `grant` to claim the shard. Returns
