@@ -1,5 +1,9 @@
 use std::process::ExitCode;
 
+/// glibc's allocator takes a fifth of the generator's CPU time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[tokio::main]
 async fn main() -> ExitCode {
     let result = tokio::select! {

@@ -1,8 +1,10 @@
 //! Row contents as pure functions of a key, so that any row can be checked without storing it.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+use base64::Engine;
+use base64::engine::{Simd, general_purpose};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +18,20 @@ pub const MEAN_PAYLOAD_BYTES: u64 = 4608;
 const WORDS: &str = "account address balance billing cart city comment country created currency \
     customer delivery discount email invoice item message name order paid payment pending price \
     product quantity refund shipped status title total updated user";
+
+/// Words are padded to this size, because a copy of a constant size needs no call of `memcpy`.
+const PADDED_WORD_BYTES: usize = 16;
+
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(general_purpose::PAD));
+/// The padded word and its length for each value of a random byte.
+static VOCABULARY: LazyLock<[([u8; PADDED_WORD_BYTES], usize); 256]> = LazyLock::new(|| {
+    let words: Vec<_> = WORDS.split_inclusive(' ').collect();
+    std::array::from_fn(|index| {
+        let (word, mut padded_word) = (words[index % words.len()], [0; PADDED_WORD_BYTES]);
+        padded_word[..word.len()].copy_from_slice(word.as_bytes());
+        (padded_word, word.len())
+    })
+});
 
 pub fn derive_seed(seed: u64, value: u64) -> u64 {
     xxh3_64_with_seed(&value.to_le_bytes(), seed)
@@ -62,7 +78,7 @@ impl WriteKey {
         if rng.next_u64() & 1 == 0 {
             let mut bytes = vec![0; size as usize];
             rng.fill_bytes(&mut bytes);
-            Payload::Blob(BASE64_STANDARD.encode(bytes))
+            Payload::Blob(BASE64.encode(bytes))
         } else {
             Payload::Text(generate_text(&mut rng, size as usize))
         }
@@ -70,21 +86,37 @@ impl WriteKey {
 }
 
 fn generate_text(rng: &mut SeededRng, size: usize) -> String {
-    static VOCABULARY: std::sync::LazyLock<Vec<&str>> =
-        std::sync::LazyLock::new(|| WORDS.split_inclusive(' ').collect());
-    let mut text = String::with_capacity(size + 128);
-    while text.len() < size {
+    let vocabulary = &*VOCABULARY;
+    let (mut bytes, mut length) = (vec![0; size + 8 * PADDED_WORD_BYTES], 0);
+    while length < size {
         for byte in rng.next_u64().to_le_bytes() {
-            text.push_str(VOCABULARY[usize::from(byte) % VOCABULARY.len()]);
+            let (padded_word, word_length) = &vocabulary[usize::from(byte)];
+            bytes[length..length + PADDED_WORD_BYTES].copy_from_slice(padded_word);
+            length += word_length;
         }
     }
-    text.truncate(size);
-    text
+    bytes.truncate(size);
+    String::from_utf8(bytes).expect("WORDS is ASCII")
 }
 
 #[cfg(test)]
 mod tests {
+    use base64::prelude::BASE64_STANDARD;
+
     use super::*;
+
+    #[test]
+    fn text_has_one_word_for_each_random_byte() {
+        let words: Vec<_> = WORDS.split_inclusive(' ').collect();
+        for size in (0..200).chain([8192]) {
+            let mut rng = create_rng(3, size as u64);
+            let text = generate_text(&mut rng.clone(), size);
+            let bytes = (0..=size).flat_map(|_| rng.next_u64().to_le_bytes());
+            let expected_text: String =
+                bytes.map(|byte| words[usize::from(byte) % words.len()]).collect();
+            assert_eq!(text, expected_text[..size]);
+        }
+    }
 
     #[test]
     fn payloads_have_the_standard_sizes_and_half_are_blobs() {
