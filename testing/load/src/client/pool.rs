@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -12,6 +13,9 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+
+/// Below the idle timeouts of the node and of the test store.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 
 type Connection = SendRequest<Full<Bytes>>;
 
@@ -24,8 +28,8 @@ pub enum SendError {
 pub struct ConnectionPool {
     address: SocketAddr,
     host: HeaderValue,
-    /// Used in rotation, so that the server closes none as idle.
-    idle_connections: Mutex<VecDeque<Connection>>,
+    /// With the time of the last use, in ascending order.
+    idle_connections: Mutex<VecDeque<(Instant, Connection)>>,
     request_permits: Semaphore,
 }
 
@@ -42,13 +46,17 @@ impl ConnectionPool {
     pub async fn open_connections(&self, count: usize) -> anyhow::Result<()> {
         for _ in 0..count.min(self.request_permits.available_permits()) {
             let connection = self.connect().await?;
-            self.idle_connections.lock().push_back(connection);
+            self.add_idle_connection(connection);
         }
         Ok(())
     }
 
     pub fn close_idle_connections(&self) {
         self.idle_connections.lock().clear();
+    }
+
+    fn add_idle_connection(&self, connection: Connection) {
+        self.idle_connections.lock().push_back((Instant::now(), connection));
     }
 
     async fn connect(&self) -> anyhow::Result<Connection> {
@@ -69,7 +77,8 @@ impl ConnectionPool {
         request.headers_mut().insert(HOST, self.host.clone());
         let _permit = self.request_permits.acquire().await;
         loop {
-            let idle_connection = self.idle_connections.lock().pop_front();
+            let idle_connection =
+                take_idle_connection(&mut self.idle_connections.lock(), Instant::now());
             let is_reused = idle_connection.is_some();
             let mut connection = match idle_connection {
                 Some(connection) => connection,
@@ -91,8 +100,32 @@ impl ConnectionPool {
             let (head, body) = response.into_parts();
             let body = body.collect().await;
             let body = body.map_err(|error| SendError::Broken(error.into()))?.to_bytes();
-            self.idle_connections.lock().push_back(connection);
+            self.add_idle_connection(connection);
             return Ok(Response::from_parts(head, body));
         }
+    }
+}
+
+/// Takes the most recently used connection, whose buffers are still in the processor's caches.
+/// One that has been idle for `MAX_IDLE_TIME` comes first, so that the server does not close it.
+fn take_idle_connection<T>(connections: &mut VecDeque<(Instant, T)>, now: Instant) -> Option<T> {
+    let is_expiring = now >= connections.front()?.0 + MAX_IDLE_TIME;
+    let entry = if is_expiring { connections.pop_front() } else { connections.pop_back() };
+    entry.map(|(_, connection)| connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newest_connection_is_taken_unless_the_oldest_is_expiring() {
+        let start_time = Instant::now();
+        let create_entry = |index| (start_time + Duration::from_secs(index), index);
+        let mut connections = (0..3).map(create_entry).collect();
+        let now = start_time + MAX_IDLE_TIME;
+        let order: Vec<_> =
+            std::iter::from_fn(|| take_idle_connection(&mut connections, now)).collect();
+        assert_eq!(order, [0, 2, 1]);
     }
 }
