@@ -22,6 +22,10 @@ const MAX_BACKLOG_PER_THREAD: usize = 8;
 /// A request's job follows its task on the same thread, and its task follows the job, unless the queue or the
 /// sockets have waited for this long. Their data is then still in that core's caches.
 const MAX_BYPASSED_DELAY: Duration = Duration::from_millis(2);
+/// A lock chain is the successive holders of one database's lock, which run on one thread. If each waited in
+/// the queue, the lock would be held by no running work, and a busy database would refuse requests beside idle
+/// cores. So one slot in this many may run a chain regardless of `MAX_BYPASSED_DELAY`.
+const SLOTS_PER_LOCK_CHAIN: usize = 4;
 /// A job that neither ends, blocks nor yields for this long loses its slot.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
@@ -44,8 +48,11 @@ struct Slot {
     thread_id: ThreadId,
     /// When the job started or resumed. `None` for a task.
     job_start_time: Option<Instant>,
-    /// What the thread runs next, ahead of the queue.
+    /// What the thread runs next, if `State::finish_work` lets it bypass the queue.
     next_work: Option<Work>,
+    /// Whether the job has woken a second task. `next_work` is then the next holder of its database's lock.
+    has_passed_lock: bool,
+    is_in_lock_chain: bool,
 }
 
 struct State {
@@ -81,24 +88,40 @@ impl State {
         self.slots.swap_remove(self.find_slot(thread_id)?).next_work
     }
 
-    /// Makes `work` the calling thread's `next_work`, if it continues a request and may bypass the queue.
-    /// Returns the work that must be queued.
-    fn defer_work(&mut self, work: Work, now: Instant) -> Option<Work> {
+    /// Makes `work` the calling thread's `next_work`, if it continues a request. Returns the work that must be
+    /// queued.
+    fn defer_work(&mut self, work: Work) -> Option<Work> {
         let Some(index) = self.find_slot(get_thread_id()) else { return Some(work) };
+        let slot = &mut self.slots[index];
         let is_continuation = match work {
-            Work::Task(_) => self.slots[index].job_start_time.is_some(),
-            Work::Job(_) => {
-                self.slots[index].job_start_time.is_none() && self.job_count < MAX_JOB_COUNT
-            }
+            Work::Task(_) => slot.job_start_time.is_some(),
+            Work::Job(_) => slot.job_start_time.is_none() && self.job_count < MAX_JOB_COUNT,
         };
+        if is_continuation && slot.next_work.is_none() {
+            return slot.next_work.replace(work);
+        }
+        slot.has_passed_lock |= is_continuation && slot.job_start_time.is_some();
+        Some(work)
+    }
+
+    /// Frees the calling thread's slot. Returns its `next_work` if that may bypass the queue, and whether it
+    /// does so as one of `max_chain_count` lock chains.
+    fn finish_work(&mut self, max_chain_count: usize, now: Instant) -> Option<(Work, bool)> {
+        let slot = self.slots.swap_remove(self.find_slot(get_thread_id())?);
+        let work = slot.next_work?;
+        let continues_chain = match slot.job_start_time {
+            Some(_) => slot.has_passed_lock,
+            None => slot.is_in_lock_chain,
+        };
+        let is_in_lock_chain = continues_chain
+            && self.slots.iter().filter(|slot| slot.is_in_lock_chain).count() < max_chain_count;
         let poll_time = self.poller.is_none().then_some(self.last_poll_time);
         let mut wait_times = self.queue.get_oldest_time().into_iter().chain(poll_time);
-        // The first task that a job wakes is the next holder of its database's lock, if there is one.
-        let is_continuation = is_continuation && self.slots[index].next_work.is_none();
-        match is_continuation && wait_times.all(|time| now < time + MAX_BYPASSED_DELAY) {
-            true => self.slots[index].next_work.replace(work),
-            false => Some(work),
+        if is_in_lock_chain || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY) {
+            return Some((work, is_in_lock_chain));
         }
+        self.queue.push_work(work, now);
+        None
     }
 
     fn push_work(&mut self, work: Option<Work>, now: Instant) {
@@ -136,7 +159,7 @@ impl Scheduler {
     pub fn submit_work(self: &Arc<Self>, work: Work) {
         let now = Instant::now();
         let mut state = self.state.lock();
-        let Some(work) = state.defer_work(work, now) else { return };
+        let Some(work) = state.defer_work(work) else { return };
         state.queue.push_work(work, now);
         if state.poller != Some(get_thread_id()) {
             self.wake_thread_if_needed(state, now);
@@ -159,7 +182,7 @@ impl Scheduler {
     pub fn resume_job(&self) {
         let now = Instant::now();
         let mut state = self.state.lock();
-        self.add_slot(&mut state, true, now);
+        self.add_slot(&mut state, true, false, now);
     }
 
     /// Called by a job that keeps its slot, so that the queue and the sockets do not wait for its end.
@@ -178,12 +201,12 @@ impl Scheduler {
 
     /// Calls `run_work` for the calling thread's share of the queue, until the thread must exit.
     pub fn serve_queue(self: &Arc<Self>, mut run_work: impl FnMut(Work)) {
-        let thread_id = get_thread_id();
         let mut state = self.state.lock();
         state.is_wake_up_pending = false;
-        let (mut has_polled, mut next_work) = (false, None);
+        let mut has_polled = false;
         while !state.is_stopped {
             let now = Instant::now();
+            let next_work = state.finish_work(self.slot_count / SLOTS_PER_LOCK_CHAIN, now);
             let has_free_slot = state.slots.len() < self.slot_count;
             let allows_jobs = state.job_count < MAX_JOB_COUNT;
             let is_poll_due = !has_polled && now >= state.last_poll_time + WAKE_UP_INTERVAL;
@@ -193,26 +216,26 @@ impl Scheduler {
                 && (is_poll_due || !state.has_work());
             if has_polled {
                 self.poll_driver(&mut state);
-            } else if let Some(work) = next_work
-                .take()
-                .or_else(|| has_free_slot.then(|| state.queue.pop_work(allows_jobs, now))?)
-            {
+            } else if let Some((work, is_in_lock_chain)) = next_work.or_else(|| {
+                Some((has_free_slot.then(|| state.queue.pop_work(allows_jobs, now))??, false))
+            }) {
                 let is_job = matches!(work, Work::Job(_));
                 state.job_count += usize::from(is_job);
-                self.add_slot(&mut state, is_job, now);
+                self.add_slot(&mut state, is_job, is_in_lock_chain, now);
                 self.wake_thread_if_needed(state, now);
                 run_work(work);
                 state = self.state.lock();
                 state.job_count -= usize::from(is_job);
-                next_work = state.remove_slot(thread_id);
             } else if !self.wait_for_wake_up(&mut state) {
                 break;
             }
         }
+        let next_work = state.remove_slot(get_thread_id());
         state.thread_count -= 1;
         metrics::gauge!("flotilla_sql_threads").set(state.thread_count as f64);
         // Dropping `next_work` can submit work.
         drop(state);
+        drop(next_work);
     }
 
     pub fn stop(&self) {
@@ -252,11 +275,13 @@ impl Scheduler {
         }
     }
 
-    fn add_slot(&self, state: &mut State, is_job: bool, now: Instant) {
+    fn add_slot(&self, state: &mut State, is_job: bool, is_in_lock_chain: bool, now: Instant) {
         state.slots.push(Slot {
             thread_id: get_thread_id(),
             job_start_time: is_job.then_some(now),
             next_work: None,
+            has_passed_lock: false,
+            is_in_lock_chain,
         });
         state.last_start_time = now;
         if std::mem::take(&mut state.is_supervisor_idle) {
@@ -343,5 +368,51 @@ impl Scheduler {
             state.thread_count -= 1;
             state.is_wake_up_pending = false;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_task() -> Work {
+        Work::Task(async_task::spawn(async {}, drop).0)
+    }
+
+    /// Runs a job that wakes `task_count` tasks, and whose first task submits a job, while the queue's oldest
+    /// entry has waited for `delay`. Returns how many of these two steps bypass the queue.
+    fn count_bypasses(task_count: usize, delay: Duration, other_chain_count: usize) -> usize {
+        const MAX_CHAIN_COUNT: usize = 2;
+        let scheduler = Scheduler::new(8).unwrap();
+        let state = &mut *scheduler.state.lock();
+        let (start_time, end_time) = (state.last_poll_time, state.last_poll_time + delay);
+        state.queue.push_work(create_task(), start_time);
+        for index in 0..other_chain_count {
+            scheduler.add_slot(state, true, true, start_time);
+            state.slots[index].thread_id = thread::spawn(get_thread_id).join().unwrap();
+        }
+        scheduler.add_slot(state, true, false, end_time);
+        let queued_count = (0..task_count).filter_map(|_| state.defer_work(create_task())).count();
+        assert_eq!(queued_count, task_count - 1);
+        let Some((_, is_in_lock_chain)) = state.finish_work(MAX_CHAIN_COUNT, end_time) else {
+            assert_eq!(state.queue.get_length(), 2);
+            return 0;
+        };
+        scheduler.add_slot(state, false, is_in_lock_chain, end_time);
+        assert!(state.defer_work(Work::Job(Box::new(|| ()))).is_none());
+        1 + usize::from(state.finish_work(MAX_CHAIN_COUNT, end_time).is_some())
+    }
+
+    #[test]
+    fn continuation_bypasses_only_a_queue_with_a_short_delay() {
+        assert_eq!(count_bypasses(1, MAX_BYPASSED_DELAY / 2, 0), 2);
+        assert_eq!(count_bypasses(1, MAX_BYPASSED_DELAY, 0), 0);
+    }
+
+    #[test]
+    fn limited_number_of_lock_chains_bypass_a_queue_with_a_long_delay() {
+        assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY, 1), 2);
+        assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY, 2), 0);
+        assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY / 2, 2), 2);
     }
 }
