@@ -1,11 +1,23 @@
 use std::process::ExitCode;
 
-/// glibc's allocator takes a fifth of the generator's CPU time.
+use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay};
+
+/// glibc's allocator takes a sixth of the generator's CPU time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const PURGE_DELAY_MS: i64 = 60_000;
+const NEVER_PURGE_IMMEDIATELY_KIB: i64 = 1 << 30;
+
+fn main() -> ExitCode {
+    // Memory that returns to the kernel is faulted in again, which delays a timing thread.
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mi_option_arena_purge_immediate_size, NEVER_PURGE_IMMEDIATELY_KIB);
+    run_generator()
+}
+
 #[tokio::main]
-async fn main() -> ExitCode {
+async fn run_generator() -> ExitCode {
     let result = tokio::select! {
         result = flotilla_load::execute_command_line(std::env::args_os()) => result,
         _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
