@@ -75,13 +75,20 @@ impl Database {
 
     /// Also frees the versions before the result.
     pub fn get_durable_version(&mut self, durable_lsn: Lsn) -> &Arc<Version> {
+        self.take_old_versions(durable_lsn);
+        &self.durable
+    }
+
+    /// Returns the versions that a durable one has replaced, so that the caller can drop them without its lock.
+    pub fn take_old_versions(&mut self, durable_lsn: Lsn) -> Vec<Arc<Version>> {
+        let mut old_versions = Vec::new();
         while let Some((_, version)) = self.logged.pop_front_if(|(lsn, _)| *lsn <= durable_lsn) {
-            self.durable = version;
+            old_versions.push(std::mem::replace(&mut self.durable, version));
         }
         if self.logged.is_empty() && self.logged.capacity() > 8 {
             self.logged.shrink_to_fit();
         }
-        &self.durable
+        old_versions
     }
 
     /// For replay, which happens before any commit.

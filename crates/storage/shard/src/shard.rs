@@ -194,7 +194,12 @@ impl Shard {
 
     /// Frees the versions that a durable one has replaced, which a database that goes idle would keep.
     pub fn free_old_versions(&self, name: &DatabaseName, id: DatabaseId) {
-        drop(self.get_durable_version(name, id));
+        let Ok(mut state) = self.lock_if_serving() else { return };
+        let Ok(database) = state.get_database(name, id) else { return };
+        let old_versions = database.take_old_versions(self.context.log.get_durable_lsn());
+        // The database's next commit needs the shard's lock.
+        drop(state);
+        drop(old_versions);
     }
 
     /// Waits until all records that the shard has logged so far are durable.
