@@ -1,18 +1,16 @@
 use std::process::ExitCode;
 
-use mimalloc::sys::{mi_option_arena_purge_immediate_size, mi_option_purge_delay};
+use mimalloc::sys::mi_option_purge_delay;
 
 /// glibc's allocator takes a sixth of the generator's CPU time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const PURGE_DELAY_MS: i64 = 60_000;
-const NEVER_PURGE_IMMEDIATELY_KIB: i64 = 1 << 30;
+const NEVER_PURGE: i64 = -1;
 
 fn main() -> ExitCode {
     // Memory that returns to the kernel is faulted in again, which delays a timing thread.
-    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
-    mimalloc::option_set(mi_option_arena_purge_immediate_size, NEVER_PURGE_IMMEDIATELY_KIB);
+    mimalloc::option_set(mi_option_purge_delay, NEVER_PURGE);
     run_generator()
 }
 

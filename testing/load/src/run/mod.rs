@@ -37,6 +37,9 @@ const REQUEST_RATE_PER_THREAD: f64 = 2500.0;
 const CONNECTION_SIZING_LATENCY_S: f64 = 0.1;
 /// Once half of the 28,000 ephemeral ports are in use, `connect` on Linux scans them linearly.
 const MAX_CONNECTIONS_PER_NODE: usize = 10_000;
+/// About the memory of a request in flight. The heap is prefaulted for one second's requests.
+const BYTES_PER_REQUEST: f64 = 16_384.0;
+const MAX_PREFAULTED_BYTES: usize = 1 << 30;
 const START_DELAY: Duration = Duration::from_millis(100);
 /// The time before `--start-at` in which the initial counters are read.
 const SCRAPE_ALLOWANCE: Duration = Duration::from_millis(1500);
@@ -145,6 +148,7 @@ impl Run {
         let options = &self.options.workload;
         let rate =
             (f64::from(options.commit_rate) + f64::from(options.read_rate)) * f64::from(self.scale);
+        prefault_heap(((rate * BYTES_PER_REQUEST) as usize).min(MAX_PREFAULTED_BYTES));
         let start_at =
             self.options.run.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
         let get_delay = |start_time: SystemTime| {
@@ -243,4 +247,12 @@ impl Run {
         samples.extend(self.recorder.take_samples());
         samples
     }
+}
+
+/// Leaves `byte_count` resident bytes in the allocator. When a node stalls, requests accumulate, and
+/// the page faults of a growing heap would delay the schedule.
+fn prefault_heap(byte_count: usize) {
+    const BLOCK_BYTES: usize = 1 << 20;
+    let blocks: Vec<_> = (0..byte_count / BLOCK_BYTES).map(|_| vec![1_u8; BLOCK_BYTES]).collect();
+    std::hint::black_box(blocks);
 }
