@@ -85,12 +85,32 @@ change, and 1.5 times after it. The other WebSocket responses were parsed once, 
 A request is still scanned on the receiving node, which must find its stream, and parsed on the owner. The remaining 55 µs
 are probably the second write, which confirms `open_stream`.
 
+## Lock chains and the generator
+
+These were measured on the busy machine, where the node waited for a core about as long as it ran. Only pairs that
+ran at the same time are compared, in runs of 12 to 20 s, and none has been confirmed on an idle machine.
+
+- **Lock chains.** While the run queue's delay exceeded 2 ms, each holder of a database's lock waited in it twice. A quarter
+  of the slots may now run successive holders without queueing. Accepted commits a second, before → after:
+  3,200 → 7,300 and 6,500 → 7,200 of 22,000; 14,500 → 16,100 and 10,700 → 10,700 of 20,000; 7,000 → 8,000 and
+  8,000 → 7,700 of 8,000 with Zipf exponent 1.2. That is within the noise of a single pair, but mostly one way.
+  In `overload` on 4 cores, the less busy databases kept 36 and 59% of their commits before, and 41 and 54% after.
+- **Replaced versions** are freed without the shard's lock. Freeing took 2.9% of the profile, and waiting for that lock there 0.3%.
+  The gain was not measured separately.
+- **The generator** spent 16% of its time in glibc's allocator, and 6% on expected payloads. With mimalloc and cheaper payloads
+  its lag p99 at 35,000 reads/s fell from 4,700 to 44 ms, in turn. It now reuses its most recent connection, which also keeps
+  the node's buffers warm: compare two builds only with the same generator. When the node fell behind, page faults of the
+  growing heap took 33% of the generator and `connect` 1%, so the heap is prefaulted and never purged. That gain was not separated.
+
+The profile at 20,000 commits/s had nothing large left to remove: client socket writes 9%, compression 6%, the log thread 8%,
+contended mutexes 2.3%, metrics lookups 0.9%. Larger log batches would save requests, but leave no room for repeats (`group-commit.md`).
+
 ## What remains
 
-On the idle machine, before the last change: 462 µs a commit at the standard load, 243 µs at 30,000 commits/s with 5% refused,
+On the idle machine, before the direct hand-over of locks and the changes above: 462 µs a commit at the standard load, 243 µs at 30,000 commits/s with 5% refused,
 and about 100 µs a read. All miss their targets. In the last profile of commits the log thread had 18%, socket writes 7%,
 the executor 9%, and compression, diffs and page maps 8%.
 
 60,000 reads/s collapsed on 5.7 of 8 cores. Two causes are likely: threads woke one in 0.5 ms while confirmations release
-reads in bursts, and each of a hot database's four reader permits waited behind those replies at every hand-over. The last change
+reads in bursts, and each of a hot database's four reader permits waited behind those replies at every hand-over. The direct hand-over
 addresses both, and has not been measured on an idle machine.
