@@ -5,7 +5,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
@@ -56,10 +57,18 @@ impl ChildProcess {
         self.0.try_wait().expect("the process is a child of this one")
     }
 
-    /// Does nothing after the process has exited, because its id may have been reused.
+    /// Does nothing after the process has exited, because its id may have been reused. Returns from
+    /// `Signal::STOP` only when all threads have stopped, since until then they still serve requests.
     pub(crate) fn send_signal(&mut self, signal: Signal) {
         if self.get_exit_status().is_none() {
-            kill_process(Pid::from_child(&self.0), signal).expect("an unreaped child exists");
+            let pid = Pid::from_child(&self.0);
+            kill_process(pid, signal).expect("an unreaped child exists");
+            if signal == Signal::STOP {
+                let options =
+                    WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                retry_on_intr(|| waitid(WaitId::Pid(pid), options))
+                    .expect("an unreaped child exists");
+            }
         }
     }
 }

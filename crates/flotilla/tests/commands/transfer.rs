@@ -198,7 +198,7 @@ async fn interrupted_import_leaves_no_database_and_no_file() {
         let script =
             "BEGIN; CREATE TABLE t(a); COMMIT;\n".to_owned() + &"SELECT 1;     \n".repeat(200_000);
         import.stdin.as_mut().unwrap().write_all(script.as_bytes()).await.unwrap();
-        wait_until("the import has a file", || check_file_count(1)).await.unwrap();
+        wait_until("the import has a file and a journal", || check_file_count(2)).await.unwrap();
         if kills_node {
             node.kill();
             node.start(CacheState::Kept).await.unwrap();
