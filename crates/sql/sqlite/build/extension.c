@@ -41,8 +41,10 @@ struct {
   (__builtin_expect(((db)->flotilla.workBudget -= (work)) < 0, 0) && flotillaCheckProgress(db))
 #define FLOTILLA_CHECK(work) if( FLOTILLA_CHARGE(db, work) ) goto abort_due_to_interrupt
 #define FLOTILLA_CHECK_TEXT(value) if( (value)->flags & MEM_Str ) FLOTILLA_CHECK((value)->n)
+/* Parsing the schema does not count, since it depends on which connection a request gets. */
 #define FLOTILLA_COUNT_ROW(cursor, count) \
-  if( (cursor)->eCurType==CURTYPE_BTREE && !(cursor)->isEphemeral ) db->flotilla.readRowCount += (count)
+  if( (cursor)->eCurType==CURTYPE_BTREE && !(cursor)->isEphemeral && !db->init.busy ) \
+    db->flotilla.readRowCount += (count)
 
 static int flotillaCheckProgress(struct sqlite3 *db);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);

@@ -53,6 +53,18 @@ fn result_has_columns_and_counters() {
 }
 
 #[test]
+fn rows_read_excludes_the_parsing_of_the_schema() {
+    let mut client = Client::with_table();
+    for _ in 0..3 {
+        let statements = [COUNT, "BEGIN", "CREATE TABLE other(a)", "ROLLBACK", COUNT];
+        let results = client.send_statements(&statements).results;
+        for index in [0, 4] {
+            assert_eq!(results[index]["response"]["result"]["rows_read"], 0, "statement {index}");
+        }
+    }
+}
+
+#[test]
 fn result_counts_the_rows_read_and_written() {
     let mut client = Client::new();
     client.execute_all(&[
