@@ -268,6 +268,8 @@ impl Connection {
         let statement = Statement::new(self, statement?, None);
         if preparation == Preparation::Uncached && !statement.is_read_only() {
             self.statements.borrow_mut().clear();
+            // A new root page shows the freelist, which the read set ignores.
+            self.context.file.borrow_mut().read_set = None;
         }
         Ok(statement)
     }

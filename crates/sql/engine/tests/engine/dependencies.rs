@@ -156,3 +156,12 @@ fn commit_without_changes_waits_for_the_commit_that_made_its_write_redundant() {
     assert_eq!(client.volume.get_transaction_id(), durable_id + 1);
     assert_eq!((response.transaction_id, response.needs_confirmation), (durable_id + 1, true));
 }
+
+#[test]
+fn root_page_of_a_new_table_waits_for_the_commit_that_freed_it() {
+    let (mut client, durable_id) =
+        create_client_with_paused_uploads(&["CREATE TABLE blobs AS SELECT zeroblob(10000) AS a"]);
+    client.execute("DELETE FROM blobs");
+    let statements = ["CREATE TABLE other(a)", "SELECT rootpage FROM sqlite_schema"];
+    assert_eq!(find_awaited_commit(&client, &statements), durable_id + 1);
+}
