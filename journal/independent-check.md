@@ -52,3 +52,27 @@ older than 6 s), or deleting all segments, gave right answers, `STORAGE_ERROR` o
 - It polled `/metrics` once per attempt and treated a broken connection as fatal, although a fenced node
   closes its connections as documented. Five runs ended there. It now repeats the poll.
 - Its prefix was `cluster`, which the test store takes for a key class, so a filter by class matched nothing.
+
+## Second check, after format version 2
+
+By a model that wrote none of the new mechanisms, on two builds, at load averages of about 100. The directed checks were
+throwaway scripts on the client of `tests/acceptance`. None found a lost commit, a repeated write or another tenant's data.
+
+| Check | Size | Result |
+|---|---|---|
+| `flotilla-faults --duration 5m --rate 300` | 74,766 and 84,960 commits | No violation. After a partition, one node counted as slow and failed `/health` for 84 s |
+| `tests/acceptance/run.py` | Three runs | No violation. Both runs of the second build failed P4 for lack of checks, since no request to an old owner had a result. The check now also sends some after that node has found its fence, so its count no longer shows that one was answered before |
+| Keys and interactive transactions through chains of drains, kills, held uploads and empty caches | 26,168 keys and 26,453 transactions; keys were repeated for up to 280 s | No violation |
+| 40 databases with equal schemas and different root pages, each against a local SQLite | 63,053 statements | Equal, except that `ANALYZE` creates one more table |
+| Interactive transactions while a commit cannot become durable, against a twin without that commit | 8,548 responses | Equal, except for `rows_read` and one root page |
+| 0.1.0 killed under load, then the new version | Three runs | All rows, keys, tokens and revocations. Each version refuses to start beside the other |
+| 0.1.0 paused during the upgrade, then resumed | Seven runs | No loss. The old node stays up and answers `STORAGE_ERROR`, in some runs with `/health` 200 |
+| `flotilla-load memory-pressure --local 1 --duration 60s` | Peak of `VmHWM` | 1.9 GB; 2.0 and 2.2 GB with `--outage 20s` |
+| 478 tenants that fill several pools, with an outage | The same | 3.0 and 2.8 GB |
+| 83% and 94% of the bound, by ballast from a preloaded library | | Large requests, and then all, are refused. The node serves a second after the release |
+
+| Fault found | Now |
+|---|---|
+| 320 databases with a temporary table of 1.5 MB each made every request of other databases fail with `OUT_OF_MEMORY`. 0.1.0 served them | The end of the base pool is for databases that hold little: 383 of 383 succeed |
+| `rows_read` included the rows of `sqlite_schema` whenever the connection had to parse the schema | They do not count |
+| The `rootpage` of a table that an open transaction had created showed that a commit which was not durable had freed that page | A transaction that changes the schema waits for all earlier commits |

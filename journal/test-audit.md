@@ -108,3 +108,21 @@ test has a weaker assertion, a longer timeout or fewer seeds. The test store's l
 By a model that wrote none of these changes, from the diff of `2b617d1..3b7b7d7`. `damage.rs` is as strict: its assertions and timeouts are unchanged, and any
 successful read still fails it. The new 1 s delay (a store stall is 300 ms) precedes the key listing, so late uploads are damaged too. The `start_shedding`
 extraction and the `try_count_requests` rename keep every assertion. Three tests are new; none covers a `ReserveMove` reply that arrives after its timeout.
+
+## Fifth review
+
+By a model that wrote none of these changes, from the diff of `47d07a4..0116fe4`. Removed unit tests of replaced controllers
+were matched to their successors by name, and only some were compared line by line.
+
+| Change | Verdict |
+|---|---|
+| The engine's tests check a refusal's code without its HTTP status | Looser: no test had the status of most such codes. `refusals_have_their_documented_status` restores it |
+| `verify` and the fixture test ran only on a bucket of format version 1 | Looser until `a49d091` added version 2 |
+| `dominant-database` allows 4 moves in its first 20 s, not 0 | **Looser.** The new balancer moves the other shards off the busy node. The 60 s without a move remain |
+| `concurrent-drains` is removed | **No successor.** Receivers no longer limit concurrent moves, and the link's download window bounds their reads |
+| `distant-node` requires a p99 under 20 ms, where it required that no shard moves | The opposite behaviour, which the target for a degraded node demands |
+| The mutation `acknowledge-out-of-order` must fail the read-back, where it had to lose a commit | As strict: recovery now reports a gap as damage. The scenario still refuses any answer behind a gap |
+| The mutation `inherit-all-sections` is removed with its mechanism | Four mutations of the hand-over replace it |
+| The tests of refused long arguments, of unconfirmed pinned reads, of padded base64 and of a dump without its last semicolon | The promised behaviour changed, and the new tests assert it |
+| `hedging.rs` waits 1.5 s instead of for a fourth attempt | The same limits, and one more |
+| `slow-sealer` and `busy-sealer` hold all requests for `log/`, not only listings | As strict: a seal no longer waits for its listing |
