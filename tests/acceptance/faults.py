@@ -150,6 +150,10 @@ class FaultInjector:
             lambda: target.node.read_metric(FENCED) > fenced_count,
             f"{target.node.name} to find that it is fenced",
         )
+        # It may have answered none of those, but must now answer without its old state.
+        for database in target.databases[1:]:
+            self.submit_read(target.node, database, is_old=True)
+            self.submit_write(target.node, database, is_old=True)
 
     def kill_node(self) -> None:
         target = self.choose_target()
