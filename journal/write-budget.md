@@ -38,6 +38,10 @@ old one ignored.
    at 60% of the bound. Shrinking every pool until the sum fits would have halved the largest transaction, for a case
    that no run has reached; the pressure levels cover it instead.
 5. **A page costs its size.** `Arc<[u8]>` of 4,096 bytes is 4,112, and so takes the size class of 5,120.
+6. **A raised limit lets inherited databases commit.** With snapshots throttled to 1 MB/s, the successors' new capacity
+   was all reserve. The busiest database left the small accounts after 768 KiB of its queued requests, and its probe got 429
+   for 120 s. The size of a small account now rises to 1/16 of the inherited bytes, for small commits only. The takeover
+   then took 844 and 999 ms on a busy machine.
 
 ## Snapshots
 

@@ -154,12 +154,19 @@ impl WriteBudget {
     }
 
     fn get_limit_bytes(&self) -> u64 {
-        self.limits.compute_limit_bytes(self.bytes_by_kind[Kind::Inherited as usize].load(SeqCst))
+        self.limits.compute_limit_bytes(self.get_inherited_bytes())
+    }
+
+    fn get_inherited_bytes(&self) -> u64 {
+        self.bytes_by_kind[Kind::Inherited as usize].load(SeqCst)
     }
 
     /// Returns the bytes that must be free for `demand`, or `None` if it is a claim.
     fn compute_requirement(&self, account: &Account, demand: Demand) -> Option<u64> {
-        let compute = |bytes| self.limits.compute_required_bytes(account.get_used_bytes(), bytes);
+        let (account_bytes, inherited_bytes) =
+            (account.get_used_bytes(), self.get_inherited_bytes());
+        let compute =
+            |bytes| self.limits.compute_required_bytes(account_bytes, bytes, inherited_bytes);
         match demand {
             Demand::Write => {
                 let bytes =

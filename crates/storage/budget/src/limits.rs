@@ -23,6 +23,12 @@ impl Limits {
         self.max_bytes / 8
     }
 
+    /// Returns the usage up to which an account may use the reserve. It rises with `inherited_bytes`, since
+    /// a busy database has a queue of requests after a takeover, and the raised limit may be all reserve.
+    pub fn compute_small_account_bytes(self, inherited_bytes: u64) -> u64 {
+        (self.max_bytes / 1024).max(inherited_bytes.min(self.max_bytes) / 16)
+    }
+
     /// Returns the bytes that a write leaves free before it runs, for the writes that are running.
     pub fn get_margin_bytes(self) -> u64 {
         self.max_bytes / 16
@@ -43,8 +49,15 @@ impl Limits {
     /// A large commit leaves the reserve, the margin and its account's usage free, so it blocks no account
     /// that uses less. Small commits give snapshots time to react, so their account counts a quarter. A commit
     /// that is too large for this rule needs 7/8 of the limit.
-    pub fn compute_required_bytes(self, account_bytes: u64, commit_bytes: u64) -> u64 {
-        if account_bytes + commit_bytes <= self.max_bytes / 1024 {
+    pub fn compute_required_bytes(
+        self,
+        account_bytes: u64,
+        commit_bytes: u64,
+        inherited_bytes: u64,
+    ) -> u64 {
+        let is_small_commit = commit_bytes <= self.max_bytes / 1024;
+        let small_account_bytes = self.compute_small_account_bytes(inherited_bytes);
+        if is_small_commit && account_bytes + commit_bytes <= small_account_bytes {
             return commit_bytes;
         }
         let counted_bytes = account_bytes.min(account_bytes / 4 + 8 * commit_bytes);

@@ -112,6 +112,20 @@ fn a_node_at_its_limit_has_capacity_after_a_takeover_up_to_the_ceiling() {
 }
 
 #[test]
+fn a_busy_database_continues_after_a_takeover_by_a_node_at_its_limit() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
+    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
+    let _inherited_charge = inherited.force_charge(Kind::Inherited, 400 * MIB);
+    let _claimed_charge = claimed.force_charge(Kind::Pages, 10 * MIB);
+    assert!(claimed.try_admit(Demand::Write).is_some());
+    assert!(claimed.try_admit(Demand::Commit(MIB)).is_none());
+    let _charges = fill_account(&claimed, 64 << 10);
+    assert_eq!(claimed.get_used_bytes(), 25 * MIB);
+    assert!(own.try_admit(Demand::Write).is_none());
+}
+
+#[test]
 fn a_pause_stops_writes_but_not_commits_or_claims() {
     let budget = WriteBudget::new(MAX_BYTES);
     let account = budget.create_account();
