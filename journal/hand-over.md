@@ -48,6 +48,15 @@ With all rules, single ownership, references and recovery hold in 1,259,527 stat
 | Replay shared one download queue with page fetches | 24 machines, 8 kills: 100-186 transfers waited on the nodes whose last claims took 5-8 s | Replay and each seal have a fair share. Not measured |
 | A catch-up named only the slots after the receiver's last record | 24 machines: 32 preparations failed with a missing record or blob. The likely cause is a snapshot that ended during the move | Every step names all slots, and a preparation follows a changed manifest. Not repeated on machines |
 
+### The 32 failed preparations
+
+The logs have two groups, from two builds. In 26, the node with the missing record had started a move 0.4-7.1 s earlier,
+which fits the two causes above. In the other 6, it had done so 33-83 s earlier. Those fit a build without the receiver's
+timeout, in which a preparation could outlast a snapshot, but that build's commit is unknown. No claim failed in either.
+
+Until then, the simulator noticed a deleted record only if a death followed. `audited-moves` replays every shard from the
+bucket throughout, and counts failed preparations. It catches `delete-granted-records` in 10 of 10 seeds.
+
 ## Measurements
 
 All ran on a machine with a load average of 35-150 on 32 cores, so only the counts are reliable.

@@ -49,6 +49,16 @@ fn records_outlive_moves_and_deaths_until_a_checkpoint() {
 }
 
 #[test]
+fn bucket_has_all_records_throughout_moves() {
+    assert_seeds_pass(Scenario::AuditedMoves, 10);
+}
+
+#[test]
+fn concurrent_drains_limit_the_fetches_of_their_receiver() {
+    assert_seeds_pass(Scenario::ConcurrentDrains, 3);
+}
+
+#[test]
 fn delayed_claim_cannot_use_an_obsolete_grant() {
     assert_seeds_pass(Scenario::DelayedClaim, 10);
 }

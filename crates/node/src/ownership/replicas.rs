@@ -70,8 +70,10 @@ impl Node {
         let preparation = async move {
             let replay = prepare_shard(&context, id, stored.take(), &log);
             let result = context.runtime.run_with_timeout(PREPARATION_TIMEOUT, replay).await?;
-            let log_error =
-                |error: &_| tracing::warn!(shard = %id, %error, "cannot prepare a shard");
+            let log_error = |error: &_| {
+                tracing::warn!(shard = %id, %error, "cannot prepare a shard");
+                metrics::counter!("flotilla_shard_preparation_errors_total").increment(1);
+            };
             let replica = stored.insert(result.inspect_err(log_error).ok()??);
             let Some(Warming { blocks, timeout }) = warming else { return Some(()) };
             let layers: BTreeMap<_, _> = replica.list_layers().map(|l| (l.index_hash, l)).collect();

@@ -149,7 +149,7 @@ struct Client {
 
 impl Client {
     fn describe_request(&self, method: Method, key: &str, body: Bytes) -> StoreRequest {
-        StoreRequest { machine: self.machine, method, key: key.to_owned(), body }
+        StoreRequest { machine: self.machine, method, key: key.to_owned(), body, offset: 0 }
     }
 
     async fn send_put(
@@ -299,7 +299,10 @@ impl StoreBackend for Client {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
-        let request = self.describe_request(Method::Get, key, Bytes::new());
+        let request = StoreRequest {
+            offset: range.as_ref().map_or(0, |range| range.start),
+            ..self.describe_request(Method::Get, key, Bytes::new())
+        };
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.get_range(&key, range) };
         self.send_request(request, None, create_error("status 503"), effect).await

@@ -18,6 +18,8 @@ pub struct StoreRequest {
     pub key: String,
     /// The body of a PUT.
     pub body: Bytes,
+    /// The first byte that a GET requests.
+    pub offset: u64,
 }
 
 impl StoreRequest {

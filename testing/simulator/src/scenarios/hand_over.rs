@@ -1,11 +1,15 @@
 //! Planned moves, which leave a shard's records in the giver's log.
 
 use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_checker::{OperationKind, get_database_name};
-use futures::future::{try_join, try_join_all};
+use flotilla_shard::inspect::BucketReader;
+use futures::future::{join, join_all, try_join, try_join_all};
+use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::script::{
@@ -19,6 +23,7 @@ use crate::environment::{Effect, Method, Phase};
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
+use crate::statistics::get_statistics;
 
 /// Moves all shards of `machine`, whose incarnation stays live.
 async fn drain_machine(machine: &Machine) {
@@ -111,6 +116,112 @@ async fn pass_on_shards(cluster: &Rc<Cluster>, machine: &Rc<Machine>) -> Result<
     }
     sleep(Duration::from_secs(3)).await;
     Ok(())
+}
+
+/// Nodes drain and rejoin while slow snapshots end at random times. A takeover must be possible at any
+/// time, so a tool keeps replaying every shard from the bucket, and no preparation may lack a record.
+pub async fn run_audited_moves() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(4, 8, 12);
+    config.node.segment_period =
+        random::generate_duration(Duration::from_millis(20)..Duration::from_millis(400));
+    config.node.snapshot_period =
+        random::generate_duration(Duration::from_millis(300)..Duration::from_secs(4));
+    run_script(config, async |cluster| {
+        let is_finished = &Cell::new(false);
+        let audit_bucket = async {
+            while !is_finished.get() {
+                replay_all_shards(cluster).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        let move_shards = async {
+            for _ in 0..5 {
+                drain_and_restart_machine(cluster).await?;
+            }
+            is_finished.set(true);
+            Ok(())
+        };
+        try_join(audit_bucket, move_shards).await?;
+        let error_count = get_statistics().get_count("flotilla_shard_preparation_errors_total");
+        require(error_count == 0, || format!("{error_count} preparations failed, expected 0"))
+    })
+    .await
+}
+
+/// Reads no page, since a snapshot may delete its pack meanwhile.
+async fn replay_all_shards(cluster: &Cluster) -> Result<(), Failure> {
+    let replay = cluster.run_store_tool(async |store| {
+        let reader = BucketReader::open(store).await?;
+        let shards = (0..reader.shard_count).map(flotilla_format::ShardId);
+        try_join_all(shards.map(|shard| reader.read_shard(shard))).await.map(drop)
+    });
+    replay.await.map_err(|error| format!("cannot replay a shard: {error}").into())
+}
+
+/// Uses a random machine, and delays the uploads of packs and the manifests of others meanwhile.
+async fn drain_and_restart_machine(cluster: &Rc<Cluster>) -> Result<(), Failure> {
+    let machine_count = cluster.machines.len();
+    let delayed_requests = [
+        (Method::Put, "layers/", 6000),
+        (Method::Put, "layers/", 1500),
+        (Method::Put, "shards/", 1500),
+        (Method::Get, "segments/", 1000),
+    ];
+    let _delays = delayed_requests.map(|(method, prefix, max_delay_ms)| {
+        let index = random::generate_integer(0..machine_count);
+        let delay = random::generate_duration(Duration::ZERO..Duration::from_millis(max_delay_ms));
+        cluster.intercept_store(Phase::Request, Effect::Delay(delay), move |request| {
+            request.machine == index && request.is_request_for(method, prefix)
+        })
+    });
+    cluster.add_pending_operations(cluster.run_burst(Target::Any, 150, Duration::from_secs(5)));
+    sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(2))).await;
+    let machine = &cluster.machines[random::generate_integer(0..machine_count)];
+    drain_machine(machine).await;
+    sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(4))).await;
+    machine.kill();
+    machine.start();
+    wait_for_condition("the restart of a node", || machine.is_ready()).await
+}
+
+/// Three nodes drain into the fourth, whose fetches do not complete for a while. It must limit the
+/// fetches of each preparation, and no write may fail.
+pub async fn run_concurrent_drains() -> Result<(), Failure> {
+    const MAX_FETCHES_PER_SHARD: usize = 4;
+    let mut config = ClusterConfig::new(4, 12, 192);
+    config.node.snapshot_period = Duration::from_secs(2);
+    config.workload.mix.retain(|(kind, _)| *kind != OperationKind::FailingBatch);
+    run_script(config, async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        sleep(Duration::from_secs(3)).await;
+        cluster.write_all_databases(Target::Any).await?;
+        // By shard. A hedge repeats the key and the offset.
+        let fetches = Arc::new(Mutex::new(BTreeMap::<_, BTreeSet<_>>::new()));
+        let recorded_fetches = fetches.clone();
+        let held_fetches = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            let is_fetch = request.machine == 0 && request.is_request_for(Method::Get, "layers/");
+            if let Some((prefix, pack)) = request.key.rsplit_once('/').filter(|_| is_fetch) {
+                let fetch = (pack.to_owned(), request.offset);
+                recorded_fetches.lock().entry(prefix.to_owned()).or_default().insert(fetch);
+            }
+            is_fetch
+        });
+        let drains = join_all(cluster.machines[1..].iter().map(|machine| machine.shut_down()));
+        let write_during_drains = async {
+            sleep(Duration::from_secs(1)).await;
+            let fetch_count = fetches.lock().values().map(BTreeSet::len).max().unwrap_or(0);
+            let load = cluster.run_burst(Target::Only(0), 200, Duration::from_secs(2));
+            sleep(Duration::from_secs(1)).await;
+            drop(held_fetches);
+            require_success("an operation during the drains", load.await)?;
+            require((1..=MAX_FETCHES_PER_SHARD).contains(&fetch_count), || {
+                format!("a shard had {fetch_count} fetches, expected 1 to {MAX_FETCHES_PER_SHARD}")
+            })
+        };
+        join(drains, write_during_drains).await.1?;
+        cluster.write_all_databases(Target::Only(0)).await
+    })
+    .await
 }
 
 /// The claims of a joining node stall until their giver has released the shards, claimed them again and

@@ -78,6 +78,10 @@ pub enum Scenario {
     GiverWithoutCheckpoints,
     /// Shards pass through several owners without a snapshot.
     ChainedMoves,
+    /// The bucket is read continuously while shards move and snapshots end at random times.
+    AuditedMoves,
+    /// Three nodes drain into one that cannot fetch pages.
+    ConcurrentDrains,
     /// A claim arrives after its giver has the shard again.
     DelayedClaim,
     /// Listings and deletions never complete.
@@ -176,6 +180,8 @@ impl Scenario {
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::GiverWithoutCheckpoints => hand_over::run_giver_without_checkpoints().await,
             Self::ChainedMoves => hand_over::run_chained_moves().await,
+            Self::AuditedMoves => hand_over::run_audited_moves().await,
+            Self::ConcurrentDrains => hand_over::run_concurrent_drains().await,
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
