@@ -81,12 +81,18 @@ class FaultInjector:
         )
         return self.probes[-1]
 
-    def submit_read(self, node: Node, database: str, *, is_old: bool = False) -> None:
+    def submit_read(self, node: Node, database: str, *, is_old: bool = False) -> Operation:
         operation = Operation("read", database, node.index, sent_to_old_owner=is_old)
         client = node.create_client()
         self.probes.append(
             self.executor.submit(appends.read_last_entry, self.history, client, operation)
         )
+        return operation
+
+    def try_old_owner_read(self, node: Node, database: str) -> bool:
+        operation = self.submit_read(node, database, is_old=True)
+        self.probes[-1].result()
+        return operation.outcome == Outcome.SUCCEEDED
 
     def try_write(self, node: Node, database: str) -> bool:
         return self.submit_write(node, database).result().outcome == Outcome.SUCCEEDED
@@ -154,6 +160,12 @@ class FaultInjector:
         for database in target.databases[1:]:
             self.submit_read(target.node, database, is_old=True)
             self.submit_write(target.node, database, is_old=True)
+        # It may refuse those too while it rejoins, which would leave nothing to check.
+        for database in target.databases[1:]:
+            wait_until(
+                partial(self.try_old_owner_read, target.node, database),
+                f"a read of {database} through {target.node.name}",
+            )
 
     def kill_node(self) -> None:
         target = self.choose_target()
