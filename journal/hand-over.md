@@ -55,7 +55,8 @@ which fits the two causes above. In the other 6, it had done so 33-83 s earlier.
 timeout, in which a preparation could outlast a snapshot, but that build's commit is unknown. No claim failed in either.
 
 Until then, the simulator noticed a deleted record only if a death followed. `audited-moves` replays every shard from the
-bucket throughout, and counts failed preparations. It catches `delete-granted-records` in 10 of 10 seeds.
+bucket throughout, and counts failed preparations. It catches `delete-granted-records` in 10 of 10 seeds. With the
+fix for a snapshot during a move reverted, preparations fail in 57 of 300 seeds; with the fix, in none of 4,300.
 
 ## Measurements
 
