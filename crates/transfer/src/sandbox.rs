@@ -28,7 +28,8 @@ pub(crate) fn create_heap_budget(job_count: usize) -> Arc<MemoryBudget> {
     MemoryBudget::new(MemoryLimits {
         max_bytes_per_database: BASE_HEAP_BYTES + SHARED_HEAP_BYTES,
         base_bytes_per_database: BASE_HEAP_BYTES,
-        base_pool_bytes: job_count * BASE_HEAP_BYTES,
+        // The pool keeps a headroom free, which must not come out of the last job's part.
+        base_pool_bytes: (job_count + 1) * BASE_HEAP_BYTES,
         burst_pool_bytes: SHARED_HEAP_BYTES,
     })
 }
