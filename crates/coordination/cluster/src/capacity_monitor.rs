@@ -88,7 +88,7 @@ impl CapacityMonitor {
     }
 
     pub fn record_round_trip(&self, round_trip: Duration, now: Duration) {
-        self.controller.lock().record_delay(Resource::Network, round_trip, now);
+        self.controller.lock().record_round_trip(round_trip, now);
     }
 
     /// Call it on `Pool::Foreground`, whose delay it measures.

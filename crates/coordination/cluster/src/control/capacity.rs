@@ -152,6 +152,7 @@ pub(crate) struct CapacityController {
     next_step_time: Duration,
     passed_probe_count: u32,
     return_time: Option<Duration>,
+    last_reply_time: Duration,
 }
 
 impl CapacityController {
@@ -176,6 +177,16 @@ impl CapacityController {
 
     pub fn record_delay(&mut self, resource: Resource, delay: Duration, now: Duration) {
         self.windows[resource as usize].record_delay(delay, now);
+    }
+
+    /// The replies to all pings that a cut has held arrive together. They are one sample, not a slow network.
+    pub fn record_round_trip(&mut self, round_trip: Duration, now: Duration) {
+        let previous_reply_time = std::mem::replace(&mut self.last_reply_time, now);
+        if now.saturating_sub(previous_reply_time)
+            >= (round_trip / 8).min(Resource::Network.get_sample_interval() / 2)
+        {
+            self.record_delay(Resource::Network, round_trip, now);
+        }
     }
 
     /// Excludes the samples up to `end_time` from this node's comparisons with its peers.
@@ -312,6 +323,21 @@ mod tests {
     const SLOW: Duration = Duration::from_millis(45);
     const REFERENCE: Delays =
         Delays([FAST, Duration::ZERO, Duration::from_millis(1), Duration::from_millis(1)]);
+
+    #[test]
+    fn late_replies_are_slowness_only_if_they_do_not_arrive_together() {
+        let find_slowness = |get_reply_time_ms: fn(u64) -> u64| {
+            let mut controller = CapacityController::default();
+            let mut now = Duration::ZERO;
+            for send_time_ms in (0..1500).step_by(100) {
+                now = Duration::from_millis(get_reply_time_ms(send_time_ms));
+                controller.record_round_trip(now - Duration::from_millis(send_time_ms), now);
+            }
+            controller.find_slowness(&REFERENCE, false, now).map(|slowness| slowness.resource)
+        };
+        assert_eq!(find_slowness(|send_time_ms| 1500 + send_time_ms / 100), None);
+        assert_eq!(find_slowness(|send_time_ms| send_time_ms + 300), Some(Resource::Network));
+    }
 
     /// Returns the time in ms and the capacity after each change within `seconds`. `is_slow` and
     /// `passes_probe` get the time in ms, and `is_slow` also the weight.
