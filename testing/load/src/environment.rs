@@ -71,7 +71,7 @@ impl Environment {
         cluster.wait_until_healthy().await?;
         wait_until("the shards or the load are balanced", || async {
             let load_result = self.check_load_balance().await;
-            cluster.check_balance().await.or_else(|error| load_result.context(error))
+            cluster.check_balance().await.map(drop).or_else(|error| load_result.context(error))
         })
         .await?;
         wait_until("every node receives requests", || async {

@@ -20,6 +20,7 @@ const STORE_LOG_NAME: &str = "store.log";
 const PRINTED_LOG_LINE_COUNT: usize = 60;
 /// The permitted deviation of a node's shard count from the mean.
 const BALANCE_TOLERANCE: f64 = 0.15;
+const BALANCE_SETTLING_TIME: std::time::Duration = std::time::Duration::from_millis(250);
 
 /// A store and its nodes. Dropping it kills them, and prints their logs if the thread is panicking.
 pub struct Cluster {
@@ -199,11 +200,18 @@ impl Cluster {
     /// within one shard if that is more.
     pub async fn wait_until_balanced(&self) -> Result<()> {
         self.wait_until_healthy().await?;
-        wait_until("the shards are balanced", || self.check_balance()).await
+        // A move that is still in progress would change an owner that the test has just looked up.
+        let check_stable_balance = || async {
+            let counts = self.check_balance().await?;
+            tokio::time::sleep(BALANCE_SETTLING_TIME).await;
+            ensure!(self.check_balance().await? == counts, "shards are still moving");
+            Ok(())
+        };
+        wait_until("the shards are balanced", check_stable_balance).await
     }
 
-    /// Fails unless the shard counts are as `wait_until_balanced` requires.
-    pub async fn check_balance(&self) -> Result<()> {
+    /// Returns the nodes' shard counts, and fails unless they are as `wait_until_balanced` requires.
+    pub async fn check_balance(&self) -> Result<Vec<f64>> {
         let nodes = self.get_started_nodes();
         let mut owned_counts = Vec::new();
         let mut shard_count = 0.0;
@@ -221,7 +229,7 @@ impl Cluster {
                 && owned_counts.iter().all(|count| (count - mean).abs() <= tolerance),
             "the nodes own {owned_counts:?} of {shard_count} shards"
         );
-        Ok(())
+        Ok(owned_counts)
     }
 
     /// Returns the sum of a metric over the started nodes.
