@@ -108,3 +108,41 @@ after 13 kills. Neither run fenced a healthy node or lost a commit.
 The false takeovers of the 1-vCPU machines did not reproduce. In a rolling restart of five nodes on 130 Mbit/s at 3,000
 commits a second, the old build failed 9% of the commits and one drain timed out, but it fenced nobody. The new build
 failed none, with a p99 of 3.9 s. So the longer grace period rests on those machines' logs and on the simulator.
+
+## After the controllers were replaced
+
+The released build had p99 144 and 791 ms in the runs above, with 0.2% refused in the second. Each run below had other
+machines, so only the path floor makes them comparable. `docs/fleet.md` has the last one.
+
+| Build | Nodes | Steady commit p99 | Path floor p99 | Faults |
+|---|---|---|---|---|
+| `9ba900e` | 8 | 44 ms in 100 s | 38 ms | None injected |
+| `2321718` | 40 | 50-85 ms in most 5 s windows of 115 s | 44 ms | Kill 2.0 s, pause 3.6 s, cut from the store 7.5 s. After 13 kills it never recovered: 11 million commits failed |
+| `db0c603` | 40 | 109 ms in 600 s | 66 ms | Over 10 s after a kill. After 13 kills the median fell to 150 ms within 55 s, with 8% still failing |
+
+What these runs found, and no run on one machine had:
+
+- **Resident size reached 5 GB** while all accounts summed to 0.7 GB. The allocator kept the set-up's burst. It is now 1.9 GB.
+- **Shedding fed itself.** Eleven of 40 nodes gave everything away, which raised the others to 2,300 commits a second and made
+  more of them slow. After 13 kills about 20 nodes carried all load. Hence the floor on the weights.
+- **Each receiver of a move read the giver's whole log**, 65 GB in 1.9 million requests, from one store machine. That machine
+  ran out of descriptors for good, which is part of why the collapse lasted. Receivers now read their shard's byte ranges.
+- **A store that was only slow** made the estimate of the link's capacity fall to 1-4 MB/s, which starved checkpoints.
+
+Open, in the order in which I would look:
+
+1. The last steady run is 43 ms above its floor, where the second was 6-40 ms above. Its nodes' log latency (p95) was 30-100 ms on
+   half of the nodes, against 15-35 ms. Either the machines were worse, or the link scheduler's higher threshold after false
+   queues lets checkpoints fill the tunnels. The bare PUTs share those tunnels, so our own uploads also raise the floor.
+   Alternate the two builds on one set of machines.
+2. The fault run began 45 s after the steady one, with the active set back at its first position, so with cold and by then large
+   databases. It failed commits before any fault. Inject faults into a continuing run instead.
+3. Drains take 5-17 s. Nothing limits a receiver's concurrent preparations, and each replays up to 40 s of a shard's records.
+4. The build lacked `0116fe4`, and logged 32 failed preparations that this commit explains.
+5. The final check did not finish. Its first pass was stopped after 7 minutes at about 64% of the databases, with four queries over the
+   300 s timeout, cause unknown. In the second, one machine was lost, and 5-19 databases for each generator timed out or still waited.
+   The generator does not close connections to a silent node while they have a request in progress.
+
+Three of 100,000 simulator seeds (1013400, 1065407, 1099083, at `6e8293e`) end with a database that accepts no write for 45 s.
+In all three, about a third of the write budget stays in use while the shards' backlogs hold under 4 KB, so no snapshot frees it
+and a waiting commit is never admitted. Two or more have a budget of 64 KiB. What holds those bytes is not known. No promise was violated.
