@@ -3,7 +3,7 @@
 ## Problem
 
 Other databases must keep a commit p99 under 20 ms beside a heavy one, and a node at twice its capacity
-must refuse the excess quickly. [docs/interference.md](../docs/interference.md) has the commands, the
+must refuse the excess quickly. [released-figures.md](released-figures.md) has the commands, the
 machines and the final figures. The same build differed by up to 30% in CPU time per commit between runs,
 so pairs below are from one machine unless stated.
 
