@@ -1,6 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_teststore::ControlClient;
@@ -20,7 +21,9 @@ const STORE_LOG_NAME: &str = "store.log";
 const PRINTED_LOG_LINE_COUNT: usize = 60;
 /// The permitted deviation of a node's shard count from the mean.
 const BALANCE_TOLERANCE: f64 = 0.15;
-const BALANCE_SETTLING_TIME: std::time::Duration = std::time::Duration::from_millis(250);
+const MOVE_DURATION: Duration = Duration::from_millis(250);
+/// The nodes' own tolerance is narrower, so their next round may still even out uneven counts.
+const BALANCING_ROUND_DURATION: Duration = Duration::from_millis(1500);
 
 /// A store and its nodes. Dropping it kills them, and prints their logs if the thread is panicking.
 pub struct Cluster {
@@ -203,7 +206,9 @@ impl Cluster {
         // A move that is still in progress would change an owner that the test has just looked up.
         let check_stable_balance = || async {
             let counts = self.check_balance().await?;
-            tokio::time::sleep(BALANCE_SETTLING_TIME).await;
+            let is_even = counts.iter().all(|left| counts.iter().all(|right| left - right <= 1.0));
+            tokio::time::sleep(if is_even { MOVE_DURATION } else { BALANCING_ROUND_DURATION })
+                .await;
             ensure!(self.check_balance().await? == counts, "shards are still moving");
             Ok(())
         };
