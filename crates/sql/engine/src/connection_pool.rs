@@ -127,7 +127,8 @@ impl ConnectionPool {
         if connection.has_temporary_database() {
             return;
         }
-        let scope = connection.get_schema_digest().map_or(Scope::Database(key), Scope::Schema);
+        // An equal digest does not prove that the connection holds nothing of its database.
+        let scope = Scope::Database(key);
         let is_migrating = connection.has_changed_schema();
         // Compiling a statement again costs far less than parsing a schema again.
         if self.budget.get_base_bytes() > self.capacity_bytes / 2 {

@@ -169,6 +169,8 @@ pub const PATCHES: &[Patch] = &[
            if( flotillaHooks.findModule(pMod->zName, &(void*){0}) ) continue; $0"#,
     ),
     patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
+    // `fts3_tokenizer` returns and accepts addresses of the process. Its option exempts bound arguments.
+    patch_unique(r#"sqlite3Fts3InitHashTable(db,&pHash->hash,"fts3_tokenizer")"#, "SQLITE_OK"),
     // SQLite's generator is process-wide, has a mutex, and cannot be seeded by the simulator.
     patch(
         "void sqlite3_randomness(int N, void *pBuf){",

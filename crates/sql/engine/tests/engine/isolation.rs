@@ -37,7 +37,6 @@ fn sql_cannot_corrupt_the_database_or_affect_the_process() {
     ] {
         client.execute_error(sql);
     }
-    assert_eq!(client.execute("SELECT fts3_tokenizer('simple')"), "null");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
+mod connection_reuse;
 mod dependencies;
 mod differential;
 mod interruption;

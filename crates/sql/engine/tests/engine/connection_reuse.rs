@@ -1,0 +1,129 @@
+//! What one stream leaves in a connection reaches no other stream, of any database.
+
+use serde_json::json;
+
+use crate::support::*;
+
+const SCHEMA: &[&str] = &[
+    "CREATE TABLE t(x CHECK (x > 0), y)",
+    "CREATE INDEX t_x ON t(x)",
+    "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+    "CREATE TABLE child(parent_id REFERENCES parent)",
+    "INSERT INTO t VALUES (1, 2)",
+    "INSERT INTO parent VALUES (1)",
+];
+
+/// Calls `check` on a new stream of a database with the same schema as the one that `run` got.
+fn check_other_streams(run: impl Fn(&mut Client), check: impl Fn(&mut Client)) {
+    let mut client = Client::new();
+    let mut other_client = client.open_database(2);
+    for client in [&mut other_client, &mut client] {
+        client.execute_all(SCHEMA);
+        client.execute("SELECT * FROM t");
+    }
+    run(&mut client);
+    check(&mut other_client.open_stream());
+}
+
+#[test]
+fn rolled_back_alter_column_leaves_no_schema_objects() {
+    for sql in [
+        "CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM t; END",
+        "CREATE INDEX t_y ON t(y)",
+        "SELECT 1",
+    ] {
+        let alteration = "ALTER TABLE t ALTER COLUMN y TO y DEFAULT 'secret'";
+        check_other_streams(
+            |client| client.execute_all(&["BEGIN", sql, alteration, "ROLLBACK"]),
+            |client| {
+                client.execute("INSERT INTO t(x) VALUES (3)");
+                assert_eq!(client.execute("SELECT * FROM t"), "1,2;3,null", "{sql}");
+                assert_eq!(client.execute("PRAGMA integrity_check"), "ok", "{sql}");
+            },
+        );
+    }
+}
+
+#[test]
+fn failed_schema_change_leaves_no_schema_objects() {
+    for sql in [
+        "ALTER TABLE t ADD COLUMN s DEFAULT 'secret' CHECK (s = '')",
+        "CREATE VIRTUAL TABLE secret USING fts5(body, tokenize = missing)",
+    ] {
+        check_other_streams(
+            |client| {
+                format_error(&client.send_statements(&["BEGIN", sql, "COMMIT"]).results[1]);
+            },
+            |client| {
+                assert_eq!(client.execute("SELECT t.* FROM t"), "1,2");
+                assert!(client.execute_error("SELECT * FROM secret").contains("no such table"));
+                client.execute("INSERT INTO t VALUES (3, 4)");
+            },
+        );
+    }
+}
+
+#[test]
+fn replay_that_rolls_back_leaves_foreign_keys_on() {
+    // A busy machine can make one run too slow for a replay.
+    for _ in 0..10 {
+        check_other_streams(
+            |client| {
+                client.volume.set_uploads_paused(true);
+                client.execute("DELETE FROM parent");
+                let insert = "INSERT OR ROLLBACK INTO parent VALUES (1)";
+                client.execute_all(&["PRAGMA foreign_keys = OFF", "BEGIN", insert]);
+            },
+            |client| assert_eq!(client.execute("PRAGMA foreign_keys"), "1"),
+        );
+    }
+}
+
+#[test]
+fn explained_pragma_leaves_no_statement_without_its_checks() {
+    const INSERT: &str = "INSERT INTO t VALUES (-1, 0)";
+    check_other_streams(
+        |client| {
+            client.execute_all(&[
+                "PRAGMA ignore_check_constraints = 1",
+                INSERT,
+                "EXPLAIN PRAGMA ignore_check_constraints = 0",
+            ]);
+        },
+        |client| assert_starts_with(client.execute_error(INSERT), "SQLITE_CONSTRAINT"),
+    );
+}
+
+#[test]
+fn deleted_statistics_change_no_plan() {
+    const PLAN: &str = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE x BETWEEN 5 AND 6";
+    check_other_streams(
+        |client| {
+            client.execute_all(&[
+                "ANALYZE sqlite_schema",
+                "INSERT INTO sqlite_stat1 VALUES ('t', 't_x', '1000 1 unordered')",
+                "ANALYZE sqlite_schema",
+                "DELETE FROM sqlite_stat1",
+                "ANALYZE sqlite_schema",
+                "DROP TABLE sqlite_stat1",
+                "DROP TABLE sqlite_stat4",
+            ]);
+            client.execute(PLAN);
+        },
+        |client| assert!(client.execute(PLAN).contains("SEARCH t USING INDEX t_x")),
+    );
+}
+
+#[test]
+fn fts3_tokenizer_does_not_exist() {
+    let name = json!({"type": "text", "value": "simple"});
+    let address = json!({"type": "blob", "base64": "AAAAAAAAAAA"});
+    for statement in [
+        json!({"sql": "SELECT fts3_tokenizer(?)", "args": [name]}),
+        json!({"sql": "SELECT fts3_tokenizer(?, ?)", "args": [name, address]}),
+    ] {
+        let response = Client::new().send(json!([{"type": "execute", "stmt": statement}]));
+        let expected = "SQLITE_ERROR: no such function: fts3_tokenizer";
+        assert_eq!(format_error(&response.results[0]), expected);
+    }
+}
