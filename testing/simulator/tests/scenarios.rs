@@ -64,6 +64,11 @@ fn delayed_claim_cannot_use_an_obsolete_grant() {
 }
 
 #[test]
+fn granted_records_are_retained_until_an_explicit_release() {
+    assert_seeds_pass(Scenario::DroppedRetentionGuard, 3);
+}
+
+#[test]
 fn stalled_listings_and_deletions_block_no_segment_and_no_takeover() {
     assert_seeds_pass(Scenario::StalledListings, 3);
 }

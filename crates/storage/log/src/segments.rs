@@ -44,13 +44,16 @@ pub(crate) struct Retention {
 }
 
 /// Keeps the segments and blobs of a range of entries, whatever `Log::set_checkpointed_lsn` says.
+/// Dropping it keeps them, since the end of an incarnation drops guards whose entries are still needed.
+#[must_use = "the entries are retained until `release_entries`"]
 pub struct RetentionGuard {
     log: Arc<Log>,
     range: (Lsn, Lsn),
 }
 
-impl Drop for RetentionGuard {
-    fn drop(&mut self) {
+impl RetentionGuard {
+    /// Call it once a stored snapshot covers the entries.
+    pub fn release_entries(self) {
         self.log.retention.lock().guarded_ranges.remove(&self.range);
     }
 }

@@ -111,7 +111,7 @@ impl Shard {
                     break;
                 }
             }
-            drop(guard);
+            guard.release_entries();
         });
     }
 }

@@ -10,6 +10,7 @@ mod hazards;
 mod idempotency;
 mod impairments;
 mod random_faults;
+mod retention;
 mod retries;
 mod revocation;
 mod script;
@@ -84,6 +85,8 @@ pub enum Scenario {
     ConcurrentDrains,
     /// A claim arrives after its giver has the shard again.
     DelayedClaim,
+    /// The guard of a granted shard's records is dropped without a release.
+    DroppedRetentionGuard,
     /// Listings and deletions never complete.
     StalledListings,
     /// A distant tool reads the log of a busy node.
@@ -183,6 +186,7 @@ impl Scenario {
             Self::AuditedMoves => hand_over::run_audited_moves().await,
             Self::ConcurrentDrains => hand_over::run_concurrent_drains().await,
             Self::DelayedClaim => hand_over::run_delayed_claim().await,
+            Self::DroppedRetentionGuard => retention::run_dropped_retention_guard().await,
             Self::StalledListings => hand_over::run_stalled_listings().await,
             Self::MovesBetweenTransactions => hand_over::run_moves_between_transactions().await,
             Self::JoinBesideOpenTransactions => {
