@@ -28,6 +28,22 @@ async fn takeover_scenario_measures_a_kill_and_verifies_through_empty_caches() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn faults_scenario_reports_each_event_on_limited_links() {
+    let arguments = "faults --local 3 --events kill,return,rolling-restart --interval 3s --restart-interval 0s \
+        --link-rate 60MB --link-delay 20ms --busy-database-size 1MB --busy-database-rate 20 \
+        --node-flags=--shard-count=32";
+    let report = execute_load(arguments, ["--binary", BINARY]).await;
+    assert_eq!(report.violations.count, 0, "{report}");
+    let names: Vec<_> = report.phases.iter().map(|phase| &phase.name).collect();
+    assert_eq!(names, ["steady", "kill", "return", "rolling-restart"]);
+    let restart = &report.phases[3];
+    assert!(restart.drains_s.len() == 3 && restart.usage.move_count > 0, "{report}");
+    assert!(restart.commit.p50_ms > 25.0 && restart.busy_commit.count > 0, "{report}");
+    assert!(report.resources.takeover_count > 0, "{report}");
+    assert_eq!(report.verification.unwrap().commit_count, report.commit_count + 31);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn application_scenario_commits_interactive_transactions() {
     let arguments = "application --local 2 --route-to-owner --node-flags=--shard-count=32";
     let report = execute_load(arguments, ["--binary", BINARY]).await;

@@ -3,6 +3,7 @@
 mod client;
 mod data;
 mod environment;
+mod links;
 mod options;
 mod progress;
 mod report;
@@ -20,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::Client;
-use crate::data::dataset::{Dataset, GroupSpec, LARGE_GROUP, WORKLOAD_GROUP};
+use crate::data::dataset::{BUSY_GROUP, Dataset, GroupSpec, LARGE_GROUP, WORKLOAD_GROUP};
 use crate::environment::Environment;
 use crate::options::{Options, Phase};
 pub use crate::report::Report;
@@ -104,7 +105,14 @@ async fn execute_phases(
     if options.run.phases.contains(&Phase::Run) {
         let run = Run::new(options, scenario, &environment.balancer, &dataset)?;
         scenario.prepare_cluster(options, environment, &create_client(), &dataset).await?;
+        if let Some(cluster) = environment.get_local_cluster() {
+            links::limit_links(cluster, options).await?;
+        }
         report = run.execute(environment, scenario).await?;
+        if let Some(cluster) = environment.get_local_cluster() {
+            // The final check reads all data, which would take long on limited links.
+            cluster.get_store().clear_faults().await?;
+        }
         environment
             .list_crashes()
             .into_iter()
@@ -148,6 +156,9 @@ async fn prepare_dataset(
         ),
         GroupSpec::new(LARGE_GROUP, workload.large_databases, Some(workload.large_size.as_u64())),
     ];
+    specs.extend(
+        workload.busy_database_size.map(|size| GroupSpec::new(BUSY_GROUP, 1, Some(size.as_u64()))),
+    );
     specs.extend(scenario.list_groups());
     for spec in specs.into_iter().filter(|spec| spec.database_count > 0) {
         if dataset.contains_group(&spec)? {

@@ -42,6 +42,12 @@ pub struct ClusterOptions {
     /// With --local: the probability that a store request stalls [default: the profile's]
     #[arg(long, value_name = "P")]
     pub stall_probability: Option<f64>,
+    /// With --local: the bytes a second of each node's link to the store, in each direction, during the run
+    #[arg(long, value_name = "SIZE")]
+    pub link_rate: Option<ByteSize>,
+    /// With --local: whole milliseconds added to each store request of a node [default: 3ms with --link-rate]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub link_delay: Option<Duration>,
     /// With --local: the CPUs of the next node, such as 0-7; repeat it for each node
     #[arg(long, value_name = "CPUS")]
     pub node_cpus: Vec<String>,
@@ -118,6 +124,12 @@ pub struct WorkloadOptions {
     pub large_databases: u32,
     #[arg(long, value_name = "SIZE", default_value = "1GB")]
     pub large_size: ByteSize,
+    /// Add one database of this size, in total, which gets updates of random rows
+    #[arg(long, value_name = "SIZE")]
+    pub busy_database_size: Option<ByteSize>,
+    /// The commits to that database, in total
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 200)]
+    pub busy_database_rate: u32,
     /// Send the admin token instead of a token per database
     #[arg(long)]
     pub use_admin_token: bool,
@@ -142,7 +154,7 @@ pub struct RunOptions {
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     pub duration: Option<Duration>,
     /// A pause before the run, in which the nodes write the set-up's data to snapshots
-    /// [default: none; 90s for the cold scenarios]
+    /// [default: none; 90s for the cold scenarios; with --link-rate, until the backlog is checkpointed]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub idle_time: Option<Duration>,
     /// The time after which a request counts as failed
@@ -212,6 +224,16 @@ impl Options {
             (ByteSize::kb(1)..=ByteSize::gb(1)).contains(&workload.import_size),
             "--import-size is {}, expected 1KB to 1GB",
             workload.import_size
+        );
+        ensure!(
+            cluster.local.is_some()
+                || (cluster.link_rate.is_none() && cluster.link_delay.is_none()),
+            "--link-rate and --link-delay need --local"
+        );
+        ensure!(cluster.link_rate != Some(ByteSize(0)), "--link-rate must be above 0");
+        ensure!(
+            cluster.link_delay.is_none_or(|delay| delay.subsec_nanos().is_multiple_of(1_000_000)),
+            "--link-delay must be a whole number of milliseconds"
         );
         ensure!(cluster.local.is_some() || !run.verify_cold, "--verify-cold needs --local");
         ensure!(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_teststore::ControlClient;
+use flotilla_teststore::{ControlClient, Fault, FaultEffect, FaultId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -136,6 +136,15 @@ impl Cluster {
 
     pub fn get_store(&self) -> &ControlClient {
         self.store.as_ref().expect("ClusterConfig::external_store must be None")
+    }
+
+    /// Adds a separate store fault for the requests of each node. Other callers are not affected.
+    pub async fn add_fault_per_node(&self, effect: FaultEffect) -> Result<Vec<FaultId>> {
+        let faults = self
+            .get_nodes()
+            .into_iter()
+            .map(|node| Fault::new(effect).with_caller(&node.access_key_id));
+        try_join_all(faults.map(|fault| self.get_store().add_fault(fault))).await
     }
 
     pub fn has_test_store(&self) -> bool {

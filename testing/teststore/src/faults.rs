@@ -294,15 +294,18 @@ impl FaultTable {
         direction: Direction,
         byte_count: usize,
     ) -> Option<Duration> {
-        self.faults.lock().iter_mut().find_map(|installed| {
+        let mut faults = self.faults.lock();
+        let links = faults.iter_mut().filter_map(|installed| {
             let FaultEffect::Link { bytes_per_second } = installed.fault.effect else {
                 return None;
             };
-            installed.fault.caller.as_deref().is_none_or(|name| name == caller).then(|| {
-                let now = installed.installation_time.elapsed();
-                installed.link_queues[direction as usize].enqueue(now, byte_count, bytes_per_second)
-            })
-        })
+            let is_match = installed.fault.caller.as_deref().is_none_or(|name| name == caller);
+            is_match.then_some((bytes_per_second, installed))
+        });
+        let (bytes_per_second, installed) =
+            links.min_by_key(|(bytes_per_second, _)| *bytes_per_second)?;
+        let now = installed.installation_time.elapsed();
+        Some(installed.link_queues[direction as usize].enqueue(now, byte_count, bytes_per_second))
     }
 
     /// Queues a transfer of `duration` on the throttle `id`, and returns the time of its end.

@@ -16,6 +16,8 @@ use super::ledger::Ledger;
 pub const WORKLOAD_GROUP: &str = "app";
 /// The group of `--large-databases`.
 pub const LARGE_GROUP: &str = "large";
+/// The one database of `--busy-database-size`.
+pub const BUSY_GROUP: &str = "busy";
 
 const MEDIAN_DATABASE_BYTES: f64 = 24_000.0;
 const DATABASE_SIZE_SIGMA: f64 = 1.7;

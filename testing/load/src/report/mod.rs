@@ -3,9 +3,12 @@
 mod analysis;
 mod latencies;
 mod merge;
+mod periods;
 mod print;
+mod usage;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use self::analysis::build_report;
 pub use self::latencies::Latencies;
 pub use self::merge::merge_reports;
+pub use self::periods::Period;
 use crate::run::recorder::Sample;
 
 const MAX_VIOLATION_EXAMPLE_COUNT: usize = 20;
@@ -43,6 +47,9 @@ pub struct Report {
     /// The scenario's own results. A merged report has the maximum of each.
     pub figures: BTreeMap<String, f64>,
     pub takeovers: Vec<Takeover>,
+    /// The `faults` scenario: the steady phase and each event, and the whole run in steps of 5 s.
+    pub phases: Vec<Period>,
+    pub timeline: Vec<Period>,
     pub events: Vec<Event>,
     pub outages: Vec<Outage>,
     pub buckets: Vec<Bucket>,
@@ -108,6 +115,7 @@ pub struct Resources {
     pub generator_cpu_s: f64,
     pub takeover_count: u64,
     pub fenced_count: u64,
+    pub move_count: u64,
     pub store_usage: Vec<StoreUsage>,
     pub samples: Vec<ResourceSample>,
 }
@@ -130,6 +138,8 @@ pub struct ResourceSample {
     pub node_cpu_s: f64,
     pub takeover_count: u64,
     pub fenced_count: u64,
+    pub move_count: u64,
+    pub store_usage: Vec<StoreUsage>,
     pub stored_bytes: Option<u64>,
 }
 
@@ -139,6 +149,7 @@ pub struct NodeSample {
     pub descriptor_count: u64,
     pub backlog_bytes: u64,
     pub shard_count: u64,
+    pub weight: f64,
 }
 
 /// What the final check found to be correct.
@@ -185,6 +196,20 @@ impl Report {
         samples: impl IntoIterator<Item = &'a Sample>,
     ) -> Latencies {
         Latencies::from_samples(samples, Duration::from_secs_f64(self.timeout_s))
+    }
+
+    /// Returns the p99 in milliseconds of the samples that were scheduled in each whole second of `times`.
+    pub fn measure_p99_by_second<'a>(
+        &self,
+        samples: impl Iterator<Item = &'a Sample>,
+        times: &Range<Duration>,
+    ) -> Vec<f64> {
+        let mut groups = vec![Vec::new(); times.end.saturating_sub(times.start).as_secs() as usize];
+        for sample in samples {
+            let second = sample.get_scheduled_time().saturating_sub(times.start).as_secs();
+            groups.get_mut(second as usize).into_iter().for_each(|group| group.push(sample));
+        }
+        groups.into_iter().map(|group| self.measure_latencies(group).p99_ms).collect()
     }
 
     /// Adds nothing if there are no samples.

@@ -16,6 +16,7 @@ impl Display for Report {
             self.write_store_usage(output)?;
             self.write_latencies(output)?;
             self.write_incidents(output)?;
+            self.write_periods(output)?;
             self.write_summary(output)?;
         }
         self.write_verdict(output)
@@ -156,10 +157,12 @@ impl Report {
             samples.map(|sample| get_node_maximum(sample, |node| node.memory_bytes)).max();
         writeln!(
             output,
-            "peak_node_memory_mb={} takeovers={} fenced={}",
+            "peak_node_memory_mb={} takeovers={} fenced={} moves={} shedding_nodes={}",
             peak_bytes.unwrap_or(0) / 1_000_000,
             self.resources.takeover_count,
-            self.resources.fenced_count
+            self.resources.fenced_count,
+            self.resources.move_count,
+            self.resources.measure_usage(0.0..f64::INFINITY).shedding_node_count
         )
     }
 

@@ -182,12 +182,14 @@ impl Run {
 
         let length = scenario.has_fixed_duration().then_some(self.duration);
         let window = Duration::ZERO..length.unwrap_or(Duration::MAX);
-        workload::start_commits_and_reads(&workers, window.clone());
+        workload::start_commits_and_reads(&workers, 0, window.clone());
+        workload::start_busy_commits(&workers[0], window.clone());
         workload::start_floor(&floor_worker, &environment.store_addresses, window.clone());
         import_worker.spawn_until_stopped(workload::run_imports(
             import_worker.clone(),
             owners,
-            window.end,
+            0,
+            window.clone(),
         ));
         let end = CancellationToken::new();
         let monitoring = tokio::spawn(monitor.sample_until(self.clone(), end.clone()));

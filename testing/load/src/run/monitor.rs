@@ -59,13 +59,14 @@ impl Monitor {
     pub async fn sample_until(mut self, run: Arc<Run>, end: CancellationToken) -> Resources {
         while !end.is_cancelled() {
             end.run_until_cancelled(tokio::time::sleep(run.options.run.sample_interval)).await;
-            self.take_sample(run.get_elapsed()).await;
+            self.take_sample(&run).await;
         }
         self.resources.generator_cpu_s = get_generator_cpu_seconds() - self.initial_generator_cpu_s;
         self.resources
     }
 
-    async fn take_sample(&mut self, time: Duration) {
+    async fn take_sample(&mut self, run: &Run) {
+        let time = run.get_elapsed();
         let mut nodes = Vec::new();
         let scrapes = scrape_nodes(&self.balancer).await;
         for (metrics, previous) in scrapes.into_iter().zip(&mut self.node_metrics) {
@@ -74,6 +75,8 @@ impl Monitor {
                 descriptor_count: metrics.get_value("process_open_fds") as u64,
                 backlog_bytes: metrics.get_value("flotilla_backlog_bytes") as u64,
                 shard_count: metrics.get_value("flotilla_owned_shards") as u64,
+                // A node that has just started has no such series yet.
+                weight: metrics.0.get("flotilla_weight").copied().unwrap_or(1.0),
             }));
             let Some(metrics) = metrics else { continue };
             if let Some(log) = &mut self.metrics_log
@@ -93,6 +96,7 @@ impl Monitor {
             self.resources.node_cpu_s += get_increase(CPU_SERIES);
             self.resources.takeover_count += get_increase("flotilla_takeovers_total") as u64;
             self.resources.fenced_count += get_increase("flotilla_fenced_total") as u64;
+            self.resources.move_count += get_increase("flotilla_shard_moves_total") as u64;
             *previous = Some(metrics);
         }
         let counters = self.fetch_counters().await;
@@ -100,11 +104,14 @@ impl Monitor {
             self.resources.store_usage = subtract_counters(counters, &self.initial_counters);
         }
         self.resources.samples.push(ResourceSample {
-            time_s: time.as_secs_f64(),
+            // The counters are as of now, which is later than `time` if a node did not answer.
+            time_s: run.get_elapsed().as_secs_f64(),
             nodes,
             node_cpu_s: self.resources.node_cpu_s,
             takeover_count: self.resources.takeover_count,
             fenced_count: self.resources.fenced_count,
+            move_count: self.resources.move_count,
+            store_usage: self.resources.store_usage.clone(),
             stored_bytes: counters.map(|counters| counters.sum_stored().stored_bytes),
         });
     }

@@ -1,6 +1,7 @@
 //! Collects one sample for every measured request.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ pub enum Class {
     Import,
     Floor,
     Probe,
+    BusyCommit,
     HotCommit,
     FloodCommit,
     ColdCommit,
@@ -67,12 +69,18 @@ impl Sample {
     pub fn get_end_time(&self) -> Duration {
         Duration::from_micros(self.scheduled_us + u64::from(self.latency_us))
     }
+
+    pub fn overlaps_period(&self, times: &Range<Duration>) -> bool {
+        self.get_scheduled_time() < times.end && self.get_end_time() > times.start
+    }
 }
 
 #[derive(Default)]
 pub struct Recorder {
     recent_samples: Mutex<Vec<Sample>>,
     pub failures: Mutex<BTreeMap<String, FailureCount>>,
+    /// With the same keys as `failures`.
+    pub failed_samples: Mutex<BTreeMap<String, Vec<Sample>>>,
     pub violations: Mutex<Violations>,
 }
 
@@ -81,16 +89,17 @@ impl Recorder {
         self.recent_samples.lock().push(sample);
     }
 
-    pub fn add_failure(&self, class: Class, database_name: &str, failure: Failure) {
+    pub fn add_failure(&self, sample: Sample, database_name: &str, failure: Failure) {
         if failure.outcome == Outcome::Wrong {
             self.violations.lock().add_violation(format!("database {database_name}: {failure}"));
         }
-        let key = format!("{}: {:.60}", class.get_name(), failure.kind);
+        let key = format!("{}: {:.60}", sample.class.get_name(), failure.kind);
         let mut failures = self.failures.lock();
         let has_capacity = failures.len() < MAX_FAILURE_KIND_COUNT || failures.contains_key(&key);
-        let entry = failures.entry(if has_capacity { key } else { "other".to_owned() });
+        let key = if has_capacity { key } else { "other".to_owned() };
+        self.failed_samples.lock().entry(key.clone()).or_default().push(sample);
         let example = || FailureCount { count: 0, example: format!("{:.200}", failure.message) };
-        entry.or_insert_with(example).count += 1;
+        failures.entry(key).or_insert_with(example).count += 1;
     }
 
     /// Frequent calls keep the buffer small, so that its growth never delays a timing thread.

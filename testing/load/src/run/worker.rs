@@ -149,7 +149,7 @@ impl Worker {
     ) -> bool {
         let convert = |duration: Duration| duration.as_micros().try_into().unwrap_or(u32::MAX);
         let outcome = result.as_ref().map_or_else(|failure| failure.outcome, |()| Outcome::Success);
-        self.run.recorder.add_sample(Sample {
+        let sample = Sample {
             scheduled_us: request.scheduled_time.as_micros() as u64,
             latency_us: convert(Instant::now() - self.run.get_instant(request.scheduled_time)),
             lag_us: convert(request.lag),
@@ -158,11 +158,12 @@ impl Worker {
             node: request.route.node as u16,
             class: request.class,
             outcome,
-        });
+        };
+        self.run.recorder.add_sample(sample);
         if let Err(failure) = result {
             let database = self.run.dataset.databases.get(request.database as usize);
             let name = database.map_or("", |database| &database.name);
-            self.run.recorder.add_failure(request.class, name, failure);
+            self.run.recorder.add_failure(sample, name, failure);
         }
         outcome == Outcome::Success
     }

@@ -18,7 +18,7 @@ use super::worker::{PreparedCommit, Request, RowChoice, Worker};
 use crate::client::pool::ConnectionPool;
 use crate::client::{Failure, Outcome};
 use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES, SeededRng, create_rng};
-use crate::data::dataset::LARGE_GROUP;
+use crate::data::dataset::{BUSY_GROUP, LARGE_GROUP};
 use crate::data::further_tables::BASE_TABLE_COUNT;
 use crate::data::ledger::Effect;
 
@@ -35,6 +35,9 @@ const READ_STREAM: u64 = 2 << 16;
 const IMPORT_STREAM: u64 = 3 << 16;
 const FLOOR_STREAM: u64 = 4 << 16;
 pub const SCENARIO_STREAM: u64 = 5 << 16;
+const BUSY_STREAM: u64 = 6 << 16;
+/// The distance between the streams of copies of the workload that run at the same time.
+const STREAMS_PER_COPY: u64 = 1 << 32;
 
 /// Sends `rate` standard commits a second in total to the active set.
 pub fn start_commits(workers: &[Arc<Worker>], stream_id: u64, rate: f64, window: Range<Duration>) {
@@ -84,13 +87,36 @@ fn choose_database(run: &Run, time: Duration, rng: &mut SeededRng) -> u32 {
     run.active_set.choose_skewed(rng, time)
 }
 
-pub fn start_commits_and_reads(workers: &[Arc<Worker>], window: Range<Duration>) {
+/// Updates random rows of the busy database, if there is one.
+pub fn start_busy_commits(worker: &Arc<Worker>, window: Range<Duration>) {
+    let options = &worker.run.options.workload;
+    if options.busy_database_size.is_none() {
+        return;
+    }
+    let database = worker.run.dataset.get_group(BUSY_GROUP).start;
+    let send = move |worker: Arc<Worker>, time, mut rng| async move {
+        let request = worker.begin_request(Class::BusyCommit, database, time, &mut rng);
+        let commit =
+            PreparedCommit::new(&worker.run, database, (0, 1), &STANDARD_PAYLOAD_BYTES, &mut rng);
+        worker.send_commit(request, commit).await;
+    };
+    worker.start_open_loop(BUSY_STREAM, options.busy_database_rate.into(), window, send);
+}
+
+/// Each `copy_index` has its own random numbers.
+pub fn start_commits_and_reads(workers: &[Arc<Worker>], copy_index: u64, window: Range<Duration>) {
+    let stream_offset = copy_index * STREAMS_PER_COPY;
     let run = &workers[0].run;
     let get_total_rate = |rate| f64::from(rate) * f64::from(run.scale);
     let options = &run.options.workload;
-    start_commits(workers, COMMIT_STREAM, get_total_rate(options.commit_rate), window.clone());
+    start_commits(
+        workers,
+        stream_offset + COMMIT_STREAM,
+        get_total_rate(options.commit_rate),
+        window.clone(),
+    );
     let read_rate = get_total_rate(options.read_rate) / workers.len() as f64;
-    for (stream_id, worker) in (READ_STREAM..).zip(workers) {
+    for (stream_id, worker) in (stream_offset + READ_STREAM..).zip(workers) {
         let send = |worker: Arc<Worker>, time, mut rng| async move {
             let database = choose_database(&worker.run, time, &mut rng);
             let request = worker.begin_request(Class::Read, database, time, &mut rng);
@@ -109,14 +135,15 @@ pub fn start_commits_and_reads(workers: &[Arc<Worker>], window: Range<Duration>)
 pub async fn run_imports(
     worker: Arc<Worker>,
     owners: BTreeMap<String, String>,
-    end: Duration,
+    copy_index: u64,
+    window: Range<Duration>,
 ) -> Result<()> {
     let run = worker.run.clone();
     let period = run.options.workload.import_period / run.scale;
-    let mut rng = create_rng(run.seed, IMPORT_STREAM);
+    let mut rng = create_rng(run.seed, copy_index * STREAMS_PER_COPY + IMPORT_STREAM);
     // The random phase keeps several generators from importing at the same times.
-    let mut time = IMPORT_PREPARATION_TIME + period.mul_f64(rng.random());
-    while time < end {
+    let mut time = window.start + IMPORT_PREPARATION_TIME + period.mul_f64(rng.random());
+    while time < window.end {
         run.sleep_until(time - IMPORT_PREPARATION_TIME).await;
         for database in choose_import_databases(&run, &owners, time, &mut rng) {
             worker.spawn(send_import(worker.clone(), database, time, create_rng(rng.random(), 0)));

@@ -130,14 +130,9 @@ fn analyze_recovery(samples: &[Sample], report: &mut Report, start: Duration, en
     report.add_latencies("commit.settled", filter_commits(samples, settled_time..end));
     report.add_event(start, "degradation".to_owned());
 
-    let mut commits_by_second = vec![Vec::new(); end.saturating_sub(start).as_secs() as usize];
-    for commit in filter_commits(samples, start..end) {
-        let second = (commit.get_scheduled_time() - start).as_secs() as usize;
-        commits_by_second.get_mut(second).into_iter().for_each(|commits| commits.push(commit));
-    }
-    let is_slow: Vec<bool> = (commits_by_second.into_iter())
-        .map(|commits| report.measure_latencies(commits).p99_ms >= TARGET_P99_MS)
-        .collect();
+    let p99_values =
+        report.measure_p99_by_second(filter_commits(samples, start..end), &(start..end));
+    let is_slow: Vec<_> = p99_values.into_iter().map(|p99_ms| p99_ms >= TARGET_P99_MS).collect();
     let recovery_s = is_slow.windows(3).position(|seconds| seconds == [false; 3]);
     let recovery_s = recovery_s.unwrap_or(is_slow.len());
     let get_p99 = |name| report.latencies.get(name).map_or(f64::NAN, |latencies| latencies.p99_ms);

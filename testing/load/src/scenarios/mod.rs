@@ -2,7 +2,10 @@
 
 mod cold;
 mod degraded_node;
+mod downtime;
+mod faults;
 mod hot;
+mod import_periods;
 mod interference;
 mod memory_pressure;
 mod misbehaving;
@@ -48,6 +51,8 @@ pub enum Scenario {
     Takeover(takeover::Takeover),
     /// Drain and restart every node in turn
     RollingRestart(rolling_restart::RollingRestart),
+    /// Kills, returns, restarts, a store outage and twice the load, in one continuing load
+    Faults(faults::Faults),
     /// First queries on uncached databases
     ColdQuery(cold::ColdQuery),
     /// A burst of commits to uncached databases
@@ -86,6 +91,9 @@ impl Scenario {
             workload.interactive_percent = 33;
             workload.idempotency_keys = true;
         }
+        if let Self::Faults(scenario) = self {
+            scenario.validate_events(options.cluster.local.unwrap_or(0).into())?;
+        }
         let minimum_node_count = match self {
             Self::DegradedNode(scenario) => scenario.get_minimum_node_count(),
             Self::Takeover(takeover) => takeover.get_minimum_node_count(),
@@ -109,7 +117,7 @@ impl Scenario {
 
     /// Otherwise `--duration` is the time before the first fault.
     pub fn has_fixed_duration(&self) -> bool {
-        !matches!(self, Self::Takeover(_) | Self::RollingRestart(_))
+        !matches!(self, Self::Takeover(_) | Self::RollingRestart(_) | Self::Faults(_))
     }
 
     pub fn is_update_only(&self) -> bool {
@@ -124,6 +132,7 @@ impl Scenario {
     pub fn get_added_commit_rate(&self, run: &Run) -> f64 {
         match self {
             Self::Overload(scenario) => scenario.get_added_rate(run),
+            Self::Faults(scenario) => scenario.get_added_rate(run),
             _ => 0.0,
         }
     }
@@ -186,6 +195,7 @@ impl Scenario {
             }
             Self::Takeover(scenario) => return scenario.execute(run, environment).await,
             Self::RollingRestart(scenario) => return scenario.execute(run, environment).await,
+            Self::Faults(scenario) => return scenario.execute(run, workers, environment).await,
             Self::Overload(scenario) => return scenario.execute(run, workers, window).await,
             Self::ColdQuery(scenario) => scenario.start(run, window.clone()).await?,
             Self::ColdBurst(scenario) => scenario.start(run, window.clone()).await?,
@@ -212,7 +222,12 @@ fn analyze_interference(samples: &[Sample], report: &mut Report, window: Range<D
     let is_workload = |class| {
         matches!(
             class,
-            Class::Commit | Class::Transaction | Class::Read | Class::Import | Class::Floor
+            Class::Commit
+                | Class::BusyCommit
+                | Class::Transaction
+                | Class::Read
+                | Class::Import
+                | Class::Floor
         )
     };
     let interfering_samples = samples.iter().filter(|sample| !is_workload(sample.class));

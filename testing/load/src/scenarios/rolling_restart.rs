@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
-use flotilla_testkit::CacheState;
 use humantime::parse_duration;
 
+use super::downtime::{Downtime, restart_node};
+use super::import_periods::ImportPeriods;
 use super::{Analysis, add_window_latencies, filter_commits};
 use crate::client::Outcome;
 use crate::environment::Environment;
@@ -28,40 +29,25 @@ impl RollingRestart {
         let start = run.get_elapsed();
         let mut drains = Vec::new();
         for node in cluster.get_nodes() {
-            let drain_start = run.get_elapsed();
-            let status = node.terminate().await?;
-            ensure!(status.success(), "node {} exited with {status} after SIGTERM", node.index);
-            drains.push((node.index, drain_start..run.get_elapsed()));
-            node.start(CacheState::Kept).await?;
+            drains.push(restart_node(run, &node).await?);
             environment.wait_until_restored(cluster).await?;
             tokio::time::sleep(self.interval).await;
         }
         let window = start..run.get_elapsed();
         Ok(Box::new(move |samples, report| {
             add_window_latencies(samples, report, &window);
-            let is_sent_to_stopping_node = |sample: &&Sample| {
-                drains.iter().any(|(node, times)| {
-                    *node == usize::from(sample.node)
-                        && sample.get_scheduled_time() < times.end
-                        && sample.get_end_time() > times.start
-                })
-            };
+            let is_sent_to_stopping_node =
+                |sample: &&Sample| drains.iter().any(|drain| drain.affects_request(sample));
             let (stopping_node_failures, other_failures): (Vec<&Sample>, Vec<_>) = samples
                 .iter()
                 .filter(|sample| sample.class != Class::Floor && sample.outcome != Outcome::Success)
                 .partition(is_sent_to_stopping_node);
             // A commit that waits for an import into its own database is not paused by a move.
-            let imports: Vec<_> =
-                samples.iter().filter(|sample| sample.class == Class::Import).collect();
-            let commits = filter_commits(samples, window.clone()).filter(|commit| {
-                !imports.iter().any(|import| {
-                    import.database == commit.database
-                        && import.get_scheduled_time() < commit.get_end_time()
-                        && import.get_end_time() > commit.get_scheduled_time()
-                })
-            });
+            let imports = ImportPeriods::from_samples(samples);
+            let commits = filter_commits(samples, window.clone())
+                .filter(|commit| !imports.overlaps_commit(commit));
             let longest_pause_us = commits.map(|commit| commit.latency_us).max().unwrap_or(0);
-            let longest_drain = drains.iter().map(|(_, times)| times.end - times.start).max();
+            let longest_drain = drains.iter().map(Downtime::get_duration).max();
             let figures = [
                 ("failed_on_stopping_node", stopping_node_failures.len() as f64),
                 ("failed_on_other_nodes", other_failures.len() as f64),
@@ -69,8 +55,8 @@ impl RollingRestart {
                 ("longest_drain_s", longest_drain.unwrap_or_default().as_secs_f64()),
             ];
             report.figures.extend(figures.map(|(name, value)| (name.to_owned(), value)));
-            for (node, times) in drains {
-                report.add_event(times.start, format!("SIGTERM {node}"));
+            for Downtime { node_index, times } in drains {
+                report.add_event(times.start, format!("SIGTERM {node_index}"));
             }
         }))
     }

@@ -13,9 +13,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use humantime::parse_duration;
 use rand::RngExt;
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::task::JoinHandle;
 
+use super::downtime::kill_node;
 use super::{Analysis, filter_commits};
 use crate::client::Outcome;
 use crate::data::content::{STANDARD_PAYLOAD_BYTES, create_rng};
@@ -231,14 +230,6 @@ impl Takeover {
             phases_ms,
         })
     }
-}
-
-/// The result completes when the process has ended, which can take longer than the takeover.
-fn kill_node(node: &Arc<Node>) -> Result<JoinHandle<()>> {
-    let pid = node.get_pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
-    kill_process(pid.context("the victim is not running")?, Signal::KILL)?;
-    let node = node.clone();
-    Ok(tokio::task::spawn_blocking(move || node.kill()))
 }
 
 async fn list_owned_databases(run: &Run, nodes: &[Arc<Node>]) -> Result<BTreeSet<u32>> {
