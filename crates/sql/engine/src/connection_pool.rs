@@ -1,13 +1,14 @@
 //! The node's idle connections, with their parsed schemas and compiled statements. Databases with equal
 //! schemas share them (journal/schema-sharing.md).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_sqlite::{
-    Connection, Error, MemoryAccount, MemoryBudget, Reservation, Schema, SchemaDigest, Snapshot,
-    read_schema_cookie,
+    Connection, Error, MemoryAccount, MemoryBudget, Reservation, Reuse, Schema, SchemaDigest,
+    Snapshot, read_schema_cookie,
 };
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
@@ -16,10 +17,6 @@ use crate::database::Database;
 
 /// This fraction of the capacity is the limit on one connection, and what the pool keeps under any load.
 const CAPACITY_DIVISOR: usize = 8;
-
-/// A connection that has changed its schema serves the next statement of a migration, and is redundant
-/// afterwards if the new schema is shared. Only this many of the most recent ones are kept.
-const MAX_MIGRATING_CONNECTION_COUNT: usize = 64;
 
 /// Identifies one `Database` value, since a volume can be closed and used again.
 pub(crate) type PoolKey = u64;
@@ -40,6 +37,8 @@ struct Entry {
 /// The schema that a database's last request saw.
 struct CachedSchema {
     schema: Arc<Schema>,
+    /// Of the snapshot from which it was read.
+    transaction_id: u64,
     use_time: Duration,
     /// Also keeps the engine from dropping the `Database`, and with it the key of this entry.
     _reservation: Reservation,
@@ -51,8 +50,6 @@ struct State {
     entries: BTreeMap<u64, Entry>,
     sequences_by_scope: BTreeSet<(Scope, u64)>,
     next_sequence: u64,
-    /// Of the entries whose last request changed the schema. Some have been removed since.
-    migrating_sequences: VecDeque<u64>,
     schemas: LinkedHashMap<PoolKey, CachedSchema>,
 }
 
@@ -100,36 +97,40 @@ impl ConnectionPool {
     ) -> Result<Connection, Error> {
         let Database { runtime, account, pool_key, .. } = database;
         let schema = self.get_schema(database, &*snapshot)?;
-        let idle_connection = {
-            let mut state = self.state.lock();
-            let shared =
-                schema.get_digest().and_then(|digest| state.take_newest(Scope::Schema(digest)));
-            shared.or_else(|| state.take_newest(Scope::Database(*pool_key)))
+        let Some(mut connection) = self.take_connection(*pool_key, &schema) else {
+            metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
+            return Connection::open(runtime.clone(), account, page_size, snapshot, schema);
         };
-        let mut connection = match idle_connection {
-            Some(connection) => connection,
-            None => {
-                metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
-                Connection::open(runtime.clone(), account, page_size, snapshot.clone())?
-            }
-        };
-        connection.attach(runtime.clone(), account, snapshot, &schema)?;
+        connection.attach(runtime.clone(), account, snapshot, schema)?;
         Ok(connection)
     }
 
-    /// Takes back a connection of the database `key`, for which `Connection::is_reusable` holds.
+    /// Prefers the database's own connections, or each of its requests could take one from the shared ones.
+    fn take_connection(&self, key: PoolKey, schema: &Arc<Schema>) -> Option<Connection> {
+        // Declared first, so that they are closed after the lock is released.
+        let mut outdated_connections = Vec::new();
+        let mut state = self.state.lock();
+        while let Some(connection) = state.take_newest(Scope::Database(key)) {
+            if Arc::ptr_eq(connection.get_schema(), schema) {
+                return Some(connection);
+            }
+            outdated_connections.push(connection);
+        }
+        state.take_newest(Scope::Schema(schema.get_digest()?))
+    }
+
+    /// Takes back a connection of the database `key`, or closes it.
     pub fn release_connection(
         &self,
         key: PoolKey,
         connection: Connection,
         insertion_time: Duration,
     ) {
-        if connection.has_temporary_database() {
-            return;
-        }
-        // An equal digest does not prove that the connection holds nothing of its database.
-        let scope = Scope::Database(key);
-        let is_migrating = connection.has_changed_schema();
+        let scope = match (connection.get_reuse(), connection.get_schema().get_digest()) {
+            (Reuse::EqualSchema, Some(digest)) => Scope::Schema(digest),
+            (Reuse::SameDatabase, _) => Scope::Database(key),
+            _ => return,
+        };
         // Compiling a statement again costs far less than parsing a schema again.
         if self.budget.get_base_bytes() > self.capacity_bytes / 2 {
             connection.trim_statement_cache();
@@ -144,13 +145,7 @@ impl ConnectionPool {
         state.next_sequence += 1;
         state.sequences_by_scope.insert((scope, sequence));
         state.entries.insert(sequence, Entry { scope, connection, insertion_time });
-        state.migrating_sequences.extend(is_migrating.then_some(sequence));
-        let is_full = state.migrating_sequences.len() > MAX_MIGRATING_CONNECTION_COUNT;
-        let oldest_sequence = state.migrating_sequences.pop_front_if(|_| is_full);
-        let redundant_connection =
-            oldest_sequence.and_then(|sequence| state.remove_entry(sequence));
         drop(state);
-        drop(redundant_connection);
         // Without the share, queued requests that fill the base pool would each have to parse their schema.
         while self.budget.get_base_bytes() > self.capacity_bytes
             && self.account.get_used_bytes() > share_bytes
@@ -187,16 +182,25 @@ impl ConnectionPool {
     ) -> Result<Arc<Schema>, Error> {
         let (cookie, use_time) =
             (read_schema_cookie(snapshot)?, database.runtime.get_monotonic_time());
+        let transaction_id = snapshot.get_transaction_id();
+        let change_id = database.last_schema_change_id.load(Relaxed);
         if let Some(cached) = self.state.lock().schemas.to_back(&database.pool_key) {
             cached.use_time = use_time;
-            if cached.schema.get_cookie() == cookie {
+            let is_same_version =
+                (cached.transaction_id >= change_id) == (transaction_id >= change_id);
+            if is_same_version && cached.schema.get_cookie() == cookie {
                 return Ok(cached.schema.clone());
             }
         }
         let schema = Arc::new(Schema::read(snapshot, &|| database.runtime.yield_blocking())?);
         let mut reservation = database.account.create_reservation();
         reservation.resize(schema.get_memory_bytes())?;
-        let cached = CachedSchema { schema: schema.clone(), use_time, _reservation: reservation };
+        let cached = CachedSchema {
+            schema: schema.clone(),
+            transaction_id,
+            use_time,
+            _reservation: reservation,
+        };
         let mut state = self.state.lock();
         // `remove_database` follows the cancellation, and may have run already.
         if !database.runtime.is_cancelled() {

@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -49,6 +49,8 @@ pub(crate) struct Database {
     /// Cancelled when the volume is closed.
     pub runtime: Runtime,
     pub pool_key: PoolKey,
+    /// The last commit that may have changed the schema or its statistics. ANALYZE keeps the schema cookie.
+    pub last_schema_change_id: AtomicU64,
     pub account: Arc<MemoryAccount>,
     pub activity: Activity,
     pub streams: Mutex<StreamTable>,
@@ -80,6 +82,7 @@ impl Database {
             stream_permits: Arc::new(Semaphore::new(config.max_streams_per_database)),
             runtime,
             pool_key,
+            last_schema_change_id: AtomicU64::new(0),
             account,
             activity: Activity::default(),
             streams: Mutex::default(),

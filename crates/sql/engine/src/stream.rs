@@ -29,7 +29,7 @@ pub(crate) struct Stream {
     pub has_temporary_objects: bool,
     /// Whether the open transaction has run a statement that may change state.
     pub has_written: bool,
-    /// Between requests, present only if the connection is not reusable.
+    /// Between requests, present only if the connection is not releasable.
     pub connection: Option<Connection>,
     /// Counts `connection` against the database's limit on streams.
     pub permit: Option<OwnedSemaphorePermit>,

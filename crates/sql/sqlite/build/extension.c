@@ -25,6 +25,7 @@ struct {
   int (*fillRandom)(void *buffer, int size);
   int (*getDataVersion)(int connectionVersion);
   void (*beginCompilation)(void);
+  void (*recordVirtualTableUse)(void);
   void (*addBuiltinFunctions)(void);
   const struct sqlite3_module *(*findModule)(const char *name, void **userData);
   int (*isVectorType)(const char *columnType);
@@ -48,6 +49,7 @@ struct {
 
 static int flotillaCheckProgress(struct sqlite3 *db);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
+static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
 static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *name);
 static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, struct ExprList*, struct Expr*);
 static int flotillaMatchRandomRowid(const char *sql);
@@ -58,6 +60,7 @@ static int flotillaMatchRandomRowid(const char *sql);
   (((table)->tabFlags & (FLOTILLA_RANDOM_ROWID|TF_Autoincrement))==FLOTILLA_RANDOM_ROWID)
 
 #include "sqlite3.c"
+#include "fingerprint.c"
 #include "libsql.c"
 
 /* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
@@ -79,6 +82,14 @@ static int flotillaHasOversizedArguments(sqlite3_context *call){
   return size > FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR * (i64)call->pOut->db->aLimit[SQLITE_LIMIT_LENGTH];
 }
 
+/* Records the use of any module but those whose rows depend only on their arguments. */
+static void flotillaOpenVirtualTable(const sqlite3_module *module){
+  if( module==&jsonEachModule ) return;
+  /* Our table-valued functions have one module. They keep no state, and read only through SQL. */
+  if( module==flotillaHooks.findModule("generate_series", &(void*){0}) ) return;
+  flotillaHooks.recordVirtualTableUse();
+}
+
 FlotillaState *flotilla_get_state(sqlite3 *db){
   return &db->flotilla;
 }
@@ -94,18 +105,6 @@ void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCou
 
 int flotilla_has_temporary_database(sqlite3 *db){
   return db->aDb[1].pBt!=0;
-}
-
-/* Returns whether the parsed schema has statistics or virtual tables, which hold values from rows. */
-int flotilla_has_row_dependent_schema(sqlite3 *db){
-  for(HashElem *entry = sqliteHashFirst(&db->aDb[0].pSchema->tblHash); entry; entry = sqliteHashNext(entry)){
-    Table *table = sqliteHashData(entry);
-    if( IsVirtual(table) || (table->tabFlags & TF_HasStat1) ) return 1;
-    for(Index *index = table->pIndex; index; index = index->pNext){
-      if( index->hasStat1 || index->aSample ) return 1;
-    }
-  }
-  return 0;
 }
 
 /* Returns whether a schema has named an unknown collation. SQLite never removes its entry. */
@@ -127,15 +126,21 @@ void flotilla_restore_builtin_like(sqlite3 *db){
 
 /* Where the objects of one schema are in another database file. */
 typedef struct {
-  int schemaCookie;
+  int sourceCookie;
+  int targetCookie;
   Pgno (*mapRootPage)(const void *argument, Pgno rootPage);
   const void *argument;
 } FlotillaRelocation;
 
-void flotilla_relocate_schema(sqlite3 *db, const FlotillaRelocation *relocation){
+/* Returns 0, and discards the parsed schema, if that is not the source's. */
+int flotilla_relocate_schema(sqlite3 *db, const FlotillaRelocation *relocation){
   Schema *schema = db->aDb[0].pSchema;
-  schema->schema_cookie = relocation->schemaCookie;
-  if( !relocation->mapRootPage ) return;
+  if( schema->schema_cookie!=relocation->sourceCookie || (db->mDbFlags & DBFLAG_SchemaChange) ){
+    sqlite3ResetAllSchemasOfConnection(db);
+    return 0;
+  }
+  schema->schema_cookie = relocation->targetCookie;
+  if( !relocation->mapRootPage ) return 1;
   for(HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)){
     Table *table = sqliteHashData(entry);
     table->tnum = relocation->mapRootPage(relocation->argument, table->tnum);
@@ -143,14 +148,18 @@ void flotilla_relocate_schema(sqlite3 *db, const FlotillaRelocation *relocation)
       index->tnum = relocation->mapRootPage(relocation->argument, index->tnum);
     }
   }
+  return 1;
 }
 
-static void flotillaRelocateProgram(Op *opcodes, int opcodeCount, const FlotillaRelocation *relocation){
+static int flotillaRelocateProgram(Op *opcodes, int opcodeCount, const FlotillaRelocation *relocation){
   for(Op *op = opcodes; op < opcodes + opcodeCount; op++){
     int *rootPage = 0;
     switch( op->opcode ){
       case OP_Transaction:
-        if( op->p1==0 ) op->p3 = relocation->schemaCookie;
+        /* P5 is 0 if the opcode checks no cookie, as in BEGIN IMMEDIATE. */
+        if( op->p1!=0 || !op->p5 ) break;
+        if( op->p3!=relocation->sourceCookie ) return 0;
+        op->p3 = relocation->targetCookie;
         break;
       case OP_OpenRead:
       case OP_OpenWrite:
@@ -165,13 +174,19 @@ static void flotillaRelocateProgram(Op *opcodes, int opcodeCount, const Flotilla
       *rootPage = (int)relocation->mapRootPage(relocation->argument, (Pgno)*rootPage);
     }
   }
+  return 1;
 }
 
-/* `statement` is a query or a data change. Other statements have root pages in further opcodes. */
-void flotilla_relocate_statement(sqlite3_stmt *statement, const FlotillaRelocation *relocation){
+/*
+** `statement` is a query or a data change. Other statements have root pages in further opcodes.
+** Returns 0, and makes SQLite compile the statement again, if it is not the source's.
+*/
+int flotilla_relocate_statement(sqlite3_stmt *statement, const FlotillaRelocation *relocation){
   Vdbe *vdbe = (Vdbe*)statement;
-  flotillaRelocateProgram(vdbe->aOp, vdbe->nOp, relocation);
+  int isValid = flotillaRelocateProgram(vdbe->aOp, vdbe->nOp, relocation);
   for(SubProgram *trigger = vdbe->pProgram; trigger; trigger = trigger->pNext){
-    flotillaRelocateProgram(trigger->aOp, trigger->nOp, relocation);
+    isValid &= flotillaRelocateProgram(trigger->aOp, trigger->nOp, relocation);
   }
+  if( !isValid ) vdbe->expired = 1;
+  return isValid;
 }

@@ -147,12 +147,20 @@ pub const PATCHES: &[Patch] = &[
         "if( mask & SQLITE_ForeignKeys ) db->flotilla.hasDefaultForeignKeys = 0;
          u64 previousFlags = db->flags; $0",
     ),
-    // Applications repeat `PRAGMA foreign_keys = ON` on each stream, which must not discard compiled statements.
+    // A flag changes when its pragma is compiled, but SQLite expires statements only when it runs, which it
+    // does not under EXPLAIN. And `PRAGMA foreign_keys = ON`, which applications repeat, must expire none.
     patch(
         "case PragTyp_FLAG: {",
         "sqlite3VdbeAddOp0(v, OP_Expire);",
-        "if( db->flags!=previousFlags ) $0",
+        "if( db->flags!=previousFlags ) sqlite3ExpirePreparedStatements(db, 0);",
     ),
+    // A schema that is parsed inside a transaction may have uncommitted objects, so a rollback must discard it.
+    patch(
+        "case PragTyp_FLAG: {",
+        "sqlite3ResetAllSchemasOfConnection(db);",
+        "$0 if( !db->autoCommit ) db->mDbFlags |= DBFLAG_SchemaChange;",
+    ),
+    patch("\ncase OP_VOpen:", "pModule = pVtab->pModule;", "$0 flotillaOpenVirtualTable(pModule);"),
     // Pragmas whose answer would depend on the connection's previous users. FTS5, which prepares with
     // SQLITE_PREPARE_NO_VTAB, needs the connection's own `data_version`.
     patch(

@@ -19,13 +19,10 @@ use crate::session::{
 };
 use crate::statement::{CachedStatement, RawStatement, Statement};
 use crate::{
-    Error, MemoryAccount, PageChanges, Schema, SchemaDigest, Session, Snapshot, extension,
-    relocation, scope,
+    Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot, extension, scope,
 };
 
 const STATEMENT_CACHE_CAPACITY: usize = 1024;
-/// Enough for BEGIN, COMMIT and a database's two most frequent statements.
-const TRIMMED_STATEMENT_COUNT: usize = 4;
 const MAX_CACHED_SQL_BYTES: usize = 4096;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,14 +49,13 @@ pub struct Connection {
     pub(crate) statements: RefCell<LruCache<Box<str>, CachedStatement>>,
     handle: rusqlite::Connection,
     pub(crate) context: Arc<Context>,
-    /// What SQLite had parsed after the last `attach`, if other databases may share that.
-    pub(crate) shareable_schema: Option<Arc<Schema>>,
-    /// That of the schema that `attach` got.
-    initial_schema_cookie: u32,
-    /// The cookie of the schema that `attach` got, if that has no virtual table.
-    pub(crate) plain_schema_cookie: Option<u32>,
+    pub(crate) schema: Arc<Schema>,
     /// Whether more than one database has used the connection.
-    is_shared: bool,
+    pub(crate) is_shared: bool,
+    pub(crate) initial_memory_bytes: usize,
+    /// Only in debug builds.
+    pub(crate) initial_fingerprint: u64,
+    /// Outdated while the authorizer `has_changed_settings`: use `read_settings`.
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
 }
@@ -70,11 +66,13 @@ unsafe impl Send for Connection {}
 
 impl Connection {
     /// Opens a connection whose statements fail with `VolumeError::Closed` once `runtime` is cancelled.
+    /// `schema` is that of `snapshot`.
     pub fn open(
         runtime: Runtime,
         account: &Arc<MemoryAccount>,
         page_size: u32,
         snapshot: Arc<dyn Snapshot>,
+        schema: Arc<Schema>,
     ) -> Result<Self, Error> {
         #[expect(
             clippy::arc_with_non_send_sync,
@@ -88,97 +86,19 @@ impl Connection {
         let handle = handle.map_err(|error| context.take_cause().unwrap_or(error.into()))?;
         let schema_cookie = context.file.borrow().read_schema_cookie()?;
         context.file.borrow_mut().schema_cookie = Some(schema_cookie);
-        Ok(Self {
+        let mut connection = Self {
             statements: RefCell::new(LruCache::new(STATEMENT_CACHE_CAPACITY)),
             handle,
             context,
-            shareable_schema: None,
-            initial_schema_cookie: schema_cookie,
-            plain_schema_cookie: None,
+            schema,
             is_shared: false,
+            initial_memory_bytes: 0,
+            initial_fingerprint: 0,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
-        })
-    }
-
-    /// Gives the connection to the database whose `snapshot` has `schema`. That is either its previous database,
-    /// or one with the digest that `get_schema_digest` returns. After an error, the caller drops the connection.
-    pub fn attach(
-        &mut self,
-        runtime: Runtime,
-        account: &Arc<MemoryAccount>,
-        snapshot: Arc<dyn Snapshot>,
-        schema: &Arc<Schema>,
-    ) -> Result<(), Error> {
-        self.context.runtime.replace(runtime);
-        self.context.deadline.set(Duration::MAX);
-        self.context.meter.set_account(account)?;
-        self.set_snapshot(Some(snapshot));
-        self.plain_schema_cookie = schema.is_plain.then_some(schema.cookie);
-        let digest = self.get_schema_digest();
-        let previous_schema = self.shareable_schema.take();
-        self.initial_schema_cookie = schema.cookie;
-        if let Some(previous_schema) =
-            previous_schema.filter(|_| digest.is_some() && digest == schema.get_digest())
-        {
-            if !Arc::ptr_eq(&previous_schema, schema) {
-                self.is_shared = true;
-                // SAFETY: The handle is open and idle. It has a digest, so its schema has not changed.
-                unsafe {
-                    relocation::schedule_relocation(
-                        &self.context,
-                        self.get_handle(),
-                        previous_schema,
-                        schema.clone(),
-                    )
-                };
-            }
-            self.context.file.borrow_mut().schema_cookie = Some(schema.cookie);
-            self.is_schema_verified.set(true);
-            self.shareable_schema = Some(schema.clone());
-            return Ok(());
-        }
-        self.verify_schema()?;
-        // Statistics stay in the parsed schema after their table is dropped.
-        // SAFETY: The handle is open.
-        let has_private_content = || unsafe {
-            extension::flotilla_has_added_collations(self.get_handle()) != 0
-                || extension::flotilla_has_row_dependent_schema(self.get_handle()) != 0
         };
-        if schema.get_digest().is_some() && !has_private_content() {
-            self.statements.get_mut().clear();
-            self.shareable_schema = Some(schema.clone());
-        }
-        Ok(())
-    }
-
-    /// Drops the snapshot and every cached page, and moves the memory to `account`.
-    pub fn detach(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
-        self.context.file.borrow_mut().set_snapshot(None);
-        self.release_page_cache();
-        Ok(self.context.meter.set_account(account)?)
-    }
-
-    /// Drops most compiled statements, unless they serve several databases.
-    pub fn trim_statement_cache(&self) {
-        let mut statements = self.statements.borrow_mut();
-        while !self.is_shared && statements.len() > TRIMMED_STATEMENT_COUNT {
-            statements.remove_lru();
-        }
-    }
-
-    /// Returns whether the connection has committed or seen another schema since `attach`.
-    pub fn has_changed_schema(&self) -> bool {
-        self.context.file.borrow().schema_cookie != Some(self.initial_schema_cookie)
-    }
-
-    /// Returns the digest of the databases that may use the connection next, or `None` if only its own may.
-    pub fn get_schema_digest(&self) -> Option<SchemaDigest> {
-        let schema = self.shareable_schema.as_ref()?;
-        // SAFETY: The handle is open.
-        let has_added_collations =
-            unsafe { extension::flotilla_has_added_collations(self.get_handle()) } != 0;
-        schema.get_digest().filter(|_| !self.has_changed_schema() && !has_added_collations)
+        connection.initialize_reuse();
+        Ok(connection)
     }
 
     pub fn get_snapshot(&self) -> Option<Arc<dyn Snapshot>> {
@@ -255,7 +175,7 @@ impl Connection {
         if preparation == Preparation::Cached && sql.len() <= MAX_CACHED_SQL_BYTES {
             let entry = self.statements.borrow_mut().remove_entry(sql);
             let (key, statement) = match entry {
-                Some((key, cached)) => (key, cached.relocate(self.shareable_schema.as_ref())),
+                Some((key, cached)) => (key, cached.relocate(&self.schema)),
                 None => (sql.into(), RawStatement::prepare(self, sql)?),
             };
             return Ok(Statement::new(self, statement, Some(key)));
@@ -265,13 +185,17 @@ impl Connection {
             Preparation::Description => self.run_in_mode(Mode::Description, prepare),
             _ => prepare(),
         };
-        let statement = Statement::new(self, statement?, None);
-        if preparation == Preparation::Uncached && !statement.is_read_only() {
+        let statement = statement.map(|statement| Statement::new(self, statement, None));
+        if preparation == Preparation::Uncached
+            && !statement.as_ref().is_ok_and(Statement::is_read_only)
+        {
+            // The authorizer sees nothing of some statements, such as `ANALYZE sqlite_schema`.
+            self.context.restrict_reuse(Reuse::Never);
             self.statements.borrow_mut().clear();
             // A new root page shows the freelist, which the read set ignores.
             self.context.file.borrow_mut().read_set = None;
         }
-        Ok(statement)
+        statement
     }
 
     /// Runs one statement and returns its rows.
@@ -301,6 +225,7 @@ impl Connection {
 
     /// Runs `function`, whose statements may edit `sqlite_master` and use every pragma.
     pub fn run_with_writable_schema<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+        self.context.restrict_reuse(Reuse::Never);
         let configure = |is_writable: bool| {
             self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
             self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
@@ -313,6 +238,7 @@ impl Connection {
 
     /// Runs `function`, whose statements fire only temporary triggers.
     pub fn run_without_triggers<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+        self.context.restrict_reuse(Reuse::Never);
         self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
         let output = function();
         self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
@@ -320,6 +246,7 @@ impl Connection {
     }
 
     /// Discards the cached schema and statements. The next statement reads the schema again.
+    /// In a write transaction, a savepoint must first have made the virtual tables write their pending changes.
     pub fn reset_schema(&self) -> Result<(), Error> {
         self.statements.borrow_mut().clear();
         let prepare = || RawStatement::prepare(self, "PRAGMA writable_schema = RESET");
@@ -347,9 +274,10 @@ impl Connection {
 
     /// Replaces the state of the connection's previous user.
     pub fn load_session(&self, session: &Session) -> Result<(), Error> {
+        let settings = self.read_settings()?;
         for (index, name) in SETTING_NAMES.iter().enumerate() {
             let value = (session.settings >> index) & 1;
-            if value != (self.settings.get() >> index) & 1 {
+            if value != (settings >> index) & 1 {
                 self.query(&format!("PRAGMA {name} = {value}"), &[])?;
             }
         }
@@ -379,7 +307,7 @@ impl Connection {
         Ok(())
     }
 
-    pub fn save_session(&self) -> Result<Session, Error> {
+    fn read_settings(&self) -> Result<u16, Error> {
         if std::mem::take(&mut self.context.authorizer.borrow_mut().has_changed_settings) {
             let mut settings = 0;
             for (index, name) in SETTING_NAMES.iter().enumerate() {
@@ -389,9 +317,13 @@ impl Connection {
             }
             self.settings.set(settings);
         }
+        Ok(self.settings.get())
+    }
+
+    pub fn save_session(&self) -> Result<Session, Error> {
         let is_default = self.context.with_state(|state| state.has_default_foreign_keys != 0);
         Ok(Session {
-            settings: self.settings.get() | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
+            settings: self.read_settings()? | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
             commit_count: self.context.file.borrow().commit_count,
             last_insert_rowid: self.get_last_insert_rowid(),
             change_count: self.get_change_count(),
@@ -416,20 +348,6 @@ impl Connection {
         self.handle.changes()
     }
 
-    /// Returns whether the connection has no state that `load_session` would leave to its next user.
-    pub fn is_reusable(&self) -> bool {
-        let authorizer = self.context.authorizer.borrow();
-        self.is_autocommit()
-            && !authorizer.has_private_state
-            && !authorizer.has_used_temporary_schema
-    }
-
-    /// Returns whether SQL has opened the schema `temp`, which `PRAGMA database_list` then shows.
-    pub fn has_temporary_database(&self) -> bool {
-        // SAFETY: The handle is open.
-        unsafe { extension::flotilla_has_temporary_database(self.get_handle()) != 0 }
-    }
-
     pub fn has_temporary_objects(&self) -> Result<bool, Error> {
         const QUERY: &str = "SELECT 1 FROM temp.sqlite_master LIMIT 1";
         Ok(self.context.authorizer.borrow().has_used_temporary_schema
@@ -445,6 +363,7 @@ impl Connection {
     pub(crate) fn call(&self, function: impl FnOnce() -> c_int) -> Result<c_int, Error> {
         let code = scope::enter(&self.context, function);
         self.context.has_call_committed.set(false);
+        self.context.restrict_reuse(Reuse::from_result_code(code));
         let cause = self.context.take_cause();
         self.context.check_volume()?;
         if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
@@ -470,6 +389,7 @@ impl Connection {
         }
         let cookie = Some(self.context.file.borrow().read_schema_cookie()?);
         if cookie != self.context.file.borrow().schema_cookie {
+            self.context.restrict_reuse(Reuse::Never);
             self.reset_schema()?;
             self.context.file.borrow_mut().schema_cookie = cookie;
         }

@@ -15,7 +15,7 @@ use crate::extension::State;
 use crate::meter::Meter;
 use crate::page_file::PageFile;
 use crate::relocation::PendingRelocation;
-use crate::{Error, MemoryAccount, VolumeError, scope};
+use crate::{Error, MemoryAccount, Reuse, VolumeError, scope};
 
 /// SQLite's default charge for an opcode keeps the checks within milliseconds for smaller values.
 const MIN_LARGE_VALUE_BYTES: usize = 16 * 1024;
@@ -32,6 +32,9 @@ pub(crate) struct Context {
     /// Part of the SQLite handle. Null until that is open.
     pub state: Cell<*mut State>,
     pub pending_relocation: Cell<Option<PendingRelocation>>,
+    reuse: Cell<Reuse>,
+    /// Set by each event that alone would narrow `reuse` to `Reuse::Never`.
+    pub has_invalidated_schema: Cell<bool>,
     /// The monotonic time at which statements are interrupted, if their job never waits for a core.
     pub deadline: Cell<Duration>,
     /// Another thread sets it to make a finite deadline pass at once.
@@ -59,6 +62,8 @@ impl Context {
             authorizer: RefCell::default(),
             state: Cell::new(ptr::null_mut()),
             pending_relocation: Cell::new(None),
+            reuse: Cell::new(Reuse::EqualSchema),
+            has_invalidated_schema: Cell::new(false),
             deadline: Cell::new(Duration::MAX),
             cancellation: Arc::default(),
             running_statement: Cell::new(ptr::null_mut()),
@@ -70,7 +75,18 @@ impl Context {
         }
     }
 
+    pub fn get_reuse(&self) -> Reuse {
+        self.reuse.get()
+    }
+
+    pub fn restrict_reuse(&self, limit: Reuse) {
+        self.reuse.update(|reuse| reuse.min(limit));
+        self.has_invalidated_schema.update(|is_set| is_set || limit == Reuse::Never);
+    }
+
     pub fn set_cause(&self, cause: Error) {
+        // SQLite ignores the failure of some callbacks, so the result code may not show it.
+        self.restrict_reuse(Reuse::from_result_code(cause.get_code()));
         if let Error::Volume(error) = &cause {
             self.volume_error.borrow_mut().get_or_insert_with(|| error.clone());
         }

@@ -9,7 +9,7 @@ use rusqlite::ffi;
 
 use crate::functions::hooks::{add_builtin_functions, find_module, is_vector_type};
 use crate::relocation::PendingRelocation;
-use crate::scope;
+use crate::{Reuse, scope};
 
 /// Our fields of a SQLite connection.
 #[repr(C)]
@@ -28,6 +28,7 @@ struct Hooks {
     fill_random: unsafe extern "C" fn(*mut c_void, c_int) -> c_int,
     get_data_version: extern "C" fn(c_int) -> c_int,
     begin_compilation: extern "C" fn(),
+    record_virtual_table_use: extern "C" fn(),
     add_builtin_functions: unsafe extern "C" fn(),
     find_module:
         unsafe extern "C" fn(*const c_char, *mut *const c_void) -> *const ffi::sqlite3_module,
@@ -43,7 +44,7 @@ unsafe extern "C" {
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);
-    pub(crate) fn flotilla_has_row_dependent_schema(handle: *mut ffi::sqlite3) -> c_int;
+    pub(crate) fn flotilla_compute_fingerprint(handle: *mut ffi::sqlite3) -> u64;
     pub(crate) fn flotilla_has_added_collations(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_has_temporary_database(handle: *mut ffi::sqlite3) -> c_int;
 }
@@ -55,6 +56,7 @@ pub(crate) unsafe fn install_hooks() {
         fill_random,
         get_data_version,
         begin_compilation,
+        record_virtual_table_use,
         add_builtin_functions,
         find_module,
         is_vector_type,
@@ -90,6 +92,10 @@ unsafe extern "C" fn fill_random(buffer: *mut c_void, size: c_int) -> c_int {
 
 extern "C" fn begin_compilation() {
     scope::with_context(|context| context.pending_relocation.take().map(PendingRelocation::apply));
+}
+
+extern "C" fn record_virtual_table_use() {
+    scope::with_context(|context| context.restrict_reuse(Reuse::SameDatabase));
 }
 
 /// Returns the answer to `PRAGMA data_version`. Outside a `Connection` it is `connection_version`.

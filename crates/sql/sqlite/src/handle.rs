@@ -9,7 +9,7 @@ use rusqlite::{OpenFlags, ffi};
 
 use crate::authorizer::Decision;
 use crate::context::Context;
-use crate::{Error, extension, regexp, scope, vfs};
+use crate::{Error, Reuse, extension, regexp, scope, vfs};
 
 /// The limit on a string, a blob or a row.
 pub const MAX_VALUE_BYTES: usize = 32 << 20;
@@ -20,13 +20,11 @@ pub(crate) const MAX_PATTERN_BYTES: usize = 5000;
 /// The parser and the planner count steps. Running statements count their work instead.
 const COMPILER_STEPS_PER_PROGRESS_CHECK: c_int = 200;
 
-/// Applies what every connection to untrusted SQL needs: the size limits and `regexp`, without threads or a
-/// way to load native code.
+/// Applies what every connection to untrusted SQL needs: the size limits and `regexp`, without threads.
 pub fn confine_connection(connection: &rusqlite::Connection) -> rusqlite::Result<()> {
     connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES as i32)?;
     connection.set_limit(Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES as i32)?;
     connection.set_limit(Limit::SQLITE_LIMIT_WORKER_THREADS, 0)?;
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
     regexp::register_functions(connection)
 }
 
@@ -87,7 +85,15 @@ unsafe extern "C" fn authorize(
     };
     let is_nested = !context.running_statement.get().is_null();
     match context.authorizer.borrow_mut().authorize(action, get_argument, is_nested) {
-        Decision::Allow => ffi::SQLITE_OK,
+        Decision::Allow => {
+            context.restrict_reuse(match action {
+                ffi::SQLITE_PRAGMA => {
+                    Reuse::from_pragma(get_argument(0).unwrap_or_default(), get_argument(1))
+                }
+                _ => Reuse::from_action(action),
+            });
+            ffi::SQLITE_OK
+        }
         Decision::Ignore => ffi::SQLITE_IGNORE,
         Decision::Deny(reason) => {
             context.set_cause(Error::new(ffi::SQLITE_AUTH, format!("not authorized: {reason}")));

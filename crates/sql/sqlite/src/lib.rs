@@ -25,6 +25,8 @@ mod read_set;
 mod regexp;
 #[allow(unsafe_code)]
 mod relocation;
+#[allow(unsafe_code)]
+mod reuse;
 mod schema;
 #[allow(unsafe_code)]
 mod scope;
@@ -41,6 +43,7 @@ pub use error::Error;
 pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES, confine_connection};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryLimitError, MemoryLimits, Reservation};
 pub use regexp::register_functions;
+pub use reuse::Reuse;
 pub use rusqlite::types::{Value, ValueRef};
 pub use schema::{Schema, SchemaDigest, read_schema_cookie};
 pub use scope::run_with_memory_limit;

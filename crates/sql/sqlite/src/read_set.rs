@@ -42,7 +42,8 @@ impl Connection {
         let (durable_page, page) = (durable.read_page(1)?, latest.read_page(1)?);
         // A virtual table may have cached rows, and would show them without reading a page.
         if !is_equal_except_bookkeeping(&durable_page, &page)
-            || self.plain_schema_cookie != Some(get_schema_cookie(&page))
+            || !self.schema.is_plain
+            || self.schema.cookie != get_schema_cookie(&page)
         {
             return Ok(());
         }

@@ -2,7 +2,7 @@
 //! are then what SQLite would have built from that database.
 
 use std::cell::LazyCell;
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::sync::Arc;
 
@@ -14,14 +14,18 @@ use crate::context::Context;
 /// `FlotillaRelocation` of `build/extension.c`.
 #[repr(C)]
 struct Relocation {
-    schema_cookie: u32,
+    source_cookie: u32,
+    target_cookie: u32,
     map_root_page: Option<unsafe extern "C" fn(*const c_void, u32) -> u32>,
     argument: *const c_void,
 }
 
 unsafe extern "C" {
-    fn flotilla_relocate_schema(handle: *mut ffi::sqlite3, relocation: &Relocation);
-    fn flotilla_relocate_statement(statement: *mut ffi::sqlite3_stmt, relocation: &Relocation);
+    fn flotilla_relocate_schema(handle: *mut ffi::sqlite3, relocation: &Relocation) -> c_int;
+    fn flotilla_relocate_statement(
+        statement: *mut ffi::sqlite3_stmt,
+        relocation: &Relocation,
+    ) -> c_int;
 }
 
 impl Relocation {
@@ -30,7 +34,7 @@ impl Relocation {
         source: &Schema,
         target: &Schema,
         find_index: F,
-        relocate: impl FnOnce(&Self),
+        relocate: impl FnOnce(&Self) -> c_int,
     ) {
         unsafe extern "C" fn map_root_page<F: Fn(u32) -> Option<usize>>(
             argument: *const c_void,
@@ -44,11 +48,13 @@ impl Relocation {
 
         assert_eq!(source.get_digest(), target.get_digest(), "the schemas must be equal");
         let argument = (find_index, target);
-        relocate(&Self {
-            schema_cookie: target.cookie,
+        let is_valid = relocate(&Self {
+            source_cookie: source.cookie,
+            target_cookie: target.cookie,
             map_root_page: (source.root_pages != target.root_pages).then_some(map_root_page::<F>),
             argument: ptr::from_ref(&argument).cast(),
-        });
+        }) != 0;
+        debug_assert!(is_valid, "SQLite's cookie must be that of the source schema");
     }
 }
 
@@ -79,7 +85,7 @@ impl PendingRelocation {
 }
 
 /// # Safety
-/// `handle` is that of `context`. Its parsed schema, after any pending relocation, is `source` or empty.
+/// `handle` is that of `context`. Its parsed schema, after any pending relocation, is `source`.
 pub(crate) unsafe fn schedule_relocation(
     context: &Context,
     handle: *mut ffi::sqlite3,

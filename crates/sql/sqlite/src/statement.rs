@@ -44,18 +44,16 @@ impl Drop for RawStatement {
 
 pub(crate) struct CachedStatement {
     raw: RawStatement,
-    /// The connection's `shareable_schema` when the statement last ran.
-    schema: Option<Arc<Schema>>,
+    /// That of the connection when the statement last ran.
+    schema: Arc<Schema>,
 }
 
 impl CachedStatement {
-    /// Returns the statement for the connection's current `shareable_schema`.
-    pub fn relocate(self, schema: Option<&Arc<Schema>>) -> RawStatement {
-        if let Some((source, target)) = self.schema.as_ref().zip(schema)
-            && !Arc::ptr_eq(source, target)
-        {
-            // SAFETY: Only these kinds are cached, and `attach` clears the cache when the digest changes.
-            unsafe { relocation::relocate_statement(self.raw.0, source, target) };
+    /// Returns the statement for the connection's current `schema`.
+    pub fn relocate(self, schema: &Arc<Schema>) -> RawStatement {
+        if !Arc::ptr_eq(&self.schema, schema) {
+            // SAFETY: Only these kinds are cached, and all schemas of a connection have one digest.
+            unsafe { relocation::relocate_statement(self.raw.0, &self.schema, schema) };
         }
         self.raw
     }
@@ -230,7 +228,7 @@ impl Drop for Statement<'_> {
         context.has_call_committed.set(false);
         if let Some(key) = self.cache_key.take() {
             let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
-            let schema = self.connection.shareable_schema.clone();
+            let schema = self.connection.schema.clone();
             self.connection.statements.borrow_mut().insert(key, CachedStatement { raw, schema });
         }
     }

@@ -8,6 +8,7 @@ mod replay;
 mod statement;
 mod transaction;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
@@ -232,6 +233,9 @@ impl<'a> Execution<'a> {
 
         let now = database.runtime.get_monotonic_time();
         if let Some(connection) = &stream.connection {
+            if has_committed && connection.take_schema_invalidation() {
+                database.last_schema_change_id.store(outcome.transaction_id, Relaxed);
+            }
             if !connection.is_pinned() {
                 connection.set_snapshot(None);
             } else if has_committed {
@@ -239,7 +243,8 @@ impl<'a> Execution<'a> {
             }
         }
         // The connection returns before the lock, so that the next writer can use it.
-        if let Some(connection) = stream.connection.take_if(|connection| connection.is_reusable()) {
+        if let Some(connection) = stream.connection.take_if(|connection| connection.is_releasable())
+        {
             engine.pool.release_connection(database.pool_key, connection, now);
         }
         let is_writing =
@@ -269,7 +274,7 @@ impl<'a> Execution<'a> {
             connection.roll_back().map_err(failure::convert_to_request_error)?;
         }
         stream.session = connection.save_session().map_err(failure::convert_to_request_error)?;
-        if self.is_closed || connection.is_reusable() {
+        if self.is_closed || connection.is_releasable() {
             stream.permit = None;
             return Ok(());
         }

@@ -70,10 +70,7 @@ impl ReplayStart {
         let is_same_stream =
             connection.is_writing() && connection.save_session().ok()? == response.session;
         connection.roll_back().ok()?;
-        if connection.is_reusable() {
-            connection.set_snapshot(None);
-            engine.pool.release_connection(database.pool_key, connection, now);
-        }
+        engine.pool.release_connection(database.pool_key, connection, now);
         let (body, _reservation) = output.finish(response.baton, false);
         let is_equal =
             is_same_stream && split_at_durations(&body).eq(split_at_durations(response.body));

@@ -1,7 +1,5 @@
 //! What one stream leaves in a connection reaches no other stream, of any database.
 
-use serde_json::json;
-
 use crate::support::*;
 
 const SCHEMA: &[&str] = &[
@@ -13,7 +11,7 @@ const SCHEMA: &[&str] = &[
     "INSERT INTO parent VALUES (1)",
 ];
 
-/// Calls `check` on a new stream of a database with the same schema as the one that `run` got.
+/// Calls `check` on new streams of another database with the same schema, and of the one that `run` got.
 fn check_other_streams(run: impl Fn(&mut Client), check: impl Fn(&mut Client)) {
     let mut client = Client::new();
     let mut other_client = client.open_database(2);
@@ -23,6 +21,7 @@ fn check_other_streams(run: impl Fn(&mut Client), check: impl Fn(&mut Client)) {
     }
     run(&mut client);
     check(&mut other_client.open_stream());
+    check(&mut client.open_stream());
 }
 
 #[test]
@@ -60,6 +59,25 @@ fn failed_schema_change_leaves_no_schema_objects() {
                 client.execute("INSERT INTO t VALUES (3, 4)");
             },
         );
+    }
+}
+
+#[test]
+fn rolled_back_alter_column_leaves_nothing_for_the_rest_of_its_request() {
+    let trigger = "CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM t; END";
+    let alteration = "ALTER TABLE t ALTER COLUMN y TO y DEFAULT 'secret'";
+    for statements in [
+        &["BEGIN", trigger, alteration, "ROLLBACK"][..],
+        &["SAVEPOINT point", trigger, alteration, "ROLLBACK TO point"],
+    ] {
+        let mut client = Client::new();
+        client.execute_all(SCHEMA);
+        let checks = ["INSERT INTO t VALUES (3, 4)", "SELECT * FROM t"];
+        let results = client.send_statements(&[statements, &checks].concat()).results;
+        assert_eq!(format_rows(results.last().unwrap()), "1,2;3,4", "{statements:?}");
+        client.send_statements(&["ROLLBACK"]);
+        let results = client.send_statements(&[statements, &[trigger]].concat()).results;
+        assert_eq!(format_rows(results.last().unwrap()), "", "{statements:?}");
     }
 }
 
@@ -115,15 +133,30 @@ fn deleted_statistics_change_no_plan() {
 }
 
 #[test]
-fn fts3_tokenizer_does_not_exist() {
-    let name = json!({"type": "text", "value": "simple"});
-    let address = json!({"type": "blob", "base64": "AAAAAAAAAAA"});
-    for statement in [
-        json!({"sql": "SELECT fts3_tokenizer(?)", "args": [name]}),
-        json!({"sql": "SELECT fts3_tokenizer(?, ?)", "args": [name, address]}),
-    ] {
-        let response = Client::new().send(json!([{"type": "execute", "stmt": statement}]));
-        let expected = "SQLITE_ERROR: no such function: fts3_tokenizer";
-        assert_eq!(format_error(&response.results[0]), expected);
+fn repeated_analyze_applies_to_every_idle_connection() {
+    const PLAN: &str = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE x = 1 AND y = 1";
+    let mut client = Client::new();
+    client.execute_all(SCHEMA);
+    client.execute_all(&[
+        "CREATE INDEX t_y ON t(y)",
+        "INSERT INTO t SELECT value, 1 FROM generate_series(1, 200)",
+        "ANALYZE",
+    ]);
+    let mut reader = client.open_stream();
+    reader.execute("BEGIN");
+    assert!(reader.execute(PLAN).contains("t_x"));
+    client.execute_all(&["UPDATE t SET x = y, y = x", "ANALYZE"]);
+    reader.execute("COMMIT");
+    assert!(client.execute(PLAN).contains("t_y"));
+}
+
+#[test]
+fn shared_connection_keeps_few_bytes_of_compiled_statements() {
+    let mut client = Client::with_table();
+    let columns = ["*"; 1500].join(",");
+    for index in 0..100 {
+        client.execute(&format!("SELECT {index}, {columns} FROM items"));
     }
+    let memory_bytes = client.engine.get_memory_bytes();
+    assert!(memory_bytes < 5 << 20, "{memory_bytes}");
 }

@@ -14,7 +14,6 @@ fn sql_cannot_reach_the_file_system() {
         "ATTACH '' AS other".to_owned(),
         format!("VACUUM INTO '{path}'"),
         format!("VACUUM INTO 'file:{path}?vfs=unix'"),
-        format!("SELECT load_extension('{path}')"),
         format!("PRAGMA temp_store_directory = '{}'", directory.path().display()),
         "PRAGMA temp_store_directory".to_owned(),
     ] {
@@ -33,7 +32,7 @@ fn sql_cannot_corrupt_the_database_or_affect_the_process() {
         "PRAGMA hard_heap_limit = 1",
         "DELETE FROM sqlite_master",
         "DELETE FROM documents_data",
-        "SELECT fts3_tokenizer('custom', zeroblob(8))",
+        "SELECT load_extension('library')",
     ] {
         client.execute_error(sql);
     }

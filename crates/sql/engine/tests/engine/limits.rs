@@ -261,6 +261,10 @@ fn streams_with_connections_are_limited() {
 fn connection_pool_stays_within_its_size() {
     let client =
         Client::with_config(EngineConfig { connection_pool_bytes: MIB, ..Default::default() });
-    (1..100).for_each(|database_id| client.open_database(database_id).create_table());
+    for database_id in 1..100 {
+        let mut client = client.open_database(database_id);
+        client.execute(&format!("CREATE TABLE items(value_{database_id})"));
+        client.execute(COUNT);
+    }
     assert!((MIB / 2..=MIB).contains(&client.engine.get_memory_bytes()));
 }

@@ -10,6 +10,7 @@ mod limits;
 mod overload;
 mod pragmas;
 mod protocol;
+mod reachable_functions;
 mod schema_sharing;
 mod sql_features;
 mod streams;

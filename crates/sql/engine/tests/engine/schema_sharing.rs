@@ -122,13 +122,30 @@ fn create_databases<const COUNT: usize>(
 }
 
 #[test]
-fn migrations_leave_few_idle_connections() {
+fn equal_schemas_are_parsed_once() {
+    let mut client = Client::new();
+    let columns = (0..50).map(|index| format!("column_{index}")).collect::<Vec<_>>().join(",");
+    for index in 0..100 {
+        client.execute(&format!("CREATE TABLE table_{index}({columns})"));
+    }
+    let file = client.volume.read_file();
+    client.simulate_takeover();
+    let mut memory_bytes = Vec::new();
+    for database_id in 2..50 {
+        let mut tenant = client.open_database(database_id);
+        tenant.volume.write_file(&file);
+        tenant.execute("SELECT count(*) FROM table_7");
+        memory_bytes.push(client.engine.get_memory_bytes());
+    }
+    assert!(memory_bytes[47] < 2 * memory_bytes[0], "{memory_bytes:?}");
+}
+
+#[test]
+fn migrations_leave_no_idle_connections() {
     let client = Client::new();
-    let memory_bytes = [0..100, 100..400].map(|database_ids| {
-        database_ids.for_each(|id| client.open_database(id).create_table());
-        client.engine.get_memory_bytes()
-    });
-    assert!(memory_bytes[1] < 2 * memory_bytes[0], "{memory_bytes:?}");
+    (0..100).for_each(|id| client.open_database(id).create_table());
+    let memory_bytes = client.engine.get_memory_bytes();
+    assert!(memory_bytes < 16 << 10, "{memory_bytes}");
 }
 
 /// The databases have the same change counter, by which SQLite validates its page cache.

@@ -168,8 +168,9 @@ impl Scan<'_> {
     }
 
     fn add_row(&mut self, record: &[u8]) -> Option<()> {
-        let mut serial_types = record;
-        let mut body = record.get(read_varint(&mut serial_types)?..)?;
+        let header_bytes = read_varint(&mut &*record)?;
+        let (mut serial_types, mut body) = record.split_at_checked(header_bytes)?;
+        read_varint(&mut serial_types)?;
         let mut read_column = || {
             let serial_type = read_varint(&mut serial_types)?;
             let size = match serial_type {
