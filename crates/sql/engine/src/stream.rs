@@ -1,20 +1,30 @@
 //! A Hrana stream: what a client sees as one SQLite connection.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_hrana::Error;
-use flotilla_sqlite::{Connection, Session};
+use flotilla_sqlite::{Connection, Session, Snapshot};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EngineConfig;
 use crate::database::{CounterGuard, Database, WriteLock};
 use crate::stored_sql::StoredSql;
 
+/// The durable state on which a transaction's responses were the same as on its own snapshot.
+#[derive(Clone)]
+pub(crate) struct ReplayBase {
+    pub snapshot: Arc<dyn Snapshot>,
+    /// The commit for which those responses did not wait. They may be wrong for the states in between.
+    pub skipped_id: u64,
+}
+
 pub(crate) enum Transaction {
     None,
     Open {
         start_time: Duration,
         is_read_only: bool,
+        replay_base: Option<ReplayBase>,
         _counter_guard: CounterGuard,
     },
     /// Rolled back by the server. Statements fail with this error until the client sends ROLLBACK, so

@@ -26,6 +26,7 @@ struct {
   int (*getDataVersion)(int connectionVersion);
   void (*beginCompilation)(void);
   void (*recordVirtualTableUse)(void);
+  void (*recordStatisticsLoad)(void);
   void (*addBuiltinFunctions)(void);
   const struct sqlite3_module *(*findModule)(const char *name, void **userData);
   int (*isVectorType)(const char *columnType);

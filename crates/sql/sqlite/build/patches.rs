@@ -160,6 +160,17 @@ pub const PATCHES: &[Patch] = &[
         "sqlite3ResetAllSchemasOfConnection(db);",
         "$0 if( !db->autoCommit ) db->mDbFlags |= DBFLAG_SchemaChange;",
     ),
+    // What a statement can show without reading a page that has it.
+    patch_unique(
+        "sInfo.zDatabase = db->aDb[iDb].zDbSName;",
+        r#"$0 if( sqlite3FindTable(db, "sqlite_stat1", sInfo.zDatabase)
+               || sqlite3FindTable(db, "sqlite_stat4", sInfo.zDatabase) ) flotillaHooks.recordStatisticsLoad();"#,
+    ),
+    patch(
+        "static int rtreeQueryStat1(",
+        "zSql = sqlite3_mprintf(",
+        "flotillaHooks.recordStatisticsLoad(); $0",
+    ),
     patch("\ncase OP_VOpen:", "pModule = pVtab->pModule;", "$0 flotillaOpenVirtualTable(pModule);"),
     // Pragmas whose answer would depend on the connection's previous users. FTS5, which prepares with
     // SQLITE_PREPARE_NO_VTAB, needs the connection's own `data_version`.

@@ -59,8 +59,6 @@ pub(crate) struct Authorizer {
     pub has_changed_settings: bool,
     pub has_redefined_like: bool,
     pub has_private_state: bool,
-    /// A table-valued function such as `pragma_page_count` compiles its pragma each time that it runs.
-    pub has_compiled_pragma: bool,
     pub has_used_temporary_schema: bool,
 }
 
@@ -81,7 +79,6 @@ impl Authorizer {
                 return Decision::Deny("ATTACH and VACUUM INTO are not supported".to_owned());
             }
             ffi::SQLITE_PRAGMA if self.mode != Mode::Privileged => {
-                self.has_compiled_pragma = true;
                 self.has_private_state |= is_temporary_schema() && get_argument(1).is_some();
                 let name = String::from_utf8_lossy(get_argument(0).unwrap_or_default());
                 if name.eq_ignore_ascii_case("temp_store_directory") {

@@ -186,14 +186,14 @@ impl Connection {
             _ => prepare(),
         };
         let statement = statement.map(|statement| Statement::new(self, statement, None));
-        if preparation == Preparation::Uncached
-            && !statement.as_ref().is_ok_and(Statement::is_read_only)
-        {
-            // The authorizer sees nothing of some statements, such as `ANALYZE sqlite_schema`.
-            self.context.restrict_reuse(Reuse::Never);
-            self.statements.borrow_mut().clear();
-            // A new root page shows the freelist, which the read set ignores.
+        if preparation == Preparation::Uncached {
+            // A pragma or a new root page shows the freelist, which the read set ignores.
             self.context.file.borrow_mut().read_set = None;
+            if !statement.as_ref().is_ok_and(Statement::is_read_only) {
+                // The authorizer sees nothing of some statements, such as `ANALYZE sqlite_schema`.
+                self.context.restrict_reuse(Reuse::Never);
+                self.statements.borrow_mut().clear();
+            }
         }
         statement
     }
@@ -250,7 +250,9 @@ impl Connection {
     pub fn reset_schema(&self) -> Result<(), Error> {
         self.statements.borrow_mut().clear();
         let prepare = || RawStatement::prepare(self, "PRAGMA writable_schema = RESET");
-        self.run_in_mode(Mode::Privileged, prepare).map(drop)
+        self.run_in_mode(Mode::Privileged, prepare)?;
+        self.context.file.borrow_mut().statistics_transaction_id = 0;
+        Ok(())
     }
 
     /// Runs `function`, whose statements are short or free memory, without the deadline and the memory
@@ -388,10 +390,17 @@ impl Connection {
             return Ok(());
         }
         let cookie = Some(self.context.file.borrow().read_schema_cookie()?);
+        let has_later_statistics = {
+            let file = self.context.file.borrow();
+            file.statistics_transaction_id > file.get_transaction_id()
+        };
         if cookie != self.context.file.borrow().schema_cookie {
             self.context.restrict_reuse(Reuse::Never);
             self.reset_schema()?;
             self.context.file.borrow_mut().schema_cookie = cookie;
+        } else if has_later_statistics {
+            // A plan, and with it the order of rows, would show a commit that may not be durable.
+            self.reset_schema()?;
         }
         self.is_schema_verified.set(true);
         Ok(())

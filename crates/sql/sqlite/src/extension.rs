@@ -29,6 +29,7 @@ struct Hooks {
     get_data_version: extern "C" fn(c_int) -> c_int,
     begin_compilation: extern "C" fn(),
     record_virtual_table_use: extern "C" fn(),
+    record_statistics_load: extern "C" fn(),
     add_builtin_functions: unsafe extern "C" fn(),
     find_module:
         unsafe extern "C" fn(*const c_char, *mut *const c_void) -> *const ffi::sqlite3_module,
@@ -57,6 +58,7 @@ pub(crate) unsafe fn install_hooks() {
         get_data_version,
         begin_compilation,
         record_virtual_table_use,
+        record_statistics_load,
         add_builtin_functions,
         find_module,
         is_vector_type,
@@ -95,7 +97,15 @@ extern "C" fn begin_compilation() {
 }
 
 extern "C" fn record_virtual_table_use() {
-    scope::with_context(|context| context.restrict_reuse(Reuse::SameDatabase));
+    scope::with_context(|context| {
+        context.restrict_reuse(Reuse::SameDatabase);
+        // `dbstat` and the pragmas show page numbers and counts, which the read set ignores.
+        context.file.borrow_mut().read_set = None;
+    });
+}
+
+extern "C" fn record_statistics_load() {
+    scope::with_context(|context| context.file.borrow_mut().record_statistics_load());
 }
 
 /// Returns the answer to `PRAGMA data_version`. Outside a `Connection` it is `connection_version`.

@@ -45,6 +45,8 @@ pub(crate) struct PageFile {
     pub max_size_bytes: u64,
     /// The cookie of the schema that SQLite has cached, if known.
     pub schema_cookie: Option<u32>,
+    /// The last commit that the statistics of that schema can show.
+    pub statistics_transaction_id: u64,
 }
 
 impl PageFile {
@@ -62,6 +64,7 @@ impl PageFile {
             commit_count: 0,
             max_size_bytes: u64::MAX,
             schema_cookie: None,
+            statistics_transaction_id: 0,
         }
     }
 
@@ -79,6 +82,17 @@ impl PageFile {
 
     pub fn has_commits(&self) -> bool {
         self.committed.page_count.is_some()
+    }
+
+    pub fn get_transaction_id(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.get_transaction_id())
+    }
+
+    pub fn record_statistics_load(&mut self) {
+        let may_show_own_writes =
+            self.has_commits() || self.lock_level >= ffi::SQLITE_LOCK_RESERVED;
+        let transaction_id = self.get_transaction_id() + u64::from(may_show_own_writes);
+        self.statistics_transaction_id = self.statistics_transaction_id.max(transaction_id);
     }
 
     pub fn get_lock_level(&self) -> i32 {

@@ -7,8 +7,8 @@ use std::ops::Range;
 use crate::schema::get_schema_cookie;
 use crate::{Connection, Error, Snapshot};
 
-/// The fields of page 1 that any commit may change, and that only a pragma can show: the change counter, the
-/// page count and the freelist; then the two version numbers.
+/// The fields of page 1 that any commit may change, and that no query of an ordinary table shows: the
+/// change counter, the page count and the freelist; then the two version numbers.
 const BOOKKEEPING_FIELDS: [Range<usize>; 2] = [24..40, 92..100];
 const FREELIST_TRUNK_OFFSET: usize = 32;
 
@@ -48,7 +48,6 @@ impl Connection {
             return Ok(());
         }
         self.release_page_cache();
-        self.context.authorizer.borrow_mut().has_compiled_pragma = false;
         let trunk = page[FREELIST_TRUNK_OFFSET..].first_chunk().copied().map(u32::from_be_bytes);
         let page_count = durable.get_page_count().max(latest.get_page_count());
         self.context.file.borrow_mut().read_set = Some(ReadSet {
@@ -67,8 +66,8 @@ impl Connection {
         // Near the size limit, a successful write shows that an earlier commit has freed pages.
         let is_near_limit =
             read_set.size_bytes + self.get_memory_bytes() as u64 > file.max_size_bytes;
-        let has_compiled_pragma = self.context.authorizer.borrow().has_compiled_pragma;
-        (!is_near_limit && !has_compiled_pragma).then(|| read_set.last_transaction_id.get())
+        let statistics_id = file.statistics_transaction_id.min(file.get_transaction_id());
+        (!is_near_limit).then(|| read_set.last_transaction_id.get().max(statistics_id))
     }
 }
 

@@ -8,10 +8,12 @@ mod replay;
 mod statement;
 mod transaction;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
+use flotilla_sqlite::Snapshot;
 
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
@@ -36,8 +38,8 @@ struct Execution<'a> {
     snapshot_choice: Option<transaction::SnapshotChoice>,
     /// Whether that snapshot's reads are tracked, if it is the latest.
     tracks_reads: bool,
-    /// It writes to the durable snapshot, without the write lock, and is never published.
-    is_replay: bool,
+    /// A replay writes to this durable snapshot, without the write lock, and is never published.
+    replay_snapshot: Option<Arc<dyn Snapshot>>,
     shown_state: transaction::ShownState,
 }
 
@@ -89,7 +91,7 @@ impl<'a> Execution<'a> {
             statement_count: 0,
             snapshot_choice: None,
             tracks_reads,
-            is_replay: false,
+            replay_snapshot: None,
             shown_state: transaction::ShownState::default(),
         }
     }
@@ -252,12 +254,16 @@ impl<'a> Execution<'a> {
         if let Some(start) =
             replay_start.filter(|_| is_writing && !has_committed && !stream.has_temporary_objects)
         {
-            let response =
-                Response { body: &body, baton: baton_text.as_deref(), session: stream.session };
-            let shown_id = outcome.transaction_id;
+            let response = Response {
+                body: &body,
+                baton: baton_text.as_deref(),
+                session: stream.session,
+                shown_id: outcome.transaction_id,
+            };
+            let transaction = &mut stream.transaction;
             let durable_id =
-                start.find_equivalent_commit(engine, database, job, shown_id, &response);
-            outcome.transaction_id = durable_id.unwrap_or(shown_id);
+                start.find_equivalent_commit(engine, database, job, transaction, &response);
+            outcome.transaction_id = durable_id.unwrap_or(outcome.transaction_id);
         }
         let _write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {

@@ -9,7 +9,7 @@ use super::Execution;
 use crate::Engine;
 use crate::database::Database;
 use crate::job::Job;
-use crate::stream::{Stream, Transaction};
+use crate::stream::{ReplayBase, Stream, Transaction};
 
 /// A slower request would take longer to replay than to wait for the store.
 const MAX_EXECUTION_TIME: Duration = Duration::from_millis(5);
@@ -21,6 +21,7 @@ pub(super) struct ReplayStart {
     time: Duration,
     session: Session,
     is_in_transaction: bool,
+    has_replay_base: bool,
 }
 
 /// What the request has returned on the latest state.
@@ -29,6 +30,8 @@ pub(super) struct Response<'a> {
     pub baton: Option<&'a str>,
     /// The baton shows it.
     pub session: Session,
+    /// The commit for which it waits without a replay.
+    pub shown_id: u64,
 }
 
 impl ReplayStart {
@@ -38,27 +41,47 @@ impl ReplayStart {
             || matches!(stream.transaction, Transaction::Aborted(_))
             || is_in_transaction && stream.has_written;
         let is_reproducible = stream.write_lock.is_some() && !has_private_state;
-        is_reproducible.then_some(Self { time, session: stream.session, is_in_transaction })
+        let has_replay_base =
+            matches!(stream.transaction, Transaction::Open { replay_base: Some(_), .. });
+        is_reproducible.then_some(Self {
+            time,
+            session: stream.session,
+            is_in_transaction,
+            has_replay_base,
+        })
     }
 
-    /// Returns a durable commit before `shown_id` after which `job` has `response` too.
+    /// Returns a durable commit before `response.shown_id` after which `job` has `response` too, and the
+    /// earlier requests of `transaction` have theirs.
     pub fn find_equivalent_commit(
         self,
         engine: &Engine,
         database: &Database,
         job: &Job,
-        shown_id: u64,
+        transaction: &mut Transaction,
         response: &Response,
     ) -> Option<u64> {
         let now = database.runtime.get_monotonic_time();
+        let Transaction::Open { replay_base, .. } = transaction else { return None };
+        let durable_snapshot = job.volume.get_durable_snapshot();
+        let durable_id = durable_snapshot.get_transaction_id();
+        // The old transaction needs its base, and the new one a state with every acknowledged commit.
+        let spans_transactions = self.has_replay_base && replay_base.is_none();
         if now > self.time + MAX_EXECUTION_TIME
-            || job.volume.get_durable_snapshot().get_transaction_id() >= shown_id
+            || durable_id >= response.shown_id
+            || spans_transactions
         {
             return None;
         }
+        let snapshot = match replay_base {
+            Some(base) if durable_id < base.skipped_id => base.snapshot.clone(),
+            _ => durable_snapshot,
+        };
         let stream = Stream::new(database, self.session);
-        let mut replay =
-            Execution { is_replay: true, ..Execution::new(engine, database, job, stream, now) };
+        let mut replay = Execution {
+            replay_snapshot: Some(snapshot.clone()),
+            ..Execution::new(engine, database, job, stream, now)
+        };
         if self.is_in_transaction {
             replay.run_statement("BEGIN IMMEDIATE", None).ok()?;
         }
@@ -76,6 +99,9 @@ impl ReplayStart {
             is_same_stream && split_at_durations(&body).eq(split_at_durations(response.body));
         let result = if is_equal { "equal" } else { "different" };
         metrics::counter!("flotilla_sql_replays_total", "result" => result).increment(1);
+        if is_equal {
+            *replay_base = Some(ReplayBase { snapshot, skipped_id: response.shown_id });
+        }
         is_equal.then_some(shown_state.transaction_id)
     }
 }

@@ -77,7 +77,8 @@ impl Execution<'_> {
             connection.track_reads(&*self.volume.get_durable_snapshot())?;
         }
         connection.set_max_size(self.volume.check_access().map_err(SqlError::from)?);
-        let is_writer = has_write_lock && !self.is_snapshot_stale() || self.is_replay;
+        let is_writer =
+            has_write_lock && !self.is_snapshot_stale() || self.replay_snapshot.is_some();
         connection.set_writable(is_writer && self.check_write_access().is_ok());
         let is_query = kind == StatementKind::Query || kind.is_transaction_control();
         self.stream.has_written =
@@ -126,7 +127,7 @@ impl Execution<'_> {
     /// Takes the write lock for a statement that was not recognized as a write before the request began.
     pub(super) fn upgrade_to_writer(&mut self) -> Result<(), Failure> {
         self.check_write_access()?;
-        if self.is_replay {
+        if self.replay_snapshot.is_some() {
             return Err(SqlError::from(VolumeError::Closed).into());
         }
         if self.stream.write_lock.is_none() {
@@ -165,6 +166,7 @@ impl Execution<'_> {
             self.stream.transaction = Transaction::Open {
                 start_time: self.database.runtime.get_monotonic_time(),
                 is_read_only: kind == StatementKind::BeginReadOnly,
+                replay_base: None,
                 _counter_guard: self.database.transaction_count.increment(),
             };
             return;
@@ -186,7 +188,9 @@ impl Execution<'_> {
 
     fn select_snapshot(&mut self, choice: SnapshotChoice) -> Result<(), SqliteError> {
         let snapshot = match choice {
-            SnapshotChoice::Durable => self.volume.get_durable_snapshot(),
+            SnapshotChoice::Durable => {
+                self.replay_snapshot.clone().unwrap_or_else(|| self.volume.get_durable_snapshot())
+            }
             SnapshotChoice::Latest => self.volume.get_latest_snapshot(),
         };
         self.snapshot_choice = Some(choice);

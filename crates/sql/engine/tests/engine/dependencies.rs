@@ -165,3 +165,65 @@ fn root_page_of_a_new_table_waits_for_the_commit_that_freed_it() {
     let statements = ["CREATE TABLE other(a)", "SELECT rootpage FROM sqlite_schema"];
     assert_eq!(find_awaited_commit(&client, &statements), durable_id + 1);
 }
+
+#[test]
+fn replayed_responses_of_a_transaction_show_one_durable_state() {
+    // A busy machine can make one run too slow for a replay.
+    for _ in 0..10 {
+        let (mut client, durable_id) = create_client_with_paused_uploads(&[]);
+        client.execute("UPDATE rows SET value = 3, padding = 'new' WHERE id = 1");
+        let intermediate_snapshot = client.volume.get_latest_snapshot();
+        client.execute("UPDATE rows SET value = 2 WHERE id = 1");
+        let first =
+            client.send_statements(&["BEGIN IMMEDIATE", "SELECT value FROM rows WHERE id = 1"]);
+        client.volume.set_durable_snapshot(intermediate_snapshot);
+        let second = client.send_statements(&["SELECT padding FROM rows WHERE id = 1"]);
+        // Only the last commit has both values.
+        assert_eq!(first.transaction_id.max(second.transaction_id), durable_id + 2);
+    }
+}
+
+#[test]
+fn page_numbers_wait_for_the_commit_that_extended_the_file() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[]);
+    client.execute("UPDATE rows SET padding = zeroblob(100000) WHERE id = 30");
+    let statements = [
+        "INSERT INTO items VALUES (zeroblob(5000))",
+        "SELECT max(pageno) FROM dbstat WHERE name = 'items'",
+    ];
+    // The second run uses the cached statement.
+    for _ in 0..2 {
+        assert_eq!(find_awaited_commit(&client, &statements), durable_id + 1);
+    }
+    let query = "SELECT count(*) FROM json_each('[1]'), generate_series(1, 2)";
+    assert_eq!(find_awaited_commit(&client, &[query]), durable_id);
+}
+
+#[test]
+fn plan_shows_only_durable_statistics() {
+    // The index that the planner chooses determines the order.
+    const QUERY: &str = "SELECT c FROM pairs WHERE a = 1 AND b = 1";
+    let (mut client, durable_id) = create_client_with_paused_uploads(&[
+        "CREATE TABLE pairs(a, b, c)",
+        "CREATE INDEX by_a ON pairs(a, c)",
+        "CREATE INDEX by_b ON pairs(b, c DESC)",
+        "INSERT INTO pairs SELECT value / 2, 1, value FROM generate_series(1, 200)",
+        "ANALYZE",
+    ]);
+    client.execute_all(&[
+        "UPDATE pairs SET a = b, b = a",
+        "ANALYZE",
+        "UPDATE pairs SET a = b, b = a",
+    ]);
+    let response = client.send_statements(&["BEGIN IMMEDIATE", QUERY, "ROLLBACK"]);
+    assert_eq!(format_rows(&response.results[1]), "3;2");
+    let response = client.open_stream().send_statements(&[QUERY]);
+    assert_eq!((&*format_rows(&response.results[0]), response.transaction_id), ("2;3", durable_id));
+}
+
+#[test]
+fn transaction_waits_for_the_statistics_of_its_plan() {
+    let (mut client, durable_id) = create_client_with_paused_uploads(&["ANALYZE"]);
+    client.execute_all(&["UPDATE sqlite_stat1 SET stat = '1000'", "ANALYZE sqlite_schema"]);
+    assert_eq!(find_awaited_commit(&client, &[UPDATE_OTHER_ROW]), durable_id + 1);
+}

@@ -54,7 +54,7 @@ impl Snapshot for MemorySnapshot {
 struct State {
     latest: Arc<MemorySnapshot>,
     /// `None` while every commit is durable at once.
-    durable: Option<Arc<MemorySnapshot>>,
+    durable: Option<Arc<dyn Snapshot>>,
     commit_error: Option<VolumeError>,
 }
 
@@ -91,7 +91,12 @@ impl MemoryVolume {
 
     pub fn set_uploads_paused(&self, is_paused: bool) {
         let mut state = self.state.lock();
-        state.durable = is_paused.then(|| state.latest.clone());
+        state.durable = is_paused.then(|| state.latest.clone() as _);
+    }
+
+    /// Pauses the uploads of the commits after `snapshot`.
+    pub fn set_durable_snapshot(&self, snapshot: Arc<dyn Snapshot>) {
+        self.state.lock().durable = Some(snapshot);
     }
 
     pub fn set_max_size(&self, max_size_bytes: u64) {
@@ -177,7 +182,7 @@ impl Volume for MemoryVolume {
 
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot> {
         let state = self.state.lock();
-        state.durable.as_ref().unwrap_or(&state.latest).clone()
+        state.durable.clone().unwrap_or_else(|| state.latest.clone())
     }
 
     async fn wait_for_write_capacity(&self) -> bool {
