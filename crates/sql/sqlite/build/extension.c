@@ -18,6 +18,9 @@ typedef struct {
   long long valueWork;
   long long readRowCount;
   int hasDefaultForeignKeys;
+  int hasSkippedForeignKeys;
+  int hasCountedViolations;
+  int isRecountingViolations;
 } FlotillaState;
 
 /* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
@@ -53,7 +56,13 @@ static int flotillaHasOversizedArguments(struct sqlite3_context *call);
 static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
 static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *name);
 static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, struct ExprList*, struct Expr*);
+static int flotillaIsPartialIndex(const struct Expr *condition);
+static int flotillaSkipForeignKeys(struct sqlite3 *db);
 static int flotillaMatchRandomRowid(const char *sql);
+
+/* Whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. */
+#define FLOTILLA_OMITS_KEY(key) \
+  (db->flotilla.isRecountingViolations && !(key)->isDeferred && !(db->flags & SQLITE_DeferFKs))
 
 /* A bit of `Table.tabFlags` that SQLite does not use. */
 #define FLOTILLA_RANDOM_ROWID 0x40000000
@@ -91,6 +100,16 @@ static void flotillaOpenVirtualTable(const sqlite3_module *module){
   flotillaHooks.recordVirtualTableUse();
 }
 
+/* Returns whether a schema change ignores foreign keys, and records it for src/deferred_keys.rs. */
+static int flotillaSkipForeignKeys(sqlite3 *db){
+  FlotillaState *state = &db->flotilla;
+  if( state->hasDefaultForeignKeys && !state->hasSkippedForeignKeys ){
+    state->hasSkippedForeignKeys = 1;
+    state->hasCountedViolations = db->nDeferredCons || db->nDeferredImmCons;
+  }
+  return state->hasDefaultForeignKeys;
+}
+
 FlotillaState *flotilla_get_state(sqlite3 *db){
   return &db->flotilla;
 }
@@ -102,6 +121,11 @@ int flotilla_charge_work(sqlite3 *db, i64 work){
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
   db->nChange = changeCount;
   db->nTotalChange = totalChangeCount;
+}
+
+void flotilla_set_violation_count(sqlite3 *db, i64 violationCount){
+  db->nDeferredCons = violationCount;
+  db->nDeferredImmCons = 0;
 }
 
 int flotilla_has_temporary_database(sqlite3 *db){

@@ -38,6 +38,20 @@ static int flotillaIsVectorIndexOption(const Expr *option){
   return 0;
 }
 
+static int flotillaIsCall(const Expr *expression, const char *name){
+  return expression->op==TK_FUNCTION && sqlite3StrICmp(expression->u.zToken, name)==0;
+}
+
+static int flotillaCountVectorMarker(Walker *walker, Expr *expression){
+  walker->u.n += flotillaIsCall(expression, "libsql_vector_idx");
+  return WRC_Continue;
+}
+
+/* Returns whether the condition of an index has more than the term of `flotillaRestrictVectorIndex`. */
+static int flotillaIsPartialIndex(const Expr *condition){
+  return condition && !flotillaIsCall(condition, "flotilla_check_vector");
+}
+
 /*
 ** Returns the WHERE clause of a new index. That of a vector index gets a term that validates the vector and
 ** is always false, so the index's B-tree stays empty, as in libSQL's files.
@@ -45,11 +59,20 @@ static int flotillaIsVectorIndexOption(const Expr *option){
 static Expr *flotillaRestrictVectorIndex(Parse *parse, Table *table, ExprList *keys, Expr *condition){
   sqlite3 *db = parse->db;
   Expr *key = keys->a[0].pExpr;
-  if( parse->eParseMode>=PARSE_MODE_RENAME || key->op!=TK_FUNCTION ) return condition;
-  if( sqlite3StrICmp(key->u.zToken, "libsql_vector_idx")!=0 ) return condition;
+  if( parse->eParseMode>=PARSE_MODE_RENAME ) return condition;
+  int isMarked = flotillaIsCall(key, "libsql_vector_idx");
+  int markerCount = isMarked;
+  /* Any other call would fail each insert. A stored schema with one must load, so that it can be dropped. */
+  if( !db->init.busy ){
+    Walker walker = {.xExprCallback = flotillaCountVectorMarker};
+    sqlite3WalkExprList(&walker, keys);
+    sqlite3WalkExpr(&walker, condition);
+    markerCount = walker.u.n;
+  }
+  if( markerCount==0 ) return condition;
 
-  ExprList *arguments = key->x.pList;
-  Expr *column = arguments && keys->nExpr==1 ? arguments->a[0].pExpr : 0;
+  ExprList *arguments = isMarked && markerCount==1 && keys->nExpr==1 ? key->x.pList : 0;
+  Expr *column = arguments ? arguments->a[0].pExpr : 0;
   int columnIndex = column && column->op==TK_ID ? sqlite3ColumnIndex(table, column->u.zToken) : -1;
   if( columnIndex<0 ){
     sqlite3ErrorMsg(parse, "vector index: expected one key, libsql_vector_idx(column, ...), on a column of %s",

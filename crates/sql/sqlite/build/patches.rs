@@ -135,11 +135,26 @@ pub const PATCHES: &[Patch] = &[
     patch(
         "void sqlite3FkDropTable(Parse *pParse, SrcList *pName, Table *pTab){",
         "Vdbe *v = sqlite3GetVdbe(pParse);",
-        "$0 if( db->flotilla.hasDefaultForeignKeys && sqlite3FkReferences(pTab) ) return;",
+        "$0 if( sqlite3FkReferences(pTab) && flotillaSkipForeignKeys(db) ) return;",
     ),
     patch_unique(
         "isLegacy==0 || (db->flags & SQLITE_ForeignKeys)",
-        "$0 && !db->flotilla.hasDefaultForeignKeys",
+        "$0 && !flotillaSkipForeignKeys(db)",
+    ),
+    patch(
+        "\ncase OP_FkCounter:",
+        "break;",
+        "if( db->nDeferredCons || db->nDeferredImmCons ) db->flotilla.hasCountedViolations = 1; $0",
+    ),
+    patch(
+        "case PragTyp_FOREIGN_KEY_CHECK: {",
+        "if( pParent==0 ) continue;",
+        "$0 if( FLOTILLA_OMITS_KEY(pFK) ) continue;",
+    ),
+    patch(
+        "case PragTyp_FOREIGN_KEY_CHECK: {",
+        "aiCols = 0;",
+        "$0 if( FLOTILLA_OMITS_KEY(pFK) ) continue;",
     ),
     patch(
         "case PragTyp_FLAG: {",
@@ -217,6 +232,11 @@ pub const PATCHES: &[Patch] = &[
     patch_unique(
         "pIndex->nKeyCol = pList->nExpr;",
         "$0 pPIWhere = flotillaRestrictVectorIndex(pParse, pTab, pList, pPIWhere);",
+    ),
+    patch(
+        "case PragTyp_INDEX_LIST:",
+        "pIdx->pPartIdxWhere!=0",
+        "flotillaIsPartialIndex(pIdx->pPartIdxWhere)",
     ),
     // libSQL's RANDOM ROWID. P5 of OP_NewRowid selects the algorithm that SQLite uses after the largest rowid.
     patch_unique(

@@ -172,6 +172,7 @@ impl Connection {
     /// Compiles `sql`, which must be one statement.
     pub fn prepare(&self, sql: &str, preparation: Preparation) -> Result<Statement<'_>, Error> {
         self.verify_schema()?;
+        self.clear_skipped_foreign_keys();
         if preparation == Preparation::Cached && sql.len() <= MAX_CACHED_SQL_BYTES {
             let entry = self.statements.borrow_mut().remove_entry(sql);
             let (key, statement) = match entry {

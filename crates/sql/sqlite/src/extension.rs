@@ -21,6 +21,12 @@ pub(crate) struct State {
     pub read_row_count: i64,
     /// Nonzero until `PRAGMA foreign_keys` is assigned.
     pub has_default_foreign_keys: c_int,
+    /// Nonzero if a schema change of this transaction has ignored foreign keys.
+    pub has_skipped_foreign_keys: c_int,
+    /// Nonzero if SQLite's count of deferred violations was not zero at that change, or at any time since.
+    pub has_counted_violations: c_int,
+    /// Nonzero while `PRAGMA foreign_key_check` checks only deferred keys.
+    pub is_recounting_violations: c_int,
 }
 
 #[repr(C)]
@@ -44,6 +50,7 @@ unsafe extern "C" {
     /// Returns nonzero if the running statement must stop.
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
+    pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_compute_fingerprint(handle: *mut ffi::sqlite3) -> u64;
     pub(crate) fn flotilla_has_added_collations(handle: *mut ffi::sqlite3) -> c_int;

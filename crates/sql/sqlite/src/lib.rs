@@ -10,6 +10,8 @@ mod authorizer;
 mod connection;
 #[allow(unsafe_code)]
 mod context;
+#[allow(unsafe_code)]
+mod deferred_keys;
 mod error;
 #[allow(unsafe_code)]
 mod extension;

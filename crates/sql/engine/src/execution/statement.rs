@@ -114,6 +114,10 @@ impl Execution<'_> {
                 connection.reset_schema()?;
                 step_statement(connection, output, sql, kind, request)
             }
+            _ if kind.may_commit(sql) => {
+                connection.recount_deferred_violations()?;
+                step_statement(connection, output, sql, kind, request)
+            }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => step_statement(connection, output, kind.rewrite(sql), kind, request),

@@ -80,6 +80,12 @@ impl StatementKind {
         self == Self::Query || self.changes_rows() || self.is_transaction_control()
     }
 
+    /// Returns whether `statement`, which has this kind, can commit an open transaction.
+    pub fn may_commit(self, statement: &str) -> bool {
+        self == Self::Commit
+            || self == Self::Savepoint && Lexer::new(statement).accept(&["RELEASE"])
+    }
+
     /// Returns the text that SQLite compiles in place of `statement`.
     pub fn rewrite(self, statement: &str) -> &str {
         match self {

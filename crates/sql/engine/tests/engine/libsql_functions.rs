@@ -169,3 +169,34 @@ fn random_rowid_applies_to_every_form_of_insert() {
         assert_eq!(is_strict, options.contains("STRICT"));
     }
 }
+
+#[test]
+fn vector_index_marker_is_refused_unless_it_is_the_only_key() {
+    let mut client = Client::new();
+    client.execute("CREATE TABLE t(tag, e F32_BLOB(2))");
+    for definition in [
+        "(tag, libsql_vector_idx(e))",
+        "(libsql_vector_idx(e), tag)",
+        "(length(libsql_vector_idx(e)))",
+        "(libsql_vector_idx(e) COLLATE NOCASE)",
+        "(tag) WHERE libsql_vector_idx(e)",
+        "(libsql_vector_idx(e)) WHERE libsql_vector_idx(e)",
+    ] {
+        let error = client.execute_error(&format!("CREATE INDEX i ON t{definition}"));
+        assert_starts_with(error, "SQLITE_ERROR: vector index: expected one key");
+    }
+    client.execute("INSERT INTO t VALUES (1, vector('[1, 2]'))");
+}
+
+#[test]
+fn vector_index_is_partial_only_with_a_where_clause() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE t(tag, e F32_BLOB(2))",
+        "CREATE INDEX complete ON t(libsql_vector_idx(e))",
+        "CREATE INDEX filtered ON t(libsql_vector_idx(e)) WHERE tag",
+        "CREATE INDEX plain ON t(tag) WHERE length(tag)",
+    ]);
+    let rows = client.execute("SELECT name, partial FROM pragma_index_list('t') ORDER BY 1");
+    assert_eq!(rows, "complete,0;filtered,1;plain,1");
+}

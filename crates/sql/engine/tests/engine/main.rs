@@ -1,6 +1,7 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
 mod connection_reuse;
+mod deferred_keys;
 mod dependencies;
 mod differential;
 mod interruption;

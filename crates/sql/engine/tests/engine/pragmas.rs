@@ -34,6 +34,18 @@ fn rebuilding_a_parent_keeps_its_children() {
     }
 }
 
+/// Up to its last statement, this rebuild equals a drop whose table is later created again.
+#[test]
+fn dropping_a_parent_keeps_its_children_for_a_later_refill() {
+    let client = create_parent_and_child("CASCADE");
+    let execute = |sql| client.open_stream().execute(sql);
+    execute("DROP TABLE parent");
+    execute("CREATE TABLE parent(id INTEGER PRIMARY KEY)");
+    assert_eq!(execute("PRAGMA foreign_key_check"), "child,1,parent,0");
+    execute("INSERT INTO parent VALUES (1)");
+    assert_eq!(execute("SELECT id FROM child JOIN parent ON id = parent_id"), "1");
+}
+
 #[test]
 fn legacy_rename_keeps_references_by_default() {
     let mut client = create_parent_and_child("CASCADE");
