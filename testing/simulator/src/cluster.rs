@@ -19,6 +19,7 @@ use crate::environment::{
 };
 use crate::executor::{ProcessId, random, wait_until};
 use crate::failure::{Failure, require};
+use crate::faults::RepairFindings;
 use crate::machine::{Machine, run_in_process};
 
 pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(90);
@@ -57,6 +58,7 @@ pub struct Cluster {
     pub client_timeout: Cell<Duration>,
     /// Whether the run draws `Fault::WallClock`.
     pub has_wall_clock_faults: Cell<bool>,
+    pub repair_findings: RepairFindings,
     pub copies: RefCell<Vec<DatabaseCopy>>,
     /// No fault damages the store, so no client may get status 500.
     pub first_server_error: OnceCell<NodeError>,
@@ -82,6 +84,7 @@ impl Cluster {
             workload,
             client_timeout: Cell::new(DEFAULT_CLIENT_TIMEOUT),
             has_wall_clock_faults: Cell::new(false),
+            repair_findings: RepairFindings::default(),
             copies: RefCell::default(),
             first_server_error: OnceCell::new(),
             pending_operations: RefCell::default(),

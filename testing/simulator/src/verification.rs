@@ -49,6 +49,9 @@ impl Cluster {
         if let Some(error) = self.first_server_error.get() {
             return Err(format!("a client got {error:?}").into());
         }
+        if let Some(finding) = self.repair_findings.borrow().first() {
+            return Err(format!("no object is damaged, but a repair reported {finding:?}").into());
+        }
         self.check_for_leaks()
     }
 
@@ -62,7 +65,7 @@ impl Cluster {
         })
     }
 
-    fn stop_background_faults(&self) {
+    pub fn stop_background_faults(&self) {
         let latency = self.store.profile.lock().latency.clone();
         *self.store.profile.lock() = StoreProfile { latency, ..StoreProfile::default() };
         *self.network.profile.lock() = NetworkProfile::default();

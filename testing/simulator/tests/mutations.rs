@@ -66,6 +66,10 @@ define_mutation_tests! {
         ReplayBeforeCheckpoint in RandomFaults violates Availability,
     serving_during_a_release_is_caught:
         ServeDuringRelease in RollingRestart violates P1Durability,
+    collecting_a_damaged_log_is_caught:
+        CollectDamagedLog in RestoredObjects violates P1Durability,
+    repairing_a_live_shard_is_caught:
+        RepairLiveShard in RepairedObjects violates P1Durability,
     ignoring_receipts_is_caught:
         IgnoreReceipts in LostReply violates ExactlyOnce,
     aging_receipts_in_an_outage_is_caught:

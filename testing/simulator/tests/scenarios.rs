@@ -21,6 +21,7 @@ fn guarantees_hold_under_random_faults() {
         "commit.unacknowledged",
         "fault.disk",
         "fault.pause_with_stopped_clock",
+        "fault.repair",
         "fault.seal_from_outside",
         "fault.store_landing_after_death",
         "flotilla_fenced_total",
@@ -61,6 +62,20 @@ fn concurrent_drains_limit_the_fetches_of_their_receiver() {
 #[test]
 fn delayed_claim_cannot_use_an_obsolete_grant() {
     assert_seeds_pass(Scenario::DelayedClaim, 10);
+}
+
+#[test]
+fn every_acknowledged_commit_is_present_or_named_by_a_repair() {
+    let summary = assert_seeds_pass(Scenario::RepairedObjects, 400);
+    for event in ["repair.loss", "repair.recovered", "repair.unknown_end"] {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 5, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn restoring_all_damaged_objects_loses_nothing() {
+    assert_seeds_pass(Scenario::RestoredObjects, 100);
 }
 
 #[test]

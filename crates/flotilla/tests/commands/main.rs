@@ -2,10 +2,13 @@
 
 mod admin;
 mod bucket;
+mod damage_fixture;
 mod fixture;
 mod harness;
 mod migrate;
 mod repair;
+mod repair_beside_nodes;
 mod shell;
 mod top;
 mod transfer;
+mod verify;

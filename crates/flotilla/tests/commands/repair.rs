@@ -1,137 +1,15 @@
 //! A damaged object stops only the shards that need it, and `repair` gives up no more than it reports.
 
-use std::time::Duration;
-
 use anyhow::ensure;
-use bytes::Bytes;
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{DatabaseName, NodeRecord, ShardId, StoredFormat};
-use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
-use serde_json::{Value, json};
+use flotilla_format::{NodeRecord, ShardId, StoredFormat};
+use flotilla_testkit::wait_until;
+use flotilla_teststore::{Fault, FaultEffect, RequestKind};
+use serde_json::json;
 
-use crate::fixture::{connect_bucket, write_objects};
-use crate::harness::{BINARY, Harness};
-
-const SHARD_COUNT: u32 = 2;
-/// Longer than a stall of the store. A hedged upload of the killed node would undo the damage.
-const LATE_UPLOAD_TIME: Duration = Duration::from_secs(1);
-
-/// One node without snapshots. `victim` and `neighbour` are in shard 0, and `other` is in shard 1.
-struct Fixture {
-    harness: Harness,
-    names: [String; 3],
-}
-
-const VICTIM: usize = 0;
-const NEIGHBOUR: usize = 1;
-const OTHER: usize = 2;
-
-impl Fixture {
-    async fn start(segment_period: &str) -> Self {
-        let config = ClusterConfig::new_small(BINARY, 1)
-            .with_node_flag("--shard-count", &SHARD_COUNT.to_string())
-            .with_node_flag("--segment-period", segment_period)
-            .with_node_flag("--snapshot-period", "1h");
-        let harness = Harness::new(Cluster::start(config).await.unwrap());
-        let mut candidates = (0..).map(|index| format!("app{index}"));
-        let get_shard = |name: &str| name.parse::<DatabaseName>().unwrap().get_shard(SHARD_COUNT);
-        let names =
-            [0, 0, 1].map(|shard| candidates.find(|name| get_shard(name).0 == shard).unwrap());
-        for name in &names {
-            harness.run_command(&format!("db create {name}")).await.expect_success();
-            harness.cluster.get_client(0).execute_sql(name, &["CREATE TABLE t(x)"]).await.unwrap();
-        }
-        Self { harness, names }
-    }
-
-    async fn list_keys(&self, directory: &str) -> Vec<String> {
-        let (store, prefix) = (self.harness.cluster.get_store(), format!("{STORE_PREFIX}/"));
-        let keys =
-            store.list_keys(&self.harness.get_bucket(), &format!("{prefix}{directory}/")).await;
-        keys.unwrap().into_iter().map(|key| key[prefix.len()..].to_owned()).collect()
-    }
-
-    async fn read_object(&self, key: &str) -> Bytes {
-        connect_bucket(&self.harness).background.get(key, None).await.unwrap().bytes
-    }
-
-    async fn insert_row(&self, database: usize) {
-        let client = self.harness.cluster.get_client(0);
-        client.execute_sql(&self.names[database], &["INSERT INTO t VALUES (1)"]).await.unwrap();
-    }
-
-    /// Inserts a row into the victim, and returns the objects in `directory` that hold its record.
-    async fn insert_tracked_row(&self, directory: &str) -> Vec<String> {
-        tokio::time::sleep(LATE_UPLOAD_TIME).await;
-        let previous_keys = self.list_keys(directory).await;
-        self.insert_row(VICTIM).await;
-        tokio::time::sleep(LATE_UPLOAD_TIME).await;
-        let list_new_keys = || async {
-            let mut keys = self.list_keys(directory).await;
-            keys.retain(|key| !previous_keys.contains(key));
-            ensure!(!keys.is_empty());
-            Ok(keys)
-        };
-        wait_until("the record is stored", list_new_keys).await.unwrap()
-    }
-
-    /// Restarts the node after `damage` to the objects `keys`, and returns their intact contents.
-    async fn damage_objects(&self, keys: &[String], damage: impl Fn(&mut Vec<u8>)) -> Vec<Bytes> {
-        let (node, mut originals) = (self.harness.cluster.get_node(0), Vec::new());
-        node.kill();
-        tokio::time::sleep(LATE_UPLOAD_TIME).await;
-        for key in keys {
-            originals.push(self.read_object(key).await);
-            let mut bytes = originals[originals.len() - 1].to_vec();
-            damage(&mut bytes);
-            write_objects(&self.harness, [(key, &bytes.into())]).await;
-        }
-        node.start(CacheState::Deleted).await.unwrap();
-        originals
-    }
-
-    async fn count_rows(&self, database: usize) -> anyhow::Result<Value> {
-        let client = self.harness.cluster.get_client(0);
-        Ok(client.execute_sql(&self.names[database], &["SELECT count(*) FROM t"]).await?[0][0]
-            .clone())
-    }
-
-    async fn expect_row_counts(&self, counts: &[(usize, u64)]) {
-        for &(database, count) in counts {
-            let actual =
-                wait_until("the database serves", || self.count_rows(database)).await.unwrap();
-            assert_eq!(actual, count, "the row count of database {database}");
-        }
-    }
-
-    async fn expect_error(&self, database: usize, keys: &[String]) {
-        let check_error = || async {
-            let message =
-                format!("{:#}", self.count_rows(database).await.expect_err("it was served"));
-            ensure!(keys.iter().any(|key| message.contains(key)), "{message}");
-            Ok(())
-        };
-        wait_until("the error names the object", check_error).await.unwrap();
-    }
-
-    /// Returns the report, which must be the same as that of a run without `--yes`.
-    async fn repair(&self) -> Value {
-        let preview = self.harness.run_command("repair --store STORE --json").await;
-        let mut preview: Value =
-            serde_json::from_str(&preview.expect_failure(4, "is damaged")).unwrap();
-        preview["is_applied"] = true.into();
-        let report =
-            self.harness.run_command("repair --store STORE --json --yes").await.expect_json();
-        assert_eq!(preview, report);
-        self.harness.run_command("repair --store STORE").await.expect_success();
-        report
-    }
-}
-
-fn flip_last_byte(bytes: &mut Vec<u8>) {
-    let last_byte = bytes.pop().unwrap();
-    bytes.push(!last_byte);
-}
+use crate::damage_fixture::{Fixture, NEIGHBOUR, OTHER, VICTIM, flip_last_byte};
+use crate::fixture::write_objects;
+use crate::harness::{Outcome, STORE_CALLER};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_record_stops_one_shard_until_it_and_its_dependents_are_given_up() {
@@ -229,10 +107,13 @@ async fn damaged_manifest_stops_one_shard_until_it_is_reset() {
     let output =
         harness.run_command("repair --store STORE --yes").await.expect_failure(4, "is damaged");
     assert!(output.contains("not repairable: shard 0: object shards/0"), "{output}");
-    harness
+    let outcome = harness.run_command("repair --store STORE --yes --reset-shard 2").await;
+    outcome.expect_failure(1, "--reset-shard 2 must be below the shard count 2");
+    let output = harness
         .run_command("repair --store STORE --yes --reset-shard 0 --reset-shard 1")
         .await
         .expect_success();
+    assert!(output.contains("shard 0 is reset") && !output.contains("shard 1"), "{output}");
     let create_database = || async {
         let outcome = harness.run_command(&format!("db create {}", fixture.names[VICTIM])).await;
         ensure!(outcome.exit_code == Some(0), "{outcome:?}");
@@ -240,4 +121,60 @@ async fn damaged_manifest_stops_one_shard_until_it_is_reset() {
     };
     wait_until("the empty shard serves", create_database).await.unwrap();
     fixture.expect_row_counts(&[(OTHER, 1)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_adjacent_batches_lose_nothing() {
+    let fixture = Fixture::start("1h").await;
+    let mut keys = fixture.insert_tracked_row("log").await;
+    let later_keys = fixture.insert_tracked_row("log").await;
+    let mut originals = fixture.overwrite_objects(&keys, Vec::clear).await;
+    originals.extend(fixture.damage_objects(&later_keys, flip_last_byte).await);
+    fixture.expect_error(VICTIM, &keys).await;
+    write_objects(&fixture.harness, keys.iter().zip(&originals)).await;
+    fixture.expect_error(VICTIM, &later_keys).await;
+    keys.extend(later_keys);
+    write_objects(&fixture.harness, keys.iter().zip(&originals)).await;
+    fixture.expect_row_counts(&[(VICTIM, 2)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_replaces_a_deleted_segment_by_its_intact_batches() {
+    // More batches than a claim reads before it has tried the segments.
+    const ROW_COUNT: u64 = 40;
+    let fixture = Fixture::start("1h").await;
+    for _ in 0..ROW_COUNT {
+        fixture.insert_row(VICTIM).await;
+    }
+    fixture.kill_node().await;
+    fixture.start_node().await;
+    fixture.expect_row_counts(&[(VICTIM, ROW_COUNT), (OTHER, 0)]).await;
+    let keys = fixture.list_keys("segments").await;
+    fixture.kill_node().await;
+    fixture.delete_objects(&keys).await;
+    fixture.start_node().await;
+    fixture.expect_error(VICTIM, &keys).await;
+    let report = fixture.repair().await;
+    assert_eq!((&report["losses"], &report["recovered_shards"]), (&json!([]), &json!([0, 1])));
+    fixture.expect_row_counts(&[(VICTIM, ROW_COUNT), (OTHER, 0)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_names_the_databases_of_a_lost_batch_before_its_first_write() {
+    let fixture = Fixture::start("1h").await;
+    let keys = fixture.insert_tracked_row("log").await;
+    fixture.damage_objects(&keys, Vec::clear).await;
+    fixture.expect_error(VICTIM, &keys).await;
+    let store = fixture.harness.cluster.get_store();
+    let fault = Fault::new(FaultEffect::Hold).with_caller(STORE_CALLER).with_kind(RequestKind::Put);
+    let fault_id = store.add_fault(fault).await.unwrap();
+    let mut process = fixture.harness.spawn_command("repair --store STORE --yes");
+    let check_write = || async {
+        ensure!(store.get_trigger_count(fault_id).await? > 0);
+        Ok(())
+    };
+    wait_until("the command writes", check_write).await.unwrap();
+    process.start_kill().unwrap();
+    let output = Outcome::wait_for_process(process).await.stdout;
+    assert!(output.contains(&format!("database {} may lose", fixture.names[VICTIM])), "{output}");
 }

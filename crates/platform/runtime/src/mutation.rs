@@ -42,6 +42,10 @@ pub enum Mutation {
     IgnoreGrantEpoch,
     /// A shard serves after its grant.
     ServeDuringRelease,
+    /// Garbage collection takes a shard whose records are in a damaged object for one without records.
+    CollectDamagedLog,
+    /// A repair replaces the manifest of an owner that is not sealed.
+    RepairLiveShard,
     /// A repeated request runs again.
     IgnoreReceipts,
     /// Receipts age while the store is unreachable.

@@ -24,7 +24,7 @@ pub struct LogEntry {
 pub enum Payload {
     Inline(Bytes),
     Blob(BlobRef),
-    /// The record was only in `slot`, which was damaged or missing when its log was sealed.
+    /// The record was only in slots from `slot` on that were damaged or missing when its log was sealed.
     Lost {
         incarnation: IncarnationId,
         slot: Slot,
@@ -104,14 +104,7 @@ impl BatchSummary {
         let content = SlotContent::Batch(batch);
         let bytes = encode_envelope_after(&self.encode(), &content);
         let SlotContent::Batch(batch) = content else { unreachable!("it was built as a batch") };
-        let (mut parts, mut end) = (Vec::with_capacity(batch.len()), bytes.len() - CHECKSUM_LENGTH);
-        for entries in batch.chunk_by(|left, right| left.1.shard == right.1.shard).rev() {
-            let length: usize = entries.iter().map(get_serialized_size).sum();
-            let (offset, hash) = (end - length, xxh3_64(&bytes[end - length..end]));
-            let part = BatchPart { slot, offset: offset as u32, length: length as u32, hash };
-            parts.extend(entries.iter().map(|(lsn, _)| (*lsn, part)));
-            end = offset;
-        }
+        let parts = BatchPart::locate_entries(slot, &bytes, &batch);
         (bytes, parts)
     }
 
@@ -131,6 +124,21 @@ pub struct BatchPart {
 }
 
 impl BatchPart {
+    /// Returns the part that each entry of `batch` is in, in its order. `bytes` are those of `slot`.
+    pub fn locate_entries(slot: Slot, bytes: &[u8], batch: &[(Lsn, LogEntry)]) -> Vec<(Lsn, Self)> {
+        let (mut parts, mut end) =
+            (Vec::with_capacity(batch.len()), bytes.len().saturating_sub(CHECKSUM_LENGTH));
+        for entries in batch.chunk_by(|left, right| left.1.shard == right.1.shard).rev() {
+            let length: usize = entries.iter().map(get_serialized_size).sum();
+            let (offset, hash) = (end - length, xxh3_64(&bytes[end - length..end]));
+            let part = Self { slot, offset: offset as u32, length: length as u32, hash };
+            parts.extend(entries.iter().rev().map(|(lsn, _)| (*lsn, part)));
+            end = offset;
+        }
+        parts.reverse();
+        parts
+    }
+
     pub fn get_range(&self) -> Range<u64> {
         u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
     }

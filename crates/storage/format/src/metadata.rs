@@ -123,7 +123,7 @@ pub struct InheritedLog {
     pub incarnation: IncarnationId,
     pub last_sequence: Sequence,
     /// Ascending. Each part has the records from its sequence number up to the next part's, until a
-    /// segment has them. Earlier records are in segments.
+    /// segment has them. Earlier records are in segments. After a repair, a part may end before the next.
     pub parts: Vec<(Sequence, BatchPart)>,
 }
 
@@ -169,6 +169,17 @@ impl Manifest {
     /// Returns the last record before those of `owner`.
     pub fn get_last_sequence(&self) -> Sequence {
         self.inherited.last().map_or(self.checkpoint, |log| log.last_sequence)
+    }
+
+    /// Returns whether the log of `incarnation` may have records of the shard after `sequence`.
+    pub fn needs_log(&self, incarnation: IncarnationId, sequence: Sequence) -> bool {
+        let is_needed =
+            |log: &InheritedLog| log.incarnation == incarnation && log.last_sequence > sequence;
+        self.owner == Some(incarnation) || self.inherited.iter().any(is_needed)
+    }
+
+    pub fn has_pack(&self, id: PackId) -> bool {
+        self.pack_sizes.iter().any(|(pack, _)| *pack == id)
     }
 
     /// Adds `log` if it has records that the manifest lacks.

@@ -30,6 +30,17 @@ pub struct ReceiptFileRef {
     pub age_ms: u64,
 }
 
+impl ReceiptFileRef {
+    /// Returns the pack with a copy of the index. It exists if the manifest lists it.
+    pub fn get_index_copy(&self) -> PackId {
+        PackId { id: !self.pack.id, ..self.pack }
+    }
+
+    pub fn get_index_length(&self) -> u32 {
+        self.length.saturating_sub(self.index_offset)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptIndex {
     /// Sorted. Big-endian, so that the arrays compare as the numbers do.
@@ -107,10 +118,17 @@ impl ReceiptIndex {
             0 => 0..0,
             _ => find_block(start)..find_block(start + match_count - 1) + 1,
         };
-        blocks.map(|block| {
-            let start = block.checked_sub(1).map_or(0, |previous| self.block_ends[previous].1);
-            u64::from(start)..u64::from(self.block_ends[block].1)
-        })
+        blocks.map(|block| self.get_block_range(block))
+    }
+
+    /// Returns the byte ranges of all blocks.
+    pub fn list_blocks(&self) -> impl Iterator<Item = Range<u64>> {
+        (0..self.block_ends.len()).map(|block| self.get_block_range(block))
+    }
+
+    fn get_block_range(&self, block: usize) -> Range<u64> {
+        let start = block.checked_sub(1).map_or(0, |previous| self.block_ends[previous].1);
+        u64::from(start)..u64::from(self.block_ends[block].1)
     }
 }
 

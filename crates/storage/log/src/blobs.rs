@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::{format_blob_keys, format_slot_key};
-use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, SlotContent, StoredFormat};
+use flotilla_format::keys::format_blob_keys;
+use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, StoredFormat};
 use flotilla_store::{ObjectError, Store, TrafficClass};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use crate::Log;
+use crate::salvage::find_restored_payload;
 
 const MAX_INLINE_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 1 << 20;
@@ -81,18 +82,9 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
             });
             Ok(try_join_all(parts).await?.concat().into())
         }
-        // An operator may have restored the slot.
         &Payload::Lost { incarnation, slot, lsn } => {
-            let key = format_slot_key(incarnation, slot);
-            let SlotContent::Batch(batch) = store.read_value(&key).await?.value else {
-                return Err(ObjectError::Missing(key));
-            };
-            match batch.into_iter().find(|(entry_lsn, _)| *entry_lsn == lsn) {
-                Some((_, entry)) if !matches!(entry.payload, Payload::Lost { .. }) => {
-                    Box::pin(read_record_bytes(store, &entry.payload)).await
-                }
-                _ => Err(ObjectError::Missing(key)),
-            }
+            let payload = Box::pin(find_restored_payload(store, incarnation, slot, lsn)).await?;
+            Box::pin(read_record_bytes(store, &payload)).await
         }
     }
 }

@@ -265,9 +265,8 @@ impl LogReader {
         while let Some(current) = record {
             collector.error = None;
             self.collect_sections(collector, &current).await;
-            if current.status != NodeStatus::Sealed {
-                self.collect_parts(collector, log).await;
-            }
+            // In a sealed log, parts replace damaged segments.
+            self.collect_parts(collector, log).await;
             if collector.is_complete() {
                 return Ok(());
             }

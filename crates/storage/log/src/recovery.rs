@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_format::{
-    BatchSummary, IncarnationId, LogEntry, Lsn, Payload, Slot, SlotContent, StoredFormat,
+    BatchSummary, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, Slot, SlotContent,
+    StoredFormat,
 };
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 
 /// The parts of a slot's object that are intact.
+#[derive(Default)]
 pub(crate) struct SlotObject {
     pub summary: Option<BatchSummary>,
     pub content: Option<SlotContent>,
@@ -20,16 +22,21 @@ impl SlotObject {
         let summary = BatchSummary::decode_prefix(bytes).ok().map(|(summary, _)| summary);
         Self { summary, content: SlotContent::decode(bytes).ok() }
     }
+
+    pub fn get_batch(&self) -> Option<&[(Lsn, LogEntry)]> {
+        match &self.content {
+            Some(SlotContent::Batch(batch)) => Some(batch),
+            _ => None,
+        }
+    }
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct Recovery {
     /// The entries up to the first gap. Those that only a damaged slot held have `Payload::Lost`.
     pub entries: Vec<LogEntry>,
     /// A slot that may have held acknowledged entries of any shard, the first of which is the gap.
     pub damaged_slot: Option<Slot>,
-    /// Without `damaged_slot`, these were never acknowledged, and may depend on the missing ones.
-    pub entries_after_gap: Vec<LogEntry>,
 }
 
 /// Returns those of `unread_slots` that may hold an entry after `segmented_lsn` that `slots` lack.
@@ -38,10 +45,7 @@ pub(crate) fn select_needed_slots(
     mut unread_slots: Vec<Slot>,
     segmented_lsn: Lsn,
 ) -> Vec<Slot> {
-    let batches = slots.values().filter_map(|object| match &object.content {
-        Some(SlotContent::Batch(batch)) => Some(batch),
-        _ => None,
-    });
+    let batches = slots.values().filter_map(SlotObject::get_batch);
     let lsns: BTreeSet<_> = batches.flatten().map(|(lsn, _)| *lsn).collect();
     let get_summary = |slot: Option<Slot>| slots.get(&slot?)?.summary.as_ref();
     unread_slots.retain(|slot| {
@@ -55,14 +59,15 @@ pub(crate) fn select_needed_slots(
     unread_slots
 }
 
-/// Recovers the entries after `segmented_lsn`. `is_complete` states that `slots` has every slot that was
-/// ever stored after the segments, so that a durable entry in none of them has been deleted.
+/// Recovers the entries after the segments of `record`. An entry that a summary shows to be durable, and
+/// that is in none of `slots`, counts as deleted.
 pub(crate) fn recover_entries(
     incarnation: IncarnationId,
     slots: BTreeMap<Slot, SlotObject>,
-    segmented_lsn: Lsn,
-    is_complete: bool,
+    &NodeRecord { first_slot, segmented_lsn, .. }: &NodeRecord,
 ) -> Recovery {
+    let intact_slots: BTreeSet<_> =
+        slots.iter().filter_map(|(slot, object)| object.get_batch().map(|_| *slot)).collect();
     let (mut intact_entries, mut summaries, mut damaged_slots) =
         (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (slot, SlotObject { summary, content }) in slots {
@@ -74,14 +79,16 @@ pub(crate) fn recover_entries(
         }
     }
     let durable_lsn = summaries.values().map(|summary| summary.durable_lsn).max();
-    let find_losing_slot = |lsn: Lsn| {
+    let find_damaged_slot = |lsn: Lsn| {
         let may_hold = |slot: &Slot| {
             summaries.range(slot..).next().is_none_or(|(_, summary)| summary.last_lsn >= lsn)
         };
-        damaged_slots.iter().copied().find(may_hold).or_else(|| {
-            let (next_slot, _) = summaries.iter().find(|(_, summary)| summary.last_lsn >= lsn)?;
-            (is_complete && Some(lsn) <= durable_lsn).then_some(next_slot.saturating_sub(1))
-        })
+        damaged_slots.iter().copied().find(may_hold)
+    };
+    let find_first_possible_slot = |lsn: Lsn| {
+        let earlier = summaries.iter().rfind(|(_, summary)| summary.last_lsn < lsn);
+        let mut slots = earlier.map_or(first_slot, |(slot, _)| slot + 1)..;
+        slots.find(|slot| !intact_slots.contains(slot)).expect("`intact_slots` is finite")
     };
     let mut intact_entries = intact_entries.split_off(&(segmented_lsn + 1));
     let (mut entries, mut damaged_slot) = (Vec::new(), None);
@@ -90,21 +97,22 @@ pub(crate) fn recover_entries(
     }
     for lsn in segmented_lsn + 1.. {
         let entry = intact_entries.remove(&lsn).or_else(|| {
-            let slot = find_losing_slot(lsn)?;
+            let slot = find_first_possible_slot(lsn);
+            let cause = find_damaged_slot(lsn).or((Some(lsn) <= durable_lsn).then_some(slot))?;
             let position = summaries.values().find_map(|summary| summary.find_entry(lsn));
-            damaged_slot = position.is_none().then_some(slot);
+            damaged_slot = position.is_none().then_some(cause);
             let (shard, sequence) = position?;
             Some(LogEntry { shard, sequence, payload: Payload::Lost { incarnation, slot, lsn } })
         });
         let Some(entry) = entry else { break };
         entries.push(entry);
     }
-    Recovery { entries, damaged_slot, entries_after_gap: intact_entries.into_values().collect() }
+    Recovery { entries, damaged_slot }
 }
 
 #[cfg(test)]
 mod tests {
-    use flotilla_format::ShardId;
+    use flotilla_format::{NodeStatus, ShardId};
 
     use super::*;
 
@@ -152,7 +160,32 @@ mod tests {
     }
 
     fn recover(has_repeats: bool, damaged_slot: Slot, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
-        recover_entries(INCARNATION, create_slots(has_repeats, damaged_slot, damage), 0, true)
+        recover_slots(create_slots(has_repeats, damaged_slot, damage))
+    }
+
+    fn recover_slots(slots: BTreeMap<Slot, SlotObject>) -> Recovery {
+        let record = NodeRecord {
+            version: 0,
+            writer: INCARNATION,
+            status: NodeStatus::Sealing,
+            peer_address: String::new(),
+            read_lease_ms: 0,
+            slot_window: 64,
+            first_slot: 0,
+            segmented_lsn: 0,
+            segments: Vec::new(),
+            damaged_slot: None,
+        };
+        recover_entries(INCARNATION, slots, &record)
+    }
+
+    #[test]
+    fn lost_entry_names_no_slot_after_one_that_may_hold_it() {
+        let mut slots = create_slots(false, 1, Vec::clear);
+        slots.remove(&1);
+        let last_batch = slots.insert(2, SlotObject::SEAL).unwrap();
+        slots.insert(3, last_batch);
+        assert_eq!(recover_slots(slots).entries[1], create_lost_entry(2, 1));
     }
 
     #[test]
@@ -167,7 +200,7 @@ mod tests {
     }
 
     fn expect_entries(entries: impl Into<Vec<LogEntry>>, damaged_slot: Option<Slot>) -> Recovery {
-        Recovery { entries: entries.into(), damaged_slot, entries_after_gap: Vec::new() }
+        Recovery { entries: entries.into(), damaged_slot }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use flotilla_format::keys::{
     format_blob_prefix, format_log_prefix, format_node_key, format_segment_prefix, format_slot_key,
     parse_key_id,
@@ -10,12 +11,10 @@ use flotilla_format::{
     IncarnationId, LogEntry, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat,
 };
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectEntry, ObjectError, Store, Versioned};
+use flotilla_store::{ObjectEntry, ObjectError, Store};
 use futures::{StreamExt, stream};
 
 use crate::recovery::{Recovery, SlotObject, recover_entries};
-use crate::sealing::LAST_SEGMENT_BYTES;
-use crate::segments::write_segments;
 
 const MAX_CONCURRENT_READS: usize = 96;
 
@@ -31,60 +30,39 @@ pub async fn read_log_tail(
         return Ok((record, Vec::new()));
     }
     let mut slots = read_slots(store, incarnation, record.first_slot).await;
+    // A listing is no snapshot. What a batch shows to be durable was stored before it, in a lower slot.
+    let last_batch = slots.iter().rfind(|(_, bytes)| is_batch_size(bytes.len() as u64));
+    let last_slot = last_batch.map_or(0, |(slot, _)| *slot);
+    let mut unread_slots = list_slots(store, incarnation, record.first_slot).await;
+    unread_slots.retain(|slot, _| *slot < last_slot && !slots.contains_key(slot));
+    slots.extend(read_listed_slots(store, unread_slots).await);
     // The segments of this later record have the entries of all slots that were deleted meanwhile.
     let record = store.read_value::<NodeRecord>(&key).await?.value;
     if record.status == NodeStatus::Sealed {
         return Ok((record, Vec::new()));
     }
-    let slots = slots.split_off(&record.first_slot);
-    let Recovery { entries, damaged_slot, .. } =
-        recover_entries(incarnation, slots, record.segmented_lsn, false);
+    let slots =
+        slots.range(record.first_slot..).map(|(slot, bytes)| (*slot, SlotObject::decode(bytes)));
+    let Recovery { entries, damaged_slot } = recover_entries(incarnation, slots.collect(), &record);
     Ok((NodeRecord { damaged_slot, ..record }, entries))
 }
 
-/// Returns the entries after the segments of a sealed log with a `damaged_slot`, and whether that slot is
-/// still damaged. If so, the entries have gaps, and may include some that were never acknowledged.
-pub async fn salvage_entries(
-    store: &Store,
-    incarnation: IncarnationId,
-    record: &NodeRecord,
-) -> (Vec<LogEntry>, bool) {
-    let slots = read_slots(store, incarnation, record.first_slot).await;
-    let Recovery { mut entries, damaged_slot, entries_after_gap } =
-        recover_entries(incarnation, slots, record.segmented_lsn, true);
-    let has_loss = damaged_slot.is_some() || entries.is_empty();
-    entries.extend(entries_after_gap.into_iter().filter(|_| has_loss));
-    (entries, has_loss)
-}
-
-/// Stores the result of `salvage_entries`, after which the shards of the log can be claimed.
-pub async fn append_salvaged_entries(
-    store: &Store,
-    incarnation: IncarnationId,
-    Versioned { value: record, version }: &Versioned<NodeRecord>,
-    entries: Vec<LogEntry>,
-) -> Result<(), ObjectError> {
-    let mut record =
-        NodeRecord { version: record.version + 1, damaged_slot: None, ..record.clone() };
-    record
-        .segments
-        .extend(write_segments(store, incarnation, entries, LAST_SEGMENT_BYTES, drop).await);
-    store.swap_value(&format_node_key(incarnation), Some(version), record).await.map(drop)
-}
-
-async fn read_slots(
+/// Returns the bytes of the listed slots from `first_slot` on.
+pub async fn read_slots(
     store: &Store,
     incarnation: IncarnationId,
     first_slot: Slot,
-) -> BTreeMap<Slot, SlotObject> {
-    let reads = stream::iter(list_slots(store, incarnation, first_slot).await).map(
-        |(slot, entry)| async move {
-            Some((
-                slot,
-                SlotObject::decode(&store.get_sized(&entry.key, None, entry.size).await?.bytes),
-            ))
-        },
-    );
+) -> BTreeMap<Slot, Bytes> {
+    read_listed_slots(store, list_slots(store, incarnation, first_slot).await).await
+}
+
+async fn read_listed_slots(
+    store: &Store,
+    slots: BTreeMap<Slot, ObjectEntry>,
+) -> BTreeMap<Slot, Bytes> {
+    let reads = stream::iter(slots).map(|(slot, entry)| async move {
+        Some((slot, store.get_sized(&entry.key, None, entry.size).await?.bytes))
+    });
     reads.buffer_unordered(MAX_CONCURRENT_READS).filter_map(std::future::ready).collect().await
 }
 
@@ -122,4 +100,8 @@ pub(crate) async fn list_slots(
 
 pub(crate) fn is_batch_size(slot_size: u64) -> bool {
     slot_size > SlotContent::Seal.encode().len() as u64
+}
+
+pub(crate) fn is_seal_size(slot_size: u64) -> bool {
+    slot_size == SlotContent::Seal.encode().len() as u64
 }

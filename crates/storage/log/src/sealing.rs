@@ -16,7 +16,7 @@ use crate::sealed::{is_batch_size, list_slots};
 use crate::segments::write_segments;
 
 /// Smaller than other segments, because a takeover waits for their upload.
-pub(crate) const LAST_SEGMENT_BYTES: usize = 1 << 20;
+const LAST_SEGMENT_BYTES: usize = 1 << 20;
 /// More would open connections and queue up until the requests are hedged.
 const MAX_CONCURRENT_SLOTS: usize = 96;
 /// Without the listing, a second of log takes about as many further round trips.
@@ -67,8 +67,7 @@ pub async fn seal_log(
     let lease_timer =
         store.get_runtime().sleep(Duration::from_millis(record.read_lease_ms) * 9 / 8);
     let slots = resolve_slots(store, target, &record).await?;
-    let Recovery { entries, damaged_slot, .. } =
-        recover_entries(target, slots, record.segmented_lsn, true);
+    let Recovery { entries, damaged_slot } = recover_entries(target, slots, &record);
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments =
         [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]

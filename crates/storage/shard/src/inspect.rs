@@ -16,6 +16,8 @@ use flotilla_store::{ObjectError, Store, Versioned};
 use tokio::sync::Mutex;
 
 use crate::Replica;
+use crate::collection::has_manifest;
+pub use crate::receipts::verify_receipt_files;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
@@ -88,6 +90,14 @@ impl BucketReader {
     /// Returns one region of the database file, and checks every page of its layers.
     pub async fn read_region(&self, version: &Version, region: u32) -> Result<Vec<u8>, PageError> {
         self.page_store.read_region(version, region).await
+    }
+
+    /// Returns whether a shard needs records of the log of `incarnation` that no repair has covered.
+    pub async fn is_log_needed(&self, incarnation: IncarnationId) -> bool {
+        let needs_log =
+            |manifest: &Manifest| manifest.needs_log(incarnation, manifest.lost.last_sequence);
+        let shards = (0..self.shard_count).map(ShardId).collect();
+        has_manifest(&self.store, shards, needs_log).await.unwrap_or(true)
     }
 
     async fn load_replica(

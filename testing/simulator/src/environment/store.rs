@@ -78,6 +78,14 @@ impl Store {
         Some(StoredObject { bytes: object.content, version: get_version(&object.metadata) })
     }
 
+    /// Overwrites an object at once, or deletes it if `content` is `None`.
+    pub fn replace_object(&self, key: &str, content: Option<Bytes>) {
+        match content {
+            Some(content) => drop(self.put_object(key, content, PutCondition::None)),
+            None => drop(self.objects.lock().delete(key)),
+        }
+    }
+
     /// Lists objects at once, in key order.
     pub fn list_objects(&self, prefix: &str) -> Vec<ObjectEntry> {
         let query = ListQuery { prefix: prefix.to_owned(), ..ListQuery::default() };
@@ -107,7 +115,8 @@ impl Store {
         let mut object = self.get_object(key).ok_or(StoreError::NotFound)?;
         if let Some(range) = range {
             let range = ByteRange::Bounded(range).resolve(object.bytes.len() as u64);
-            let range = range.map_err(|error| create_error(&error.to_string()))?;
+            // The S3 backend returns no bytes for status 416.
+            let range = range.unwrap_or_default();
             object.bytes = object.bytes.slice(range.start as usize..range.end as usize);
         }
         Ok(object)

@@ -1,7 +1,9 @@
 //! The faults that the random scenario draws from. Each ends by itself.
 
+mod damage;
 mod links;
 mod processes;
+mod repair;
 mod trigger;
 
 use std::rc::Rc;
@@ -14,6 +16,7 @@ use crate::executor::{random, sleep};
 use crate::statistics::count_event;
 
 pub use processes::seal_from_outside;
+pub use repair::RepairFindings;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "snake_case")]
@@ -41,6 +44,8 @@ pub enum Fault {
     ObjectClassDelay,
     /// One request is held for seconds.
     RequestDelay,
+    /// `flotilla repair --yes` runs.
+    Repair,
 }
 
 impl Cluster {
@@ -64,6 +69,7 @@ impl Cluster {
             Fault::Isolation => self.isolate_machine().await,
             Fault::StoreOutage => self.interrupt_store().await,
             Fault::ObjectClassDelay => self.delay_object_class().await,
+            Fault::Repair => self.run_repair().await,
             Fault::RequestDelay => self.delay_one_request().await,
         }
         tracing::info!("{fault} has ended");

@@ -2,6 +2,7 @@
 
 mod balancing;
 mod congestion;
+mod damaged_objects;
 mod degradation;
 mod fencing;
 mod forwarding;
@@ -133,6 +134,10 @@ pub enum Scenario {
     ThrottledStore,
     /// A node joins while one manifest is unreadable.
     CorruptManifest,
+    /// Batches, segments and blobs are damaged, and repairs run, beside random faults.
+    RepairedObjects,
+    /// The same damage, but every object is restored before the first repair.
+    RestoredObjects,
     /// A node joins while most shards are idle.
     JoiningNode,
     /// A node joins a cluster that has no databases.
@@ -212,6 +217,8 @@ impl Scenario {
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
             Self::ThrottledStore => impairments::run_throttled_store().await,
             Self::CorruptManifest => impairments::run_corrupt_manifest().await,
+            Self::RepairedObjects => damaged_objects::run_damaged_objects(false).await,
+            Self::RestoredObjects => damaged_objects::run_damaged_objects(true).await,
             Self::JoiningNode => balancing::run_joining_node().await,
             Self::EmptyShards => balancing::run_empty_shards().await,
             Self::LateHeartbeats => congestion::run_late_heartbeats().await,

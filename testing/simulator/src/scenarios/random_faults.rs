@@ -92,7 +92,7 @@ fn draw_cluster_config() -> ClusterConfig {
     config
 }
 
-fn draw_background_faults(cluster: &Cluster) {
+pub(super) fn draw_background_faults(cluster: &Cluster) {
     let draw_probability = || choose_item(&[0.0, 0.0, 0.002, 0.02]);
     let has_cache = cluster.config.node.memory_cache_bytes >= MIN_USEFUL_CACHE_BYTES;
     let slow_latency_ms = if has_cache { (50, 100) } else { (1, 40) };

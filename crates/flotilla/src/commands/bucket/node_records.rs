@@ -1,33 +1,62 @@
-//! Checks node records and their segments, which garbage collection reads even if no shard needs them.
+//! Checks node records with their segments and slots, including the copies that no replay would read.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use flotilla_format::keys::{
-    HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, format_segment_key, parse_key_id,
+    HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, format_segment_key, format_slot_key,
+    parse_key_id,
 };
-use flotilla_format::{IncarnationId, NodeRecord, Section, SegmentIndex, SegmentRef};
+use flotilla_format::{
+    IncarnationId, NodeRecord, NodeStatus, Section, SegmentIndex, SegmentRef, SlotContent,
+};
+use flotilla_log::read_slots;
+use flotilla_shard::inspect::BucketReader;
 use flotilla_store::{ObjectError, Store, decode_object};
 
-/// Returns the incarnations that have a record, or must have one because they have a heartbeat.
-pub async fn list_incarnations(store: &Store) -> BTreeSet<IncarnationId> {
-    let objects = [store.list(NODE_PREFIX).await, store.list(HEARTBEAT_PREFIX).await].concat();
-    objects.iter().filter_map(|object| parse_key_id(&object.key)).map(IncarnationId).collect()
+/// Returns the incarnations that have a record, or must have one because they have a heartbeat, and
+/// whether the log of each has been collected.
+pub async fn list_incarnations(store: &Store) -> BTreeMap<IncarnationId, bool> {
+    let mut incarnations = BTreeMap::new();
+    for (prefix, is_collected) in [(NODE_PREFIX, true), (HEARTBEAT_PREFIX, false)] {
+        let objects = store.list(prefix).await;
+        let ids = objects.iter().filter_map(|object| parse_key_id(&object.key));
+        incarnations.extend(ids.map(|id| (IncarnationId(id), is_collected)));
+    }
+    incarnations
 }
 
-pub async fn verify_node_record(
+/// Returns an error for each missing or damaged object of the log of `incarnation`.
+pub async fn verify_log(
     store: &Store,
+    reader: &BucketReader,
     incarnation: IncarnationId,
-) -> Result<(), ObjectError> {
+    is_collected: bool,
+) -> Result<Vec<ObjectError>, ObjectError> {
     let key = format_node_key(incarnation);
-    for segment in store.read_value::<NodeRecord>(&key).await?.value.segments {
+    let (record, mut errors) = (store.read_value::<NodeRecord>(&key).await?.value, Vec::new());
+    for &segment in &record.segments {
         // A running node deletes a segment after it has removed it from the record.
         if let Err(error) = verify_segment(store, incarnation, segment).await
             && store.read_value::<NodeRecord>(&key).await?.value.segments.contains(&segment)
         {
-            return Err(error);
+            errors.push(error);
         }
     }
-    Ok(())
+    if !is_collected {
+        for (slot, bytes) in read_slots(store, incarnation, record.first_slot).await {
+            errors.extend(
+                decode_object::<SlotContent>(&format_slot_key(incarnation, slot), &bytes).err(),
+            );
+        }
+    }
+    // A repair leaves the damaged objects to garbage collection.
+    if !errors.is_empty()
+        && record.status == NodeStatus::Sealed
+        && !reader.is_log_needed(incarnation).await
+    {
+        errors.clear();
+    }
+    Ok(errors)
 }
 
 async fn verify_segment(

@@ -1,18 +1,17 @@
 //! The `repair` command.
 
-use std::fmt::Write;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use flotilla_format::ShardId;
-use flotilla_shard::repair::{Repairer, ShardLoss};
-use futures::{StreamExt, stream};
+use flotilla_shard::repair::{DamagedBatch, Repairer, ShardLoss, ShardRepair};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::verify::describe_damage;
 use super::{Bucket, BucketArguments, run_on_bucket};
 use crate::commands::exit::Failure;
-use crate::commands::output::{format_time, print_result};
+use crate::commands::output::{format_time, print_line, print_result};
 
 const CONCURRENT_SHARD_COUNT: usize = 32;
 
@@ -34,60 +33,111 @@ pub struct RepairArguments {
 struct Report {
     is_applied: bool,
     /// Any database of their nodes may lose its last commits before the node failed.
-    lost_batches: Vec<String>,
+    lost_batches: BTreeSet<String>,
     /// They were unreadable when their log was sealed. Nothing is lost.
-    restored_batches: Vec<String>,
+    restored_batches: BTreeSet<String>,
+    /// All their records have an intact copy.
+    recovered_shards: Vec<ShardId>,
+    reset_shards: Vec<ShardId>,
     losses: Vec<ShardLoss>,
     unrepaired: Vec<String>,
 }
 
+impl Report {
+    fn add_repair(&mut self, repair: &ShardRepair) {
+        if let Some(DamagedBatch { key, is_restored }) = repair.damaged_batch.clone() {
+            let keys =
+                if is_restored { &mut self.restored_batches } else { &mut self.lost_batches };
+            keys.insert(key);
+        }
+        match &repair.loss {
+            Some(loss) => self.losses.push(loss.clone()),
+            None if repair.is_reset => self.reset_shards.push(repair.shard),
+            None => self.recovered_shards.push(repair.shard),
+        }
+    }
+}
+
 pub fn repair_bucket(arguments: &RepairArguments) -> Result<()> {
     run_on_bucket(&arguments.bucket, async |bucket| {
-        let report = repair_shards(&bucket, arguments).await?;
+        let repairer = Arc::new(Repairer::new(bucket.store.clone()));
+        let (report, repairs) = plan_repairs(&bucket, &repairer, arguments).await?;
+        // The report precedes the first write, so that an interrupted run has named all that it gave up.
         print_result(arguments.bucket.json, &report, format_report)?;
-        let found_count =
-            report.lost_batches.len() + report.restored_batches.len() + report.losses.len();
-        let problem_count = report.unrepaired.len() + if arguments.yes { 0 } else { found_count };
+        let mut open_count = repairs.len();
+        if arguments.yes && open_count > 0 {
+            open_count = apply_repairs(&bucket, &repairer, repairs).await?;
+            if open_count == 0 && !arguments.bucket.json {
+                let has_loss = !report.losses.is_empty() || !report.reset_shards.is_empty();
+                print_line(if has_loss {
+                    "The listed records have been given up."
+                } else {
+                    "The listed shards have been repaired."
+                })?;
+            }
+        }
+        let problem_count = report.unrepaired.len() + open_count;
         ensure!(problem_count == 0, Failure::BucketDamaged(problem_count));
         Ok(())
     })
 }
 
-async fn repair_shards(bucket: &Bucket, arguments: &RepairArguments) -> Result<Report> {
-    let (store, is_applied) = (bucket.store.clone(), arguments.yes);
-    let repairer = bucket.run_read(async move { Ok(Repairer::open(store, is_applied).await?) });
-    let repairer = Arc::new(repairer.await?);
-    let mut report = Report { is_applied, ..Report::default() };
-    for log in &repairer.damaged_logs {
-        let keys =
-            if log.has_loss { &mut report.lost_batches } else { &mut report.restored_batches };
-        keys.push(log.key.clone());
+async fn plan_repairs(
+    bucket: &Bucket,
+    repairer: &Arc<Repairer>,
+    arguments: &RepairArguments,
+) -> Result<(Report, Vec<ShardRepair>)> {
+    let shard_count = bucket.reader.shard_count;
+    for shard in &arguments.reset_shard {
+        ensure!(
+            *shard < shard_count,
+            "--reset-shard {shard} must be below the shard count {shard_count}"
+        );
     }
-    let repairs = stream::iter(0..bucket.reader.shard_count).map(async |shard| {
-        let (repairer, is_reset) = (repairer.clone(), arguments.reset_shard.contains(&shard));
-        let repair = async move {
-            if is_reset {
-                repairer.reset_shard(ShardId(shard)).await;
+    let plans = stream::iter((0..shard_count).map(ShardId)).map(|shard| {
+        let (repairer, may_reset) = (repairer.clone(), arguments.reset_shard.contains(&shard.0));
+        bucket.run_read(async move {
+            if may_reset && let Some(reset) = repairer.plan_reset(shard).await {
+                return Ok((shard, Ok(Some(reset))));
             }
-            repairer.repair_shard(ShardId(shard)).await
-        };
-        (shard, bucket.run_read(repair).await)
+            Ok((shard, repairer.plan_repair(shard).await))
+        })
     });
-    for (shard, result) in repairs.buffered(CONCURRENT_SHARD_COUNT).collect::<Vec<_>>().await {
-        match describe_damage(result)? {
-            Ok(loss) => report.losses.extend(loss),
-            Err(message) => report.unrepaired.push(format!("shard {shard}: {message}")),
+    let (mut report, mut repairs) =
+        (Report { is_applied: arguments.yes, ..Report::default() }, Vec::new());
+    for (shard, result) in plans.buffered(CONCURRENT_SHARD_COUNT).try_collect::<Vec<_>>().await? {
+        match result {
+            Ok(repair) => repairs.extend(repair.inspect(|repair| report.add_repair(repair))),
+            Err(error) => report.unrepaired.push(format!("shard {shard}: {error}")),
         }
     }
-    if report.unrepaired.is_empty() {
-        bucket.run_read(async move { Ok(repairer.remove_unreadable_segments().await?) }).await?;
+    Ok((report, repairs))
+}
+
+/// Returns the number of `repairs` that failed.
+async fn apply_repairs(
+    bucket: &Bucket,
+    repairer: &Arc<Repairer>,
+    repairs: Vec<ShardRepair>,
+) -> Result<usize> {
+    let writes = stream::iter(repairs).map(|repair| {
+        let repairer = repairer.clone();
+        bucket.run_read(async move { Ok((repair.shard, repairer.apply_repair(repair).await)) })
+    });
+    let results = writes.buffered(CONCURRENT_SHARD_COUNT).try_collect::<Vec<_>>().await;
+    let mut failure_count = 0;
+    for (shard, result) in results.context(Failure::OutcomeUnknown)? {
+        if let Err(error) = result {
+            eprintln!("shard {shard} was not repaired: {error}");
+            failure_count += 1;
+        }
     }
-    Ok(report)
+    Ok(failure_count)
 }
 
 fn format_report(report: &Report) -> String {
     let mut text = String::new();
-    let mut add_line = |line: String| writeln!(text, "{line}").unwrap_or_default();
+    let mut add_line = |line: String| text += &(line + "\n");
     for key in &report.restored_batches {
         add_line(format!("batch {key} is readable again, and none of its records is lost"));
     }
@@ -95,6 +145,12 @@ fn format_report(report: &Report) -> String {
         add_line(format!(
             "batch {key} is lost: any database of its node may lose its last changes"
         ));
+    }
+    for shard in &report.recovered_shards {
+        add_line(format!("shard {shard}: all its records have an intact copy, and none is lost"));
+    }
+    for shard in &report.reset_shards {
+        add_line(format!("shard {shard} is reset: all its databases are lost"));
     }
     for loss in &report.losses {
         let count = loss.lost_record_count.map_or("unknown".to_owned(), |count| count.to_string());
@@ -117,7 +173,7 @@ fn format_report(report: &Report) -> String {
     }
     let summary = match (text.is_empty(), report.is_applied) {
         (true, _) => "No shard needs a repair.",
-        (false, true) => "The listed records have been given up.",
+        (false, true) => "Applying the repairs.",
         (false, false) => {
             "Nothing was changed. Restore the objects, or give up their records with --yes."
         }

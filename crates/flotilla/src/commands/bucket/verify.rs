@@ -5,12 +5,14 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_pages::{PageError, Version};
+use flotilla_shard::inspect::verify_receipt_files;
+use flotilla_store::ObjectError;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use super::node_records::{list_incarnations, verify_node_record};
+use super::node_records::{list_incarnations, verify_log};
 use super::{Bucket, BucketArguments, MAX_ATTEMPT_COUNT, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};
@@ -29,7 +31,7 @@ struct Report {
 
 #[derive(Serialize)]
 struct Problem {
-    /// `None` for a node record or its segments.
+    /// `None` for an object of a log.
     shard: Option<ShardId>,
     /// `None` unless a single database is affected.
     database: Option<DatabaseName>,
@@ -73,14 +75,26 @@ impl Verifier {
     async fn verify_node_records(&self) -> Result<Vec<Problem>> {
         let store = self.bucket.store.clone();
         let ids = self.bucket.run_read(async move { Ok(list_incarnations(&store).await) }).await?;
-        let verify_record = async |id| {
-            let store = self.bucket.store.clone();
-            let read = async move { Ok(verify_node_record(&store, id).await?) };
-            let message = describe_damage(self.bucket.run_read(read).await)?.err();
-            anyhow::Ok(message.map(|message| Problem { shard: None, database: None, message }))
+        let verify_record = async |(id, is_collected)| {
+            let (store, reader) = (self.bucket.store.clone(), self.bucket.reader.clone());
+            self.run_check(None, async move { verify_log(&store, &reader, id, is_collected).await })
+                .await
         };
         let results = stream::iter(ids).map(verify_record).buffered(CONCURRENT_SHARD_COUNT);
         Ok(results.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns a problem for each error of `check`.
+    async fn run_check(
+        &self,
+        shard: Option<ShardId>,
+        check: impl Future<Output = Result<Vec<ObjectError>, ObjectError>> + Send + 'static,
+    ) -> Result<Vec<Problem>> {
+        let check = async move { Ok(check.await.unwrap_or_else(|error| vec![error])) };
+        let errors = self.bucket.run_read(check).await?.into_iter();
+        Ok(errors
+            .map(|error| Problem { shard, database: None, message: error.to_string() })
+            .collect())
     }
 
     async fn verify_shard(&self, shard: ShardId) -> Result<Report> {
@@ -91,7 +105,7 @@ impl Verifier {
                 Ok(databases) => databases,
                 Err(message) => {
                     report.problems.push(Problem { shard: Some(shard), database: None, message });
-                    break;
+                    return Ok(report);
                 }
             };
             for (name, database) in databases {
@@ -117,6 +131,9 @@ impl Verifier {
                 break;
             }
         }
+        let store = self.bucket.store.clone();
+        let check = async move { verify_receipt_files(&store, shard).await };
+        report.problems.extend(self.run_check(Some(shard), check).await?);
         Ok(report)
     }
 
@@ -132,7 +149,7 @@ impl Verifier {
 }
 
 /// Separates damage, as the inner error, from a failure to reach the store.
-pub(super) fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(error) => match error.downcast_ref() {

@@ -1,10 +1,13 @@
 //! Receipt files: a snapshot writes each receipt once, and the file is deleted whole when it expires.
+//!
+//! A second object has a copy of the index, so that a damaged file affects only the keys in it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{
     DatabaseId, PackId, Receipt, ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex,
@@ -13,7 +16,7 @@ use flotilla_format::{
 use flotilla_pages::{PackReference, PackSet};
 use flotilla_runtime::Pool;
 use flotilla_store::ObjectError;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use tokio::sync::OnceCell;
 
 use super::limits::compute_charged_bytes;
@@ -30,13 +33,30 @@ pub(crate) struct ReceiptFile {
     /// After a claim, the first request that needs it reads it.
     index: OnceCell<ReceiptIndex>,
     _pack: PackReference,
+    /// `None` for a file of a release that wrote no copy.
+    index_copy: Option<PackReference>,
 }
 
 impl ReceiptFile {
-    pub fn open(packs: &PackSet, reference: ReceiptFileRef, index: Option<ReceiptIndex>) -> Self {
+    pub fn open(
+        packs: &PackSet,
+        reference: ReceiptFileRef,
+        index: Option<ReceiptIndex>,
+        has_index_copy: bool,
+    ) -> Self {
         let (index, first_check_time) = (OnceCell::new_with(index), OnceLock::new());
         let pack = packs.open_pack(reference.pack, reference.length);
-        Self { reference, first_check_time, index, _pack: pack }
+        let index_copy = has_index_copy
+            .then(|| packs.open_pack(reference.get_index_copy(), reference.get_index_length()));
+        Self { reference, first_check_time, index, _pack: pack, index_copy }
+    }
+
+    /// Returns the file's packs and their sizes. Each ends with the index.
+    pub fn list_packs(&self) -> Vec<(PackId, u32)> {
+        let file = &self.reference;
+        let copy =
+            self.index_copy.as_ref().map(|_| (file.get_index_copy(), file.get_index_length()));
+        [(file.pack, file.length)].into_iter().chain(copy).collect()
     }
 
     pub fn compute_age(&self, retention_time: Duration) -> Duration {
@@ -92,10 +112,16 @@ impl Shard {
             let pack = PackId { epoch: self.epoch, id: self.context.runtime.generate_random_u64() };
             let (bytes, index, mut reference) = builder.finish(pack);
             reference.database = database_id.map(|id| (id, charged_bytes));
-            // Opened first, so that the sweep for orphans knows the pack.
-            files.push(ReceiptFile::open(&self.packs, reference, Some(index)));
-            metrics::counter!("flotilla_receipt_file_bytes_total").increment(bytes.len() as u64);
-            self.context.checkpoint_store.put(&format_pack_key(self.id, pack), bytes).await;
+            // Opened first, so that the sweep for orphans knows the packs.
+            files.push(ReceiptFile::open(&self.packs, reference, Some(index), true));
+            let upload_pack = async |pack, bytes: Bytes| {
+                metrics::counter!("flotilla_receipt_file_bytes_total")
+                    .increment(bytes.len() as u64);
+                self.context.checkpoint_store.put(&format_pack_key(self.id, pack), bytes).await;
+            };
+            let index_bytes = bytes.slice(reference.index_offset as usize..);
+            join(upload_pack(pack, bytes), upload_pack(reference.get_index_copy(), index_bytes))
+                .await;
         }
     }
 
@@ -124,14 +150,23 @@ impl Shard {
         &self,
         file: &'a ReceiptFile,
     ) -> Result<&'a ReceiptIndex, ObjectError> {
-        let read_index = async || {
-            let ReceiptFileRef { pack, index_offset, length, .. } = file.reference;
-            let (key, range) = (format_pack_key(self.id, pack), index_offset.into()..length.into());
-            let bytes = self.context.store.read_range(&key, range).await?;
-            ReceiptIndex::decode_for_file(&bytes, &file.reference)
-                .map_err(|error| ObjectError::Unreadable(key, error))
-        };
-        file.index.get_or_try_init(read_index).await
+        file.index.get_or_try_init(|| self.read_index(file)).await
+    }
+
+    /// Returns the first copy that is intact, or else the error of the file itself.
+    async fn read_index(&self, file: &ReceiptFile) -> Result<ReceiptIndex, ObjectError> {
+        let mut errors = Vec::new();
+        for (pack, size) in file.list_packs() {
+            let (key, offset) =
+                (format_pack_key(self.id, pack), size - file.reference.get_index_length());
+            let bytes = self.context.store.read_range(&key, offset.into()..size.into()).await;
+            match bytes.map(|bytes| ReceiptIndex::decode_for_file(&bytes, &file.reference)) {
+                Ok(Ok(index)) => return Ok(index),
+                Ok(Err(error)) => errors.push(ObjectError::Unreadable(key, error)),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors.swap_remove(0))
     }
 
     async fn read_block(

@@ -8,6 +8,7 @@ mod limits;
 mod retention;
 mod senders;
 mod table;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub(crate) use self::retention::RetentionClock;
 pub use self::senders::SenderProgress;
 pub use self::table::MAX_KEPT_RESPONSE_BYTES;
 pub(crate) use self::table::{ReceiptCut, Receipts};
+pub use self::verification::verify_receipt_files;
 use crate::shard::ShardState;
 use crate::{Shard, ShardError};
 
@@ -183,7 +185,7 @@ impl Shard {
         for file in &cut.files {
             let age_ms = file.compute_age(retention_time).as_millis() as u64;
             manifest.receipt_files.push(ReceiptFileRef { age_ms, ..file.reference });
-            manifest.pack_sizes.push((file.reference.pack, file.reference.length));
+            manifest.pack_sizes.extend(file.list_packs());
         }
         manifest.pack_sizes.sort_unstable();
     }

@@ -56,9 +56,10 @@ pub(crate) struct ReceiptCut {
 impl Receipts {
     pub fn load(packs: &PackSet, manifest: &Manifest) -> Self {
         let mut receipts = Self::default();
-        let files = manifest.receipt_files.iter();
-        receipts
-            .set_files(files.map(|file| ReceiptFile::open(packs, *file, None).into()).collect());
+        let files = manifest.receipt_files.iter().map(|file| {
+            ReceiptFile::open(packs, *file, None, manifest.has_pack(file.get_index_copy())).into()
+        });
+        receipts.set_files(files.collect());
         manifest.receipts.iter().for_each(|receipt| receipts.insert(receipt.clone()));
         receipts
     }

@@ -1,0 +1,77 @@
+//! Damage to the objects that no claim reads: batches of a log that is not sealed, and receipt files.
+
+use flotilla_testkit::build_pipeline;
+
+use crate::damage_fixture::{Fixture, LATE_UPLOAD_TIME, NEIGHBOUR, VICTIM, flip_last_byte};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_batch_of_a_log_that_is_not_sealed_fails_verify_and_export() {
+    let fixture = Fixture::start("1h").await;
+    let keys = fixture.insert_tracked_row("log").await;
+    fixture.insert_row(VICTIM).await;
+    fixture.kill_node().await;
+    fixture.delete_objects(&keys).await;
+    fixture.expect_problem(&keys).await;
+    let command = format!("export {} - --store STORE", fixture.names[VICTIM]);
+    fixture.harness.run_command(&command).await.expect_failure(1, &keys[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_names_a_damaged_batch_whose_records_have_another_copy() {
+    let fixture = Fixture::start("1h").await;
+    let keys = fixture.insert_tracked_row("log").await;
+    fixture.kill_node().await;
+    fixture.start_node().await;
+    fixture.expect_row_counts(&[(VICTIM, 1)]).await;
+    fixture.overwrite_objects(&keys, flip_last_byte).await;
+    fixture.expect_problem(&keys).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_receipt_file_is_named_and_affects_only_its_own_keys() {
+    let check_damage =
+        async |kind: &[u8], damage: Option<fn(&mut Vec<u8>)>, is_receipt_lost: bool| {
+            let fixture = Fixture::start("1h").await;
+            let node = fixture.harness.cluster.get_node(0);
+            let insert_row = async |database: usize, key: &str| {
+                let path = format!("/db/{}/v3/pipeline", fixture.names[database]);
+                let body = build_pipeline(&["INSERT INTO t VALUES (1)"]).to_string();
+                let headers = [("idempotency-key", key)];
+                node.client.send_request("POST", &path, &headers, body).await.unwrap()
+            };
+            let response = insert_row(VICTIM, "stored").await.require_success().unwrap().get_text();
+            assert!(node.terminate().await.unwrap().success());
+            tokio::time::sleep(LATE_UPLOAD_TIME).await;
+            let mut keys = Vec::new();
+            for key in fixture.list_keys("layers").await {
+                keys.extend(fixture.read_object(&key).await.starts_with(kind).then_some(key));
+            }
+            fixture.harness.run_command("verify --store STORE").await.expect_success();
+            match damage {
+                Some(damage) => drop(fixture.overwrite_objects(&keys, damage).await),
+                None => fixture.delete_objects(&keys).await,
+            }
+            fixture.start_node().await;
+            node.wait_until_healthy().await.unwrap();
+            for database in [VICTIM, NEIGHBOUR] {
+                insert_row(database, "new").await.require_success().unwrap();
+            }
+            let repetition = insert_row(VICTIM, "stored").await.get_text();
+            if is_receipt_lost {
+                assert!(
+                    repetition.contains("OUTCOME_UNKNOWN") && repetition.contains(&keys[0]),
+                    "{repetition}"
+                );
+            } else {
+                assert_eq!(repetition, response);
+            }
+            fixture.expect_row_counts(&[(VICTIM, 2), (NEIGHBOUR, 1)]).await;
+            fixture.expect_problem(&keys).await;
+        };
+    tokio::join!(
+        check_damage(b"FLOTRCPT", None, true),
+        check_damage(b"FLOTRCPT", Some(|bytes| bytes[12] ^= 1), true),
+        check_damage(b"FLOTRCPT", Some(flip_last_byte), false),
+        check_damage(b"FLOTRIDX", None, false),
+    );
+}
