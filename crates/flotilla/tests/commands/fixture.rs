@@ -1,7 +1,8 @@
 //! Buckets written by each format version, which every later version must open.
 //!
-//! `tests/fixtures/bucket-vN.db` is a SQLite file with one row per object. Never change one that was
-//! released. After `FORMAT_VERSION` is raised, add the next one with
+//! `tests/fixtures/bucket-vN.db` is a SQLite file with one row per object. That of a released version was
+//! written by the released binary, and has its hash in `RELEASED_FIXTURE_HASHES`.
+//! After `FORMAT_VERSION` is raised, add the next one with
 //! `cargo test -p flotilla --test commands write_fixture -- --ignored`.
 
 use std::collections::BTreeMap;
@@ -19,6 +20,8 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
+/// XXH3-64 of the files of format version 1 (release 0.1.0) and 2 (release 0.2.0).
+const RELEASED_FIXTURE_HASHES: [u64; 2] = [0x5feeab6af782e111, 0x96708a943eb3f022];
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.
@@ -71,6 +74,18 @@ pub async fn load_fixture(format_version: u16) -> (Harness, BTreeMap<String, Byt
         Harness::new(Cluster::start_store(ClusterConfig::new_small(BINARY, 0)).await.unwrap());
     write_objects(&harness, &objects).await;
     (harness, objects)
+}
+
+#[test]
+fn released_fixtures_are_unchanged() {
+    for (format_version, expected_hash) in (1..).zip(RELEASED_FIXTURE_HASHES) {
+        let bytes = std::fs::read(get_fixture_path(format_version)).unwrap();
+        assert_eq!(
+            xxhash_rust::xxh3::xxh3_64(&bytes),
+            expected_hash,
+            "format version {format_version}"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
