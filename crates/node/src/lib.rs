@@ -13,6 +13,7 @@ mod ownership;
 mod protocol;
 mod routing;
 mod status;
+mod token_keys;
 
 pub use activity::ClusterActivity;
 pub use api::*;
@@ -22,3 +23,4 @@ pub use flotilla_engine::ErrorCode;
 pub use listing::{DatabasePage, ListQuery};
 pub use node::{Node, NodeServices};
 pub use status::{ClusterStatus, MemberHealth, MemberStatus};
+pub use token_keys::{KeyFingerprint, register_token_keys};

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeServices, open_cluster};
+use flotilla_node::{NodeServices, open_cluster, register_token_keys};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -95,7 +95,17 @@ async fn serve_node(
         client_url.unwrap_or_else(|| derive_client_url(scheme, client_address, &peer_address));
     let node_config = arguments.tuning.build_config(peer_address, client_url)?;
 
-    let opening = open_cluster(runtime, &store, arguments.shard_count);
+    let opening = async {
+        let cluster = open_cluster(runtime, &store, arguments.shard_count).await?;
+        let keys = secrets
+            .token_secrets
+            .iter()
+            .map(|secret| secret.compute_fingerprint(&cluster))
+            .collect();
+        register_token_keys(runtime, &store, keys, secrets.replaces_token_secret)
+            .await
+            .map(|()| cluster)
+    };
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
     let cluster = cluster
         .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;

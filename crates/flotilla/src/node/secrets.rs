@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use flotilla_server::{AdminToken, Secret, SetupError};
+use flotilla_server::{AdminToken, Secret};
 
 use super::ADMIN_TOKEN_VARIABLE;
 use crate::store_arguments::read_variable;
@@ -13,6 +13,8 @@ pub struct Secrets {
     pub admin_tokens: Vec<AdminToken>,
     /// The first signs tokens, and all verify them.
     pub token_secrets: Vec<Secret>,
+    /// Whether `token_secrets` replace those that the cluster has recorded.
+    pub replaces_token_secret: bool,
     pub peer_secret: Secret,
 }
 
@@ -26,11 +28,14 @@ pub fn read_secrets() -> Result<Secrets> {
     Ok(Secrets {
         admin_tokens: [admin_token].into_iter().chain(secondary_token).collect(),
         token_secrets: [token_secret].into_iter().chain(secondary_secret).collect(),
+        replaces_token_secret: parse_variable("FLOTILLA_REPLACE_TOKEN_SECRET")?.unwrap_or_default(),
         peer_secret: parse_variable("FLOTILLA_PEER_SECRET")?.unwrap_or_default(),
     })
 }
 
-fn parse_variable<T: FromStr<Err = SetupError>>(name: &str) -> Result<Option<T>> {
+fn parse_variable<T: FromStr<Err: std::error::Error + Send + Sync + 'static>>(
+    name: &str,
+) -> Result<Option<T>> {
     let value = read_variable(name).map(|text| text.trim().parse());
     value.transpose().with_context(|| format!("{name} is invalid"))
 }

@@ -62,3 +62,44 @@ async fn old_and_new_tokens_overlap_until_the_old_secrets_are_removed() {
         assert_eq!(find_accepted_tokens(&node.client, tokens).await, [false, true, true, false]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
+    let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let other_secret = &*"x".repeat(32);
+    // The signing secret, the secondary one, the override, and the expected error.
+    for (values, expected_error) in [
+        (["", "", ""], None),
+        ([NEW_SECRET, "", ""], Some("signs its tokens with another secret")),
+        (["bucket", NEW_SECRET, ""], None),
+        (["", "", ""], None),
+        ([NEW_SECRET, "bucket", ""], None),
+        (["bucket", NEW_SECRET, ""], None),
+        (["", "", ""], Some("signs its tokens with another secret")),
+        ([NEW_SECRET, "", ""], None),
+        (["", "", ""], Some("signs its tokens with another secret")),
+        ([NEW_SECRET, "bucket", ""], Some("retired")),
+        ([other_secret, "", "true"], None),
+        ([other_secret, "", ""], None),
+        ([NEW_SECRET, "", ""], Some("signs its tokens with another secret")),
+    ] {
+        let names = ["TOKEN_SECRET", "SECONDARY_TOKEN_SECRET", "REPLACE_TOKEN_SECRET"];
+        let variables = names.into_iter().zip(values).filter(|(_, value)| !value.is_empty());
+        let config = ClusterConfig {
+            external_store: Some(store.get_store_endpoint("nodes")),
+            node_environment: variables
+                .map(|(name, value)| (format!("FLOTILLA_{name}"), value.into()))
+                .collect(),
+            ..configure_cluster(0)
+        };
+        let cluster = Cluster::start_store(config).await.unwrap();
+        let node = cluster.add_node().await.unwrap();
+        if let Some(message) = expected_error {
+            assert_eq!(node.wait_for_exit().await.unwrap().code(), Some(1), "{values:?}");
+            assert!(node.read_log().contains(message), "{values:?}: {}", node.read_log());
+        } else {
+            node.wait_until_healthy().await.unwrap();
+            assert!(node.terminate().await.unwrap().success());
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use aws_lc_rs::hmac;
 use flotilla_format::ClusterRecord;
+use flotilla_node::KeyFingerprint;
 
 use crate::error::SetupError;
 
@@ -32,9 +33,17 @@ impl Secret {
     /// Clusters that are given the same secret still get different keys.
     pub fn derive_key_material(&self, cluster: &ClusterRecord) -> [u8; 32] {
         let Some(text) = &self.0 else { return cluster.secret };
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes()), &cluster.secret);
-        tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes")
+        compute_hmac(text.as_bytes(), &cluster.secret)
     }
+
+    pub fn compute_fingerprint(&self, cluster: &ClusterRecord) -> KeyFingerprint {
+        compute_hmac(&self.derive_key_material(cluster), b"flotilla key fingerprint")
+    }
+}
+
+fn compute_hmac(key: &[u8], message: &[u8]) -> [u8; 32] {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message);
+    tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes")
 }
 
 #[cfg(test)]

@@ -57,8 +57,35 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
 
 /// Returns `prefix`, which the checksum does not cover, followed by the envelope of `value`.
 pub(crate) fn encode_envelope_after<T: StoredFormat>(prefix: &[u8], value: &T) -> Bytes {
-    let header = [prefix, &MAGIC, &T::KIND, &FORMAT_VERSION.to_le_bytes()].concat();
-    let mut bytes = serialize_after(&header, value);
+    encode_payload_after(prefix, T::KIND, value)
+}
+
+/// Returns the envelope of `value` with one tagged field.
+pub fn encode_with_field<T: StoredFormat>(value: &T, tag: u32, field: &impl Serialize) -> Bytes {
+    encode_payload_after(&[], T::KIND, &(value, tag, serialize_after(&[], field)))
+}
+
+/// Decodes an envelope, and its optional field `tag` if it has that.
+pub fn decode_with_field<T: StoredFormat, F: DeserializeOwned>(
+    bytes: &[u8],
+    tag: u32,
+) -> Result<(T, Option<F>), FormatError> {
+    decode_envelope::<T>(bytes)?;
+    let mut field = None;
+    let value = decode_fields(
+        &bytes[HEADER_LENGTH..bytes.len() - CHECKSUM_LENGTH],
+        |field_tag, content| {
+            if field_tag == tag {
+                field = Some(decode_extensible(content));
+            }
+        },
+    )?;
+    Ok((value, field.transpose()?))
+}
+
+fn encode_payload_after(prefix: &[u8], kind: [u8; 4], payload: &impl Serialize) -> Bytes {
+    let header = [prefix, &MAGIC, &kind, &FORMAT_VERSION.to_le_bytes()].concat();
+    let mut bytes = serialize_after(&header, payload);
     bytes.extend_from_slice(&xxh3_64(&bytes[prefix.len()..]).to_le_bytes());
     bytes.into()
 }
@@ -98,13 +125,21 @@ pub fn get_format_version(bytes: &[u8]) -> Option<u16> {
 /// tag and a byte string. A field with an odd tag is optional and is skipped. One with an even tag
 /// changes the meaning of the value, and is an error.
 pub fn decode_extensible<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    decode_fields(bytes, |_, _| {})
+}
+
+fn decode_fields<T: DeserializeOwned>(
+    bytes: &[u8],
+    mut visit_field: impl FnMut(u32, &[u8]),
+) -> Result<T, FormatError> {
     let (value, mut fields) = postcard::take_from_bytes(bytes).map_err(create_corruption_error)?;
     while !fields.is_empty() {
-        let ((tag, _), remainder): ((u32, &[u8]), _) =
+        let ((tag, content), remainder): ((u32, &[u8]), _) =
             postcard::take_from_bytes(fields).map_err(create_corruption_error)?;
         if tag.is_multiple_of(2) {
             return Err(FormatError::UnsupportedField(tag));
         }
+        visit_field(tag, content);
         fields = remainder;
     }
     Ok(value)

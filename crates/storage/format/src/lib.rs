@@ -16,7 +16,8 @@ mod validation;
 
 pub use diff::{PageDiff, hash_page};
 pub use envelope::{
-    FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, get_format_version,
+    FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, decode_with_field,
+    encode_with_field, get_format_version,
 };
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};

@@ -11,7 +11,7 @@ use crate::{
     Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
-/// The `cluster` object, which is rewritten only to raise its format version.
+/// The `cluster` object, whose value never changes. A tagged field has the history of the token keys.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     #[serde(deserialize_with = "decode_shard_count")]
