@@ -111,6 +111,10 @@ pub enum Operation {
     EndTransfer {
         transfer: TransferId,
     },
+    /// Rolls back the transaction that `baton` would continue, if any.
+    AbortTransaction {
+        baton: String,
+    },
 }
 
 /// New values for some fields of `Restrictions`.

@@ -25,6 +25,9 @@ pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refused request has to send its first `CHUNK_BYTES`, which hold its baton.
 pub const REFUSED_BODY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How long the response to a refused request waits for the owner to roll back its transaction.
+pub const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+
 const MIN_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 
 /// Returns the time after its start at which a transfer that has moved `byte_count` bytes times out.

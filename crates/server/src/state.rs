@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, Node, Operation, Reply, Request};
+use flotilla_node::{Credential, ErrorCode, Node, Operation, Reply, Request};
 use flotilla_runtime::{CancellationToken, Pool, Runtime};
 use flotilla_transfer::Transfers;
 use tokio_rustls::TlsAcceptor;
@@ -11,7 +11,7 @@ use tokio_util::task::TaskTracker;
 use crate::budget::MemoryBudget;
 use crate::error::ApiError;
 use crate::exporter::RequestMetrics;
-use crate::limits::CHUNK_BYTES;
+use crate::limits::{ABORT_TIMEOUT, CHUNK_BYTES};
 use crate::{Authenticator, MetricsExporter};
 
 /// The settings and services of the client port, which outlive an incarnation.
@@ -76,6 +76,16 @@ impl ServerState {
         let request =
             Request { database, credential, idempotency_key: None, operation, body: Bytes::new() };
         Ok(self.node.execute(request).await?)
+    }
+
+    /// Rolls back the transaction of a refused request, and returns whether the owner has confirmed that.
+    /// The unguessable `baton` is the only authorization, since the token may be the cause of the refusal.
+    pub async fn abort_transaction(&self, database: DatabaseName, baton: String) -> bool {
+        let abort = self.execute_as_admin(database, Operation::AbortTransaction { baton });
+        // A caller without a token must not learn whether the database exists.
+        self.runtime.run_with_timeout(ABORT_TIMEOUT, abort).await.is_some_and(|result| {
+            result.err().is_none_or(|error| error.0.code == ErrorCode::DatabaseNotFound)
+        })
     }
 
     /// Executes a `Pipeline` or `Cursor` request. The returned body counts against the database's

@@ -65,15 +65,52 @@ async fn refused_statement_aborts_its_transaction_through_any_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refused_commit_is_an_http_error_and_can_be_repeated() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let baton = begin_transaction(&client).await;
-    for sql in ["COMMIT", "ROLLBACK"] {
-        let response = send_statements(&client.with_token(None), &baton, &[sql]).await;
-        check_error(&response, 401, "AUTH_MISSING");
+async fn refused_end_of_a_transaction_is_an_http_error_and_rolls_it_back() {
+    let (cluster, admin) = start_cluster(configure_cluster(2)).await;
+    let revoked_token = create_token(&admin, "app", json!({"access": "rw"})).await;
+    admin.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    let set_block = async |is_blocked: bool| {
+        let settings = json!({"block_reads": is_blocked});
+        admin.post_json("/v1/namespaces/app/config", &settings).await.unwrap();
+    };
+    for client in [cluster.get_client(0), cluster.get_client(1)] {
+        for (token, status, code) in [
+            (Some(ADMIN_TOKEN), 403, "BLOCKED"),
+            (Some(&revoked_token), 401, "UNAUTHORIZED"),
+            (None, 401, "AUTH_MISSING"),
+        ] {
+            let [rollback, commit] = ["ROLLBACK", "COMMIT"].map(build_execute_request);
+            for request in [rollback, commit, json!({"type": "close"})] {
+                let baton = begin_transaction(&client).await;
+                set_block(code == "BLOCKED").await;
+                let pipeline = json!({"baton": baton, "requests": [request]});
+                let response = client.with_token(token).send_pipeline("app", &pipeline).await;
+                check_error(&response.unwrap(), status, code);
+                set_block(false).await;
+                // The Python and Rust clients keep their baton after an HTTP error.
+                check_transaction_is_aborted(&client, &baton).await;
+            }
+        }
     }
-    check_results(send_statements(&client, &baton, &["COMMIT"]).await, &[None]);
-    assert_eq!(count_items(&client).await, 1);
+    assert_eq!(count_items(&admin).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_rollback_gets_an_aborting_baton_if_the_owner_does_not_answer() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    cluster.wait_until_balanced().await.unwrap();
+    let response = send_statements(&client, &Value::Null, &["BEGIN", INSERT]).await;
+    let owner_index = usize::from(response.headers["flotilla-owner"] != client.get_url());
+    let baton = check_results(response, &[None; 2]);
+    let client = cluster.get_client(1 - owner_index);
+    // Without the store, the other node cannot take over.
+    cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+    cluster.get_node(owner_index).pause();
+    let response = send_statements(&client.with_token(None), &baton, &["ROLLBACK"]).await;
+    cluster.get_node(owner_index).resume();
+    cluster.get_store().clear_faults().await.unwrap();
+    check_transaction_is_aborted(&client, &check_results(response, &[Some("AUTH_MISSING")])).await;
+    assert_eq!(count_items(&client).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

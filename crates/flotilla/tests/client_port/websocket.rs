@@ -213,3 +213,24 @@ async fn cursors_use_stored_sql_and_report_failed_steps() {
         socket.call(json!({"type": "close_sql", "sql_id": 3})).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_request_frees_the_write_lock_of_its_transaction() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let close = json!({"type": "close_stream", "stream_id": 1});
+    for request in [build_execute(1, INSERT), build_execute(1, "ROLLBACK"), close] {
+        let token = create_token(&client, "app", json!({"access": "rw"})).await;
+        let mut socket = Socket::open(&client, &token).await;
+        let start_time = std::time::Instant::now();
+        socket.execute_sql(1, "BEGIN").await.unwrap();
+        socket.execute_sql(1, INSERT).await.unwrap();
+        client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+        drop(socket.call(request).await);
+        client.execute_sql("app", &[INSERT]).await.unwrap();
+        assert!(
+            start_time.elapsed() < Duration::from_secs(5),
+            "the lock was held until its timeout"
+        );
+    }
+    assert_eq!(count_items(&client).await, 3);
+}

@@ -1,11 +1,12 @@
-use flotilla_testkit::{Cluster, ClusterConfig, build_pipeline, wait_until};
+use flotilla_testkit::{Cluster, ClusterConfig, build_execute_request, build_pipeline, wait_until};
+use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Harness};
 
 const ENDLESS_QUERY: &str = "SELECT max(value), 'private' FROM generate_series(1, 1e18)";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn top_names_a_running_statement_and_cancel_stops_only_that() {
+async fn top_names_a_running_statement_and_cancel_stops_the_rest_of_its_request() {
     let config = ClusterConfig::new_small(BINARY, 2).with_node_flag("--statement-timeout", "50s");
     let harness = Harness::new(Cluster::start(config).await.unwrap());
     harness.cluster.wait_until_balanced().await.unwrap();
@@ -13,8 +14,8 @@ async fn top_names_a_running_statement_and_cancel_stops_only_that() {
     for name in ["heavy", "idle"] {
         client.create_database(name).await.unwrap();
     }
-    let pipeline =
-        build_pipeline(&[ENDLESS_QUERY, "SELECT max(value) FROM generate_series(1, 99999)"]);
+    client.execute_sql("heavy", &["CREATE TABLE live AS SELECT 1"]).await.unwrap();
+    let pipeline = build_pipeline(&[ENDLESS_QUERY, "DELETE FROM live"]);
     let operate = async {
         let check_start = || async {
             anyhow::ensure!(client.get_json("/v1/top").await?["databases"][0]["name"] == "heavy");
@@ -46,5 +47,35 @@ async fn top_names_a_running_statement_and_cancel_stops_only_that() {
     let (response, ()) = tokio::join!(client.send_pipeline("heavy", &pipeline), operate);
     let results = &response.unwrap().parse_json().unwrap()["results"];
     assert_eq!(results[0]["error"]["code"], "STATEMENT_CANCELLED", "{results}");
-    assert_eq!(results[1]["response"]["result"]["rows"][0][0]["value"], "99999");
+    assert_eq!(results[1]["error"]["code"], "STATEMENT_CANCELLED", "{results}");
+    assert_eq!(client.query_integer("heavy", "SELECT count(*) FROM live").await.unwrap(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_query_aborts_its_transaction() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    let send_statements = async |baton: &Value, statements: &[&str]| {
+        let requests: Value = statements.iter().map(|sql| build_execute_request(sql)).collect();
+        let pipeline = json!({"baton": baton, "requests": requests});
+        client.send_pipeline("app", &pipeline).await.unwrap().parse_json().unwrap()
+    };
+    let cancel_query = || async {
+        let activity = client.get_json("/v1/top").await?;
+        let statement = &activity["databases"][0]["running"][0];
+        anyhow::ensure!(statement["sql"].as_str().is_some_and(|sql| sql.starts_with("SELECT")));
+        harness.run_command("db cancel app").await.expect_success();
+        Ok(())
+    };
+    let statements = ["BEGIN", "CREATE TABLE a (x)", ENDLESS_QUERY, "CREATE TABLE b (x)"];
+    let (response, cancellation) = tokio::join!(
+        send_statements(&Value::Null, &statements),
+        wait_until("the query runs", cancel_query)
+    );
+    cancellation.unwrap();
+    let response = send_statements(&response["baton"], &["COMMIT", "ROLLBACK", "SELECT 1"]).await;
+    assert_eq!(response["results"][0]["error"]["code"], "STATEMENT_CANCELLED", "{response}");
+    assert_eq!(response["results"][2]["type"], "ok", "{response}");
+    assert_eq!(client.query_integer("app", "SELECT count(*) FROM sqlite_schema").await.unwrap(), 0);
 }

@@ -108,6 +108,12 @@ impl Execution {
         Ok(Reply::Count(self.executor.engine.cancel_statements(volume_id, statement_id)))
     }
 
+    pub(super) async fn abort_transaction(&self, baton: &str) -> Result<Reply, Failure> {
+        let volume_id = create_volume_id(&self.shard, self.open_database().await?.metadata.id);
+        self.executor.engine.abort_transaction(volume_id, baton);
+        Ok(Reply::Done)
+    }
+
     pub(super) async fn describe(&self) -> Result<Reply, Failure> {
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;

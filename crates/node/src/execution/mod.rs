@@ -204,6 +204,7 @@ impl Execution {
                 self.finish_import(transfer, page_count, max_size_bytes).await
             }
             Operation::EndTransfer { transfer } => self.end_transfer(transfer),
+            Operation::AbortTransaction { ref baton } => self.abort_transaction(baton).await,
         }
     }
 }

@@ -10,7 +10,10 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
-use flotilla_engine::{Endpoint, build_aborting_response, is_stream_close};
+use flotilla_engine::{
+    Endpoint, build_aborting_response, find_transaction_baton, force_aborting_response,
+    is_stream_close,
+};
 use flotilla_format::DatabaseName;
 use flotilla_node::{ErrorCode, NodeError, Operation, Request};
 
@@ -95,7 +98,11 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
     let has_key = parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
     let has_origin = parts.headers.contains_key(header::ORIGIN);
     let mut body = SqlBody::new(body);
-    let result = execute_request(state, route, operation, parts, &mut body).await;
+    let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref());
+    let result = match database.clone() {
+        Ok(database) => execute_request(state, route, operation, database, parts, &mut body).await,
+        Err(error) => Err(error),
+    };
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
     let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
     let response = match (result, route) {
@@ -108,7 +115,9 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
         }
         // Boxed, so that the error path does not enlarge the future of every request.
         (Err(error), SqlRoute::Stream(endpoint)) => {
-            match Box::pin(abort_transaction(state, endpoint, body, has_key, &error)).await {
+            match Box::pin(abort_transaction(state, database.ok(), endpoint, body, has_key, &error))
+                .await
+            {
                 Some(response) => (headers, response).into_response(),
                 None => error.into_response(),
             }
@@ -131,10 +140,10 @@ async fn execute_request(
     state: &ServerState,
     route: SqlRoute,
     operation: Operation,
+    database: DatabaseName,
     parts: Parts,
     body: &mut SqlBody,
 ) -> Result<(DatabaseName, Bytes), ApiError> {
-    let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
     let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
     let idempotency_key = get_idempotency_key(&parts.headers)?;
     // The headers share the connection's read buffer, which can be reused once they are dropped.
@@ -173,9 +182,11 @@ async fn read_stream_close(body: &mut SqlBody) -> Option<Bytes> {
     Some(body.recover_bytes().await).filter(|bytes| is_stream_close(Endpoint::Pipeline, bytes))
 }
 
-/// Returns the body that reports `error` with status 200, if the request continues a transaction.
+/// Ends the transaction that the request continues, if any. Returns the body that reports `error` with
+/// status 200, if the client needs that.
 async fn abort_transaction(
     state: &ServerState,
+    database: Option<DatabaseName>,
     endpoint: Endpoint,
     mut body: SqlBody,
     has_key: bool,
@@ -183,8 +194,17 @@ async fn abort_transaction(
 ) -> Option<Vec<u8>> {
     let (bytes, NodeError { code, message }) = (body.recover_bytes().await, error.clone());
     let byte_count = bytes.len();
-    let build =
-        move || build_aborting_response(endpoint, &bytes, has_key, code.get_name(), &message);
+    let find_baton = {
+        let bytes = bytes.clone();
+        move || find_transaction_baton(&bytes)
+    };
+    let baton = state.process_bytes(byte_count, find_baton).await?;
+    let is_aborted = match database {
+        Some(database) => state.abort_transaction(database, baton).await,
+        None => false,
+    };
+    let build_response = if is_aborted { build_aborting_response } else { force_aborting_response };
+    let build = move || build_response(endpoint, &bytes, has_key, code.get_name(), &message);
     state.process_bytes(byte_count, build).await
 }
 

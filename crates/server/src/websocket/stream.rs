@@ -111,6 +111,9 @@ impl Stream {
             Ok(result) => result,
             Err(error) => {
                 self.record_failure(&error.0.message);
+                if let Some((baton, _)) = &self.baton {
+                    Box::pin(self.abort_transaction(baton)).await;
+                }
                 return Err(error.into());
             }
         };
@@ -189,15 +192,17 @@ impl Stream {
 
     async fn close_on_owner(&mut self) {
         if let Some((baton, credential)) = self.baton.take() {
-            // If this fails, the owner's transaction timeout ends the stream.
-            drop(
-                self.execute_request(
-                    credential,
-                    Operation::Pipeline,
-                    encode_close_pipeline(&baton),
-                )
-                .await,
-            );
+            let body = encode_close_pipeline(&baton);
+            if self.execute_request(credential, Operation::Pipeline, body).await.is_err() {
+                self.abort_transaction(&baton).await;
+            }
+        }
+    }
+
+    /// Frees the write lock. If this fails, the owner's transaction timeout does.
+    async fn abort_transaction(&self, baton: &RawValue) {
+        if let Ok(baton) = serde_json::from_str(baton.get()) {
+            self.context.state.abort_transaction(self.context.database.clone(), baton).await;
         }
     }
 }

@@ -52,9 +52,15 @@ impl Baton {
 
 /// Returns the baton `text` with `ABORT_PREFIX`, or `None` if it is not inside a transaction.
 pub(crate) fn mark_transaction_as_aborted(text: &str) -> Option<String> {
+    decode_transaction_baton(text)
+        .map(|_| format!("{ABORT_PREFIX}{}", text.trim_start_matches(ABORT_PREFIX)))
+}
+
+/// Returns the baton `text` if it is inside a transaction, of any database and access level.
+pub(crate) fn decode_transaction_baton(text: &str) -> Option<Baton> {
     let text = text.strip_prefix(ABORT_PREFIX).unwrap_or(text);
     let baton: Baton = postcard::from_bytes_exact(&split_checksum(text)?.0).ok()?;
-    baton.has_transaction.then(|| format!("{ABORT_PREFIX}{text}"))
+    baton.has_transaction.then_some(baton)
 }
 
 fn split_checksum(text: &str) -> Option<(Vec<u8>, [u8; 8])> {

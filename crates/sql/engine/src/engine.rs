@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 
 use crate::ErrorCode;
 use crate::admission::BacklogCounters;
-use crate::baton::{ABORT_PREFIX, Baton, generate_stream_id};
+use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
 use crate::job::Job;
@@ -110,6 +110,15 @@ impl Engine {
         let streams = std::mem::take(&mut *database.streams.lock());
         let connections = self.pool.remove_database(database.pool_key);
         self.runtime.spawn(Pool::Background, async move { drop((streams, connections)) });
+    }
+
+    /// Rolls back the transaction that `baton` would continue, if any.
+    pub fn abort_transaction(&self, id: VolumeId, baton: &str) {
+        let database = self.databases.read().get(&id).cloned();
+        if let Some((database, baton)) = database.zip(decode_transaction_baton(baton)) {
+            let stream = database.streams.lock().remove_state(&baton);
+            drop(stream);
+        }
     }
 
     /// Returns whether a stream of the volume is inside a transaction, between or during requests.

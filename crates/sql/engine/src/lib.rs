@@ -28,6 +28,8 @@ pub use engine::Engine;
 pub use flotilla_hrana::ErrorCode;
 pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
 pub use plan::is_stream_close;
-pub use refusal::{build_aborting_response, continues_transaction};
+pub use refusal::{
+    build_aborting_response, continues_transaction, find_transaction_baton, force_aborting_response,
+};
 pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
 pub use volume::{Committer, Volume, VolumeId};

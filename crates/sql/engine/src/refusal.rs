@@ -12,7 +12,7 @@ use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
 use crate::Endpoint;
-use crate::baton::mark_transaction_as_aborted;
+use crate::baton::{decode_transaction_baton, mark_transaction_as_aborted};
 use crate::plan::decode_pipeline;
 use crate::sql::{StatementKind, split_statements};
 
@@ -32,6 +32,19 @@ pub fn build_aborting_response(
     code: &str,
     message: &str,
 ) -> Option<Vec<u8>> {
+    force_aborting_response(endpoint, body, has_idempotency_key, code, message)
+        .filter(|_| !starts_with_transaction_end(endpoint, body))
+}
+
+/// Like `build_aborting_response`, for a transaction that may still be open on its owner. After an HTTP
+/// error to its COMMIT or ROLLBACK, a client that keeps its baton would continue it.
+pub fn force_aborting_response(
+    endpoint: Endpoint,
+    body: &[u8],
+    has_idempotency_key: bool,
+    code: &str,
+    message: &str,
+) -> Option<Vec<u8>> {
     #[derive(Serialize)]
     struct Error<'a> {
         message: &'a str,
@@ -41,10 +54,7 @@ pub fn build_aborting_response(
     let summary = BodySummary::parse(body);
     let baton = mark_transaction_as_aborted(&summary.baton?)?;
     // Status 200 is final for a request with a key, and another attempt at it may have committed.
-    if starts_with_transaction_end(endpoint, body)
-        || has_idempotency_key
-            && may_commit(endpoint, body)
-            && !is_mutated(Mutation::AbortKeyedCommit)
+    if has_idempotency_key && may_commit(endpoint, body) && !is_mutated(Mutation::AbortKeyedCommit)
     {
         return None;
     }
@@ -61,9 +71,12 @@ pub fn build_aborting_response(
 
 /// Returns whether the baton of the request `body` is inside a transaction.
 pub fn continues_transaction(body: &[u8]) -> bool {
-    BodySummary::parse(body)
-        .baton
-        .is_some_and(|baton| mark_transaction_as_aborted(&baton).is_some())
+    find_transaction_baton(body).is_some()
+}
+
+/// Returns the baton of the request `body`, if it is inside a transaction.
+pub fn find_transaction_baton(body: &[u8]) -> Option<String> {
+    BodySummary::parse(body).baton.filter(|baton| decode_transaction_baton(baton).is_some())
 }
 
 /// The transaction of such a request loses no statement, and has none left to autocommit. Its client

@@ -78,6 +78,13 @@ impl StreamTable {
         entry.stream.take()
     }
 
+    /// Returns the state that `baton` would continue, for the caller to drop. `take` then treats it as expired.
+    pub fn remove_state(&mut self, baton: &Baton) -> Option<Box<Stream>> {
+        let entry = self.entries.get_mut(&baton.stream_id)?;
+        entry.expected_baton.filter(|(nonce, _)| *nonce == baton.nonce)?;
+        entry.stream.take()
+    }
+
     /// Makes `baton` the one that continues its stream.
     pub fn insert(&mut self, baton: &Baton, access: Access, stream: Option<Stream>, now: Duration) {
         let stream = stream.filter(Stream::has_state).map(Box::new);

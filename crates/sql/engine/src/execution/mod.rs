@@ -31,6 +31,8 @@ struct Execution<'a> {
     access: Access,
     stream: Stream,
     is_closed: bool,
+    /// Whether an operator has cancelled a statement, on which the later ones may depend.
+    is_cancelled: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -86,6 +88,7 @@ impl<'a> Execution<'a> {
             access,
             stream,
             is_closed: false,
+            is_cancelled: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,

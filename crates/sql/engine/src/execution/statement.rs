@@ -4,7 +4,7 @@ use flotilla_hrana::{Error, Statement, StatementSummary};
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation};
 
 use super::arguments::bind_arguments;
-use super::failure::Failure;
+use super::failure::{Failure, convert_to_request_error};
 use super::output::{self, Output};
 use super::{Execution, alter_column};
 use crate::database::Database;
@@ -46,6 +46,9 @@ impl Execution<'_> {
             }
             result = self.upgrade_to_writer().and_then(|()| self.try_statement(sql, kind, request));
         }
+        if self.is_cancelled && matches!(result, Err(Failure::Sqlite(SqliteError::Timeout))) {
+            return Err(self.report_cancellation());
+        }
         let result = result.map_err(|failure| self.explain_timeout(failure));
         self.update_transaction(kind, result.as_ref().err());
         result.map_err(|failure| explain_vacuum_failure(kind, failure))
@@ -72,6 +75,9 @@ impl Execution<'_> {
     }
 
     pub(super) fn check_progress(&mut self) -> Result<(), Failure> {
+        if self.is_cancelled {
+            return Err(self.report_cancellation());
+        }
         let runtime = &self.database.runtime;
         self.statement_count += 1;
         if self.statement_count.is_multiple_of(STATEMENTS_PER_YIELD) {
@@ -84,6 +90,18 @@ impl Execution<'_> {
             return Err(self.explain_timeout(SqliteError::Timeout.into()));
         }
         Ok(())
+    }
+
+    /// Also aborts an open transaction, which must not commit without the cancelled statements.
+    fn report_cancellation(&mut self) -> Failure {
+        let error = Error::new("STATEMENT_CANCELLED", "an operator cancelled the request");
+        if self.stream.has_open_transaction() {
+            self.stream.abort_transaction(error.code, &error.message);
+        }
+        match self.stream.connection.as_ref().map_or(Ok(()), Connection::roll_back) {
+            Ok(()) => error.into(),
+            Err(error) => convert_to_request_error(error).into(),
+        }
     }
 
     fn explain_timeout(&self, failure: Failure) -> Failure {
@@ -131,12 +149,8 @@ impl Execution<'_> {
             is_cancelled = activity.end_statement(cancellation, runtime.get_monotonic_time());
             result
         });
-        match result {
-            Err(Failure::Sqlite(SqliteError::Timeout)) if is_cancelled => {
-                Err(Error::new("STATEMENT_CANCELLED", "an operator cancelled the statement").into())
-            }
-            result => result,
-        }
+        self.is_cancelled |= is_cancelled;
+        result
     }
 }
 
