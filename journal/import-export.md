@@ -84,3 +84,17 @@ and 602,000 write calls instead of 101,000. It is now off for an INSERT or CREAT
 
 A slower import of a 325 MB dump was blamed on the journal too, wrongly: one transaction on an empty file journals nothing, and made
 91,000 write calls with it and 105,000 in 0.1.0. Alternating runs on a busy machine took 8.8-9.9 s, and 6.7-11.1 s with 0.1.0.
+
+## Vector indexes in exports
+
+SQLite does not know that a vector index is empty, and answered `count(*)` from it with 0. Only the last option was built:
+
+| Option | Drawback |
+|---|---|
+| Store a condition when the index is created | Misses existing and imported databases, and `sqlite_schema` would differ from libSQL's |
+| Drop the index from the file | A backup would not restore it |
+| Mark it `unordered` in `sqlite_stat1` | `ANALYZE` removes the mark, and a query that matches a partial index still uses it |
+| Add an always-true condition to the exported copy | Needs a temporary file |
+
+To spare other databases that file, the export first searches the B-tree of `sqlite_schema`. A query would see another state
+than the pinned one, and fail under `block_reads`. The regions that hold the schema are read twice; that cost was not measured.

@@ -12,9 +12,9 @@ mod quota;
 mod sandbox;
 mod service;
 mod statement;
-mod vector_graphs;
+mod vector;
 
-pub use dump::{Splitter, Statement, restore_dump, write_dump};
+pub use dump::{Splitter, Statement, read_text, restore_dump, write_dump};
 pub use error::TransferError;
 pub use header::create_empty_file;
 pub use local::LocalInput;
@@ -23,3 +23,4 @@ pub use service::{
     Export, ExportFormat, ImportOptions, RequestExecutor, TEMPORARY_FILE_PREFIX, TransferConfig,
     Transfers, set_temporary_directory,
 };
+pub use vector::{VectorScan, export_vector_indexes};

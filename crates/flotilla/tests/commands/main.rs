@@ -11,4 +11,5 @@ mod repair_beside_nodes;
 mod shell;
 mod top;
 mod transfer;
+mod vector_exports;
 mod verify;

@@ -62,6 +62,15 @@ impl<R: Read> TextDecoder<R> {
     }
 }
 
+/// Reads all of `input` as `TextDecoder` does.
+pub fn read_text(input: impl Read) -> io::Result<String> {
+    let (mut decoder, mut bytes) = (TextDecoder::new(input), Vec::new());
+    while let Some(chunk) = decoder.read_chunk()? {
+        bytes.extend_from_slice(chunk);
+    }
+    String::from_utf8(bytes).map_err(|error| io::Error::other(format!("{error}; save it as UTF-8")))
+}
+
 fn detect_line_ending(text: &[u8]) -> Option<LineEnding> {
     Some(match text[memchr::memchr2(b'\r', b'\n', text)?..] {
         [b'\n', ..] => LineEnding::Lf,

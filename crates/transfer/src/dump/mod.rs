@@ -8,6 +8,7 @@ mod restore;
 mod splitter;
 mod write;
 
+pub use decode::read_text;
 pub use restore::restore_dump;
 pub use splitter::{Splitter, Statement};
 pub use write::write_dump;

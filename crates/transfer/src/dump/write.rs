@@ -13,6 +13,7 @@ use super::literal::write_literal;
 use crate::TransferError;
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
+use crate::vector::find_graph_tables;
 
 /// Writes the dump of the SQLite file `path` and flushes `output`. The last line is `COMMIT;`, so
 /// a truncated dump restores nothing.
@@ -49,9 +50,12 @@ fn query_schema(
     column: &str,
     condition: &str,
 ) -> rusqlite::Result<Vec<Vec<u8>>> {
+    let graph_tables: Vec<_> =
+        find_graph_tables(connection)?.iter().map(|name| quote_text(name)).collect();
     let query = format!(
         "SELECT CAST(ifnull({column}, '') AS TEXT) FROM sqlite_schema
-         WHERE sql NOT NULL AND {condition} ORDER BY rowid"
+         WHERE sql NOT NULL AND {condition} AND tbl_name NOT IN ({}) ORDER BY rowid",
+        graph_tables.join(",")
     );
     query_texts(connection, &query)
 }
@@ -80,8 +84,11 @@ fn query_names(
     query: &str,
     table_name: &str,
 ) -> Result<Vec<String>, TransferError> {
-    let literal = format!("'{}'", table_name.replace('\'', "''"));
-    decode_names(query_texts(connection, &query.replace("?1", &literal))?)
+    decode_names(query_texts(connection, &query.replace("?1", &quote_text(table_name)))?)
+}
+
+fn quote_text(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
 }
 
 fn write_definition(output: &mut impl Write, sql: &[u8]) -> Result<(), TransferError> {

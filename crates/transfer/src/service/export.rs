@@ -15,10 +15,13 @@ use tokio::sync::mpsc;
 
 use super::admission::TransferKind;
 use super::directory::create_temporary_file;
+use super::import::read_dimensions;
 use super::job::{Job, JobGuard};
-use super::regions::{CONCURRENT_REGION_COUNT, ExportSource, RegionSource, get_region_offset};
+use super::regions::{
+    CONCURRENT_REGION_COUNT, ExportSource, FileSource, RegionSource, get_region_offset,
+};
 use super::{RequestExecutor, Transfers};
-use crate::{TransferError, write_dump};
+use crate::{TransferError, VectorScan, export_vector_indexes, write_dump};
 
 const DUMP_CHUNK_BYTES: usize = 256 << 10;
 
@@ -57,11 +60,39 @@ impl Transfers {
     }
 }
 
+async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
+    let open =
+        |job: Arc<Job>| async move { job.retry_lost_transfer(|| open_file(&job, &database)).await };
+    let source = guard.run_in_background(open).await?;
+    Ok(stream_regions(guard, source))
+}
+
+async fn open_file(
+    job: &Arc<Job>,
+    database: &DatabaseName,
+) -> Result<Box<dyn RegionSource + Send>, NodeError> {
+    let source = ExportSource::begin_export(job, database).await?;
+    let dimensions = source.get_dimensions();
+    let scan = VectorScan::new(dimensions.page_size, dimensions.page_count);
+    if !scan.find_vector_index(|region| source.read_region(region)).await? {
+        return Ok(Box::new(source));
+    }
+    let file = download_file(job, source).await?;
+    let supervisor = job.create_supervisor(file.path().to_owned(), u64::MAX);
+    let convert = move || {
+        export_vector_indexes(file.path(), &supervisor)?;
+        Ok::<_, TransferError>(FileSource {
+            dimensions: read_dimensions(&file)?,
+            file: Arc::new(file),
+        })
+    };
+    Ok(Box::new(job.runtime.run_blocking(convert).await?))
+}
+
 /// Streams regions as they arrive. Once the first has been sent, a lost transfer cannot restart,
 /// because the next owner pins another state.
-async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
+fn stream_regions(guard: JobGuard, source: Box<dyn RegionSource + Send>) -> Export {
     let job = guard.job.clone();
-    let source = job.retry_lost_transfer(|| ExportSource::begin_export(&job, &database)).await?;
     let dimensions = source.get_dimensions();
     let chunks = spawn_producer(guard, move |sender| async move {
         let mut regions = stream::iter(0..dimensions.get_region_count())
@@ -72,12 +103,15 @@ async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, 
         }
         Ok(())
     });
-    Ok(Export { size_bytes: Some(dimensions.get_size_bytes()), chunks })
+    Export { size_bytes: Some(dimensions.get_size_bytes()), chunks }
 }
 
 async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
     let download = |job: Arc<Job>| async move {
-        job.retry_lost_transfer(|| download_file(&job, &database)).await
+        job.retry_lost_transfer(|| async {
+            download_file(&job, ExportSource::begin_export(&job, &database).await?).await
+        })
+        .await
     };
     let file = guard.run_in_background(download).await?;
     let job = guard.job.clone();
@@ -96,11 +130,8 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
     Ok(Export { size_bytes: None, chunks })
 }
 
-async fn download_file(
-    job: &Arc<Job>,
-    database: &DatabaseName,
-) -> Result<NamedTempFile, NodeError> {
-    let source = &ExportSource::begin_export(job, database).await?;
+async fn download_file(job: &Job, source: ExportSource) -> Result<NamedTempFile, NodeError> {
+    let source = &source;
     job.check_free_space(source.get_dimensions().get_size_bytes())?;
     let file = create_temporary_file(&job.config.directory)?;
     let output = file.as_file();

@@ -24,7 +24,7 @@ use crate::header::{
 use crate::integrity::{check_integrity, rebuild_expression_indexes};
 use crate::local::read_prefix;
 use crate::quota::run_with_quota;
-use crate::vector_graphs::remove_vector_graphs;
+use crate::vector::import_vector_indexes;
 use crate::{Supervisor, TransferError, restore_dump};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
@@ -183,7 +183,7 @@ fn receive_input(
     }
     check_size(read_dimensions(&file)?.get_size_bytes(), max_bytes)?;
     // The integrity check reports a damaged file.
-    match remove_vector_graphs(file.path(), supervisor) {
+    match import_vector_indexes(file.path(), supervisor) {
         Err(TransferError::Invalid(_)) if input_header.is_some() => {}
         result => result?,
     }
@@ -206,7 +206,7 @@ fn copy_input(
     }
 }
 
-fn read_dimensions(mut file: &NamedTempFile) -> Result<Dimensions, TransferError> {
+pub(super) fn read_dimensions(mut file: &NamedTempFile) -> Result<Dimensions, TransferError> {
     // A dump without tables writes no page.
     if file.as_file().metadata()?.len() == 0 {
         file.write_all(&create_empty_file(4096))?;

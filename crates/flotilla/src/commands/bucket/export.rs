@@ -1,11 +1,13 @@
 //! The `export` command.
 
-use std::io::{BufWriter, Write};
+use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use flotilla_format::DatabaseName;
-use flotilla_pages::PageError;
-use flotilla_transfer::{Supervisor, create_empty_file, write_dump};
+use flotilla_pages::{PageError, Version};
+use flotilla_transfer::{
+    Supervisor, VectorScan, create_empty_file, export_vector_indexes, write_dump,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
 use tokio::io::AsyncReadExt;
@@ -52,11 +54,22 @@ async fn write_export(
     arguments: &ExportArguments,
     output: &mut Output<'_>,
 ) -> Result<()> {
-    if arguments.get_format() == Format::Sqlite {
-        return copy_database(bucket, &arguments.name, output).await;
+    let name = &arguments.name;
+    let shard = name.get_shard(bucket.reader.shard_count);
+    let mut databases = bucket.read_shard(shard).await?;
+    let version =
+        databases.remove(name).with_context(|| format!("database {name} does not exist"))?.version;
+    let is_file = arguments.get_format() == Format::Sqlite;
+    let scan = VectorScan::new(version.page_size, version.page_count);
+    if is_file && !scan.find_vector_index(|region| bucket.read_region(&version, region)).await? {
+        return copy_database(bucket, &version, output).await;
     }
     let mut file = NamedTempFile::new().context("cannot create a temporary file")?;
-    copy_database(bucket, &arguments.name, &mut file).await?;
+    copy_database(bucket, &version, &mut file).await?;
+    if is_file {
+        export_vector_indexes(file.path(), &Supervisor::default())?;
+        return io::copy(&mut file.reopen()?, output).map(drop).map_err(convert_output_error);
+    }
 
     // Another thread writes the dump, so that this one can react to a signal.
     let (mut receiver, sender) = tokio::io::duplex(4 * DUMP_CHUNK_BYTES);
@@ -76,13 +89,9 @@ async fn write_export(
 
 async fn copy_database(
     bucket: &Bucket,
-    name: &DatabaseName,
+    version: &Arc<Version>,
     output: &mut impl Write,
 ) -> Result<()> {
-    let shard = name.get_shard(bucket.reader.shard_count);
-    let mut databases = bucket.read_shard(shard).await?;
-    let version =
-        databases.remove(name).with_context(|| format!("database {name} does not exist"))?.version;
     if version.page_count == 0 {
         return output
             .write_all(&create_empty_file(version.page_size))
@@ -90,7 +99,7 @@ async fn copy_database(
     }
     let progress = start_progress(Some(version.get_size()), "downloading");
     let mut regions = stream::iter(0..version.get_region_count())
-        .map(|region| bucket.read_region(&version, region))
+        .map(|region| bucket.read_region(version, region))
         .buffered(CONCURRENT_REGION_COUNT);
     while let Some(bytes) = regions.try_next().await? {
         output.write_all(&bytes).map_err(convert_output_error)?;
