@@ -10,7 +10,9 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::api::{ApiArguments, ApiClient};
+use super::check::check_databases;
 use super::export::{ExportArguments, export_from_cluster};
+use super::fleet::FleetArguments;
 use super::import::{ImportArguments, import_database};
 use super::migrate::{MigrateArguments, migrate_databases};
 use super::output::{format_columns, format_size, format_time, print_result, start_spinner};
@@ -60,6 +62,8 @@ pub enum DatabaseCommand {
     Fork { source: DatabaseName, target: DatabaseName },
     /// Apply versioned SQL files to all databases, once to each
     Migrate(MigrateArguments),
+    /// Check the integrity and the foreign keys of all databases
+    Check(FleetArguments),
 }
 
 #[derive(clap::Args, serde::Serialize)]
@@ -134,6 +138,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
         DatabaseCommand::Migrate(arguments) => {
             run_until_signal(migrate_databases(client, arguments, api.json)).await
         }
+        DatabaseCommand::Check(arguments) => check_databases(client, arguments, api.json).await,
         DatabaseCommand::Fork { source, target } => {
             let spinner = start_spinner("forking");
             let path = format!("v1/namespaces/{source}/fork/{target}");

@@ -8,7 +8,7 @@ Exit codes:
   1  failure; a refused request has had no effect
   2  invalid arguments
   3  the outcome of a write is unknown
-  4  `verify` found missing or damaged objects";
+  4  `verify`, `repair` or `db check` found damage";
 
 /// The errors, or their contexts, that have an exit code of their own.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +17,8 @@ pub enum Failure {
     OutcomeUnknown,
     #[error("the bucket is damaged; problems: {0}")]
     BucketDamaged(usize),
+    #[error("{0} of the databases are damaged")]
+    DatabasesDamaged(usize),
     #[error("interrupted")]
     Interrupted,
     /// The reader of standard output, such as `head`, has exited.
@@ -29,7 +31,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     let code = match error.downcast_ref() {
         None => 1,
         Some(Failure::OutcomeUnknown) => 3,
-        Some(Failure::BucketDamaged(_)) => 4,
+        Some(Failure::BucketDamaged(_) | Failure::DatabasesDamaged(_)) => 4,
         Some(Failure::Interrupted) => 130,
         Some(Failure::OutputClosed) => return ExitCode::from(141),
     };

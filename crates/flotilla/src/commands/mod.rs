@@ -2,13 +2,14 @@
 
 mod api;
 mod bucket;
+mod check;
 mod cluster;
 mod database;
 mod exit;
 mod export;
+mod fleet;
 mod import;
 mod migrate;
-mod migration_files;
 mod output;
 mod shell;
 mod token;

@@ -2,10 +2,12 @@
 
 mod admin;
 mod bucket;
+mod check;
 mod damage_fixture;
 mod fixture;
 mod harness;
 mod migrate;
+mod migration_formats;
 mod repair;
 mod repair_beside_nodes;
 mod shell;

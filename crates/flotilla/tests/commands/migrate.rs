@@ -62,6 +62,7 @@ async fn failed_databases_are_listed_unchanged_and_migrated_by_the_next_run() {
 
     write_migration(&harness, "10_fill.sql", INCREMENT);
     assert!(migrate("").await.stdout.contains("10_fill.sql has changed since it was applied"));
+    write_migration(&harness, "10_fill.sql", &format!("{INCREMENT}; CREATE TABLE later (a)"));
     for (file_name, sql, expected) in [
         ("11.sql", "DELETE FROM counters; commit;", "remove commit"),
         ("010.sql", "", "have the same version"),

@@ -205,6 +205,15 @@ pub const PATCHES: &[Patch] = &[
     patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
     // `fts3_tokenizer` returns and accepts addresses of the process. Its option exempts bound arguments.
     patch_unique(r#"sqlite3Fts3InitHashTable(db,&pHash->hash,"fts3_tokenizer")"#, "SQLITE_OK"),
+    // `PRAGMA foreign_keys = SUSPEND` and `RESUME` also work inside a transaction, as this option does.
+    patch(
+        "case PragTyp_FLAG: {",
+        "if( zRight==0 ){",
+        r#"if( pPragma->iArg==SQLITE_ForeignKeys
+            && (sqlite3_stricmp(zRight, "suspend")==0 || sqlite3_stricmp(zRight, "resume")==0) ){
+             sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, sqlite3_stricmp(zRight, "resume")==0, (int*)0);
+           }else $0"#,
+    ),
     // SQLite's generator is process-wide, has a mutex, and cannot be seeded by the simulator.
     patch(
         "void sqlite3_randomness(int N, void *pBuf){",

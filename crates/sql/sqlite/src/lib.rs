@@ -49,6 +49,6 @@ pub use reuse::Reuse;
 pub use rusqlite::types::{Value, ValueRef};
 pub use schema::{Schema, SchemaDigest, read_schema_cookie};
 pub use scope::run_with_memory_limit;
-pub use session::Session;
+pub use session::{Session, get_default_setting};
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};
 pub use statement::{Statement, read_column};

@@ -66,6 +66,12 @@ impl From<EncodedSession> for Session {
     }
 }
 
+/// Returns a new stream's value of the pragma `name`, or `None` if a session does not carry it.
+pub fn get_default_setting(name: &str) -> Option<bool> {
+    let index = SETTING_NAMES.iter().position(|setting| *setting == name)?;
+    Some(DEFAULT_SETTINGS >> index & 1 == 1)
+}
+
 pub(crate) fn build_setting_query(name: &str) -> String {
     match name {
         // This pragma cannot be read.

@@ -1,0 +1,151 @@
+//! Reads a directory of migrations. No file that may be a migration is skipped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use flotilla_transfer::read_text;
+use serde::Deserialize;
+use walkdir::WalkDir;
+
+use super::checksum::compute_checksums;
+use super::directives::extract_up_statements;
+use super::steps::{Step, build_steps};
+
+const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
+
+pub struct Migration {
+    pub version: i64,
+    /// Relative to the directory.
+    pub path: String,
+    /// The first is recorded, and all are accepted.
+    pub checksums: Vec<String>,
+    /// An error matters only if a database lacks the migration.
+    pub steps: Result<Vec<Step>>,
+}
+
+enum FileKind {
+    Up(i64),
+    /// A file that reverts a migration, or has a version but no SQL.
+    Companion(i64),
+    Unrelated,
+}
+
+/// Returns the migrations in the order of their versions.
+pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
+    let (mut migrations, mut companions) = (BTreeMap::new(), Vec::new());
+    let entries = WalkDir::new(directory).min_depth(1).follow_links(true).sort_by_file_name();
+    for entry in entries
+        .into_iter()
+        .filter_entry(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."))
+    {
+        let entry = entry.with_context(|| format!("cannot use {}", directory.display()))?;
+        if entry.file_type().is_dir() {
+            continue;
+        }
+        let path = entry.path().strip_prefix(directory)?.to_string_lossy().into_owned();
+        let describe_file = || format!("cannot use {}", entry.path().display());
+        match classify_file(&path).with_context(describe_file)? {
+            FileKind::Up(version) => {
+                let migration =
+                    read_migration(directory, &path, version).with_context(describe_file)?;
+                if let Some(other) = migrations.insert(version, migration) {
+                    bail!("{} and {path} have the same version", other.path);
+                }
+            }
+            FileKind::Companion(version) => companions.push((version, path)),
+            FileKind::Unrelated => {}
+        }
+    }
+    for (version, path) in companions {
+        ensure!(
+            migrations.contains_key(&version),
+            "cannot use {path}: version {version} has no .sql file that migrates up"
+        );
+    }
+    ensure!(!migrations.is_empty(), "{} is not a directory with a .sql file", directory.display());
+    let migrations: Vec<_> = migrations.into_values().collect();
+    let journal_path = directory.join(DRIZZLE_JOURNAL_PATH);
+    if journal_path.exists() {
+        check_journal(&journal_path, &migrations)
+            .with_context(|| format!("cannot use {}", journal_path.display()))?;
+    }
+    Ok(migrations)
+}
+
+fn classify_file(path: &str) -> Result<FileKind> {
+    let path = path.to_ascii_lowercase();
+    ensure!(!path.ends_with(".sql.conf"), "Flyway's script configuration is not supported");
+    let version = parse_version(&path);
+    let Some(stem) = path.strip_suffix(".sql") else {
+        return Ok(version.map_or(FileKind::Unrelated, FileKind::Companion));
+    };
+    let is_up = match stem.split_once('/') {
+        Some((_, "migration" | "up")) => true,
+        Some((_, "down")) => false,
+        Some(_) => bail!("a subdirectory can have only migration.sql or up.sql, and down.sql"),
+        None => {
+            !stem.starts_with('u')
+                && !stem.split('.').any(|part| matches!(part, "down" | "rollback" | "undo"))
+        }
+    };
+    version.map(if is_up { FileKind::Up } else { FileKind::Companion })
+}
+
+/// `path` is in lower case.
+fn parse_version(path: &str) -> Result<i64> {
+    if let Some((version, _)) = path.strip_prefix(['v', 'u']).and_then(|rest| rest.split_once("__"))
+    {
+        return version
+            .parse()
+            .ok()
+            .with_context(|| format!("the version is {version}, expected one integer"));
+    }
+    // Diesel's directories start with a time, as in 2024-01-31-120000.
+    let characters = path.chars().filter(|character| *character != '-' || !path.contains('/'));
+    let digits: String = characters.take_while(char::is_ascii_digit).collect();
+    digits
+        .parse()
+        .ok()
+        .context("the name must start with a version number, as in 0001_users.sql or V1__users.sql")
+}
+
+fn read_migration(directory: &Path, path: &str, version: i64) -> Result<Migration> {
+    let sql = read_text(fs::File::open(directory.join(path))?)?;
+    let parse_steps = || {
+        ensure!(!sql.contains('\0'), "it contains a NUL byte; save it as UTF-8");
+        ensure!(
+            !(path.starts_with(['V', 'v']) && sql.contains("${")),
+            "Flyway's placeholders are not supported"
+        );
+        build_steps(&extract_up_statements(&sql)?)
+    };
+    Ok(Migration {
+        version,
+        path: path.to_owned(),
+        checksums: compute_checksums(&sql),
+        steps: parse_steps(),
+    })
+}
+
+/// Drizzle applies exactly the files that its journal lists.
+fn check_journal(path: &Path, migrations: &[Migration]) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Journal {
+        entries: Vec<Entry>,
+    }
+    #[derive(Deserialize)]
+    struct Entry {
+        tag: String,
+    }
+
+    let journal: Journal = serde_json::from_str(&read_text(fs::File::open(path)?)?)?;
+    let listed: BTreeSet<_> = journal.entries.into_iter().map(|entry| entry.tag + ".sql").collect();
+    let present = migrations.iter().map(|migration| migration.path.clone()).collect();
+    match listed.symmetric_difference(&present).next() {
+        Some(path) if listed.contains(path) => bail!("it lists {path}, which is missing"),
+        Some(path) => bail!("it does not list {path}"),
+        None => Ok(()),
+    }
+}

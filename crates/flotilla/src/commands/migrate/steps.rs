@@ -1,0 +1,136 @@
+//! Translates a file's statements, so that each has its effect inside the command's transaction.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, bail, ensure};
+use flotilla_sqlite::get_default_setting;
+use flotilla_sqlite::lexer::{Lexer, Token};
+
+use crate::commands::check::{build_foreign_key_query, build_integrity_query};
+
+/// Starts SQLite's message for a failed assertion.
+pub const ASSERTION_ERROR_PREFIX: &str = "bad JSON path: 'assertion: ";
+
+const RESUME_FOREIGN_KEYS: &str = "PRAGMA foreign_keys = RESUME";
+
+/// Pragmas whose argument has its effect in a transaction, or selects what they return.
+const EFFECTIVE_PRAGMAS: &[&str] = &[
+    "analysis_limit",
+    "application_id",
+    "cell_size_check",
+    "defer_foreign_keys",
+    "foreign_key_list",
+    "incremental_vacuum",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "optimize",
+    "secure_delete",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+    "user_version",
+];
+/// Pragmas that a node ignores, and on which no result depends.
+const TUNING_PRAGMAS: &[&str] = &[
+    "busy_timeout",
+    "cache_size",
+    "cache_spill",
+    "journal_mode",
+    "journal_size_limit",
+    "locking_mode",
+    "mmap_size",
+    "synchronous",
+    "temp_store",
+    "threads",
+    "wal_autocheckpoint",
+    "wal_checkpoint",
+];
+
+pub struct Step {
+    /// Counts the statements that the file runs, from 1.
+    pub statement_number: usize,
+    pub sql: String,
+}
+
+/// The last steps restore the settings, so that a file's effect does not depend on the others of its run.
+pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
+    let (mut steps, mut resets) = (Vec::new(), BTreeSet::new());
+    for (statement, statement_number) in statements.iter().zip(1..) {
+        let translation = translate_statement(statement, &mut resets)
+            .with_context(|| format!("statement {statement_number}"))?;
+        let translation = translation.unwrap_or_else(|| vec![statement.to_string()]);
+        steps.extend(translation.into_iter().map(|sql| Step { statement_number, sql }));
+    }
+    steps.extend(resets.into_iter().map(|sql| Step { statement_number: statements.len(), sql }));
+    Ok(steps)
+}
+
+/// Returns `None` if `statement` runs as it is.
+fn translate_statement(
+    statement: &str,
+    resets: &mut BTreeSet<String>,
+) -> Result<Option<Vec<String>>> {
+    let mut lexer = Lexer::new(statement);
+    ensure!(
+        !lexer.accept(&["BEGIN", "COMMIT", "END", "ROLLBACK", "VACUUM"]),
+        "remove {statement:.40}, since the command runs the files in a transaction of its own"
+    );
+    if !lexer.accept(&["PRAGMA"]) {
+        let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
+            .iter()
+            .all(|word| lexer.accept(&[word]));
+        return Ok(is_check
+            .then(|| vec![build_assertion(&build_foreign_key_query(&format!("({statement})")))]));
+    }
+    let Some((_, name)) = lexer.parse_qualified_name() else { return Ok(None) };
+    let name = &*name.get_name().to_ascii_lowercase();
+    let argument = lexer.find(|token| !token.is_any(&["=", "("]));
+    let value = argument.map(|token| token.get_name().to_ascii_lowercase());
+    Ok(Some(match (name, value.as_deref()) {
+        ("foreign_key_check", _) => {
+            vec![build_assertion(&build_foreign_key_query(&build_call(name, argument)))]
+        }
+        ("integrity_check" | "quick_check", _) => {
+            vec![build_assertion(&build_integrity_query(&build_call(name, argument)))]
+        }
+        (_, None) | ("encoding", Some("utf-8" | "utf8")) => return Ok(None),
+        ("foreign_keys", Some("on" | "1" | "true" | "yes")) => vec![RESUME_FOREIGN_KEYS.to_owned()],
+        ("foreign_keys", Some("off" | "0" | "false" | "no")) => {
+            resets.insert(RESUME_FOREIGN_KEYS.to_owned());
+            let check = "SELECT 'PRAGMA foreign_keys = OFF needs nodes of version 0.3.0 or later' \
+                         FROM pragma_foreign_keys WHERE foreign_keys";
+            vec!["PRAGMA foreign_keys = SUSPEND".to_owned(), build_assertion(check)]
+        }
+        ("foreign_keys", Some(value)) => {
+            bail!("PRAGMA foreign_keys is set to {value}, expected ON or OFF")
+        }
+        _ => {
+            let default = get_default_setting(name);
+            ensure!(
+                default.is_some()
+                    || EFFECTIVE_PRAGMAS.contains(&name)
+                    || TUNING_PRAGMAS.contains(&name),
+                "PRAGMA {name} would have no effect; correct or remove it"
+            );
+            resets.extend(default.map(|value| format!("PRAGMA {name} = {value}")));
+            return Ok(None);
+        }
+    }))
+}
+
+/// Returns the table-valued function for a checking pragma. A numeric argument only limits its rows.
+fn build_call(name: &str, argument: Option<Token>) -> String {
+    match argument.filter(|token| token.text.parse::<u64>().is_err()) {
+        Some(table) => format!("pragma_{name}('{}')", table.get_name().replace('\'', "''")),
+        None => format!("pragma_{name}"),
+    }
+}
+
+/// Returns a statement that fails with the first text that `query` returns. `RAISE` works only in a
+/// trigger, but the error of an invalid JSON path quotes that path.
+fn build_assertion(query: &str) -> String {
+    format!(
+        "WITH problems (message) AS ({query}) SELECT json_extract('{{}}', 'assertion: ' || message) FROM problems"
+    )
+}

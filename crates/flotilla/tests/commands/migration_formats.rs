@@ -1,0 +1,217 @@
+//! `db migrate` obeys or refuses each directive, setting and file of other migration tools.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::harness::{Harness, Outcome};
+
+const SCHEMA: [&str; 4] = [
+    "CREATE TABLE parent (id INTEGER PRIMARY KEY, name)",
+    "CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE)",
+    "INSERT INTO parent VALUES (1, 'a'), (2, 'a')",
+    "INSERT INTO child VALUES (1), (2)",
+];
+const UP: &str = "INSERT INTO child VALUES (2)";
+const DOWN: &str = "DELETE FROM child";
+
+/// Paths and contents, in which `$UP` and `$DOWN` stand for those statements.
+type Files<'a> = &'a [(&'a str, &'a str)];
+
+async fn create_database(harness: &Harness) -> String {
+    let name = format!("app-{:016x}", rand::random::<u64>());
+    let client = harness.cluster.get_client(0);
+    client.create_database(&name).await.unwrap();
+    client.execute_sql(&name, &SCHEMA).await.unwrap();
+    name
+}
+
+/// Also returns the ids in `child` afterwards.
+async fn migrate_database(harness: &Harness, name: &str, files: Files<'_>) -> (Outcome, Value) {
+    for (path, content) in files {
+        let path = harness.get_path(name).join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content.replace("$UP", UP).replace("$DOWN", DOWN)).unwrap();
+    }
+    let outcome = harness.run_command(&format!("db migrate {name} --prefix {name}")).await;
+    let client = harness.cluster.get_client(0);
+    (outcome, client.execute_sql(name, &["SELECT id FROM child"]).await.unwrap().concat().into())
+}
+
+/// Migrates a new database for each case, which has the expected ids or a part of the expected error.
+async fn check_cases(cases: &[(Files<'_>, Result<&[i64], &str>)]) {
+    let (harness, mut mismatches) = (Harness::start(1).await, Vec::new());
+    for (files, expected) in cases {
+        let name = create_database(&harness).await;
+        let (outcome, ids) = migrate_database(&harness, &name, files).await;
+        let output = format!("{}{}", outcome.stdout, outcome.stderr);
+        if outcome.exit_code != Some(expected.is_err().into())
+            || ids != json!(expected.unwrap_or(&[1, 2]))
+            || expected.is_err_and(|message| !output.contains(message))
+        {
+            mismatches.push(format!("{files:?}: expected {expected:?}, got {ids} and {output}"));
+        }
+    }
+    assert!(
+        mismatches.is_empty(),
+        "{} of {}:\n{}",
+        mismatches.len(),
+        cases.len(),
+        mismatches.concat()
+    );
+}
+
+async fn check_scripts(cases: &[(&str, Result<&[i64], &str>)]) {
+    let files: Vec<_> = cases.iter().map(|(sql, _)| [("1.sql", *sql)]).collect();
+    let cases: Vec<_> = files.iter().zip(cases).map(|(files, case)| (&files[..], case.1)).collect();
+    check_cases(&cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_up_sections_run_and_other_directives_are_refused() {
+    check_scripts(&[
+        ("-- migrate:up\n$UP;\n-- migrate:down\n$DOWN;", Ok(&[1, 2, 2])),
+        ("\u{feff}--MIGRATE:UP\r\n$UP\r\n  --\tmigrate: down transaction:false\r\n$DOWN", Ok(&[1, 2, 2])),
+        ("-- migrate:up\n$UP;\n-- migrate:down\n$DOWN;\n-- migrate:up\n$UP", Ok(&[1, 2, 2, 2])),
+        ("-- +goose Up\n-- +goose StatementBegin\n$UP\n-- +goose StatementEnd\n-- +goose Down\n$DOWN;", Ok(&[1, 2, 2])),
+        ("-- +migrate Up\r$UP;\r-- +migrate Down\r$DOWN;", Ok(&[1, 2, 2])),
+        ("$UP;--> statement-breakpoint\n$UP\n--> statement-breakpoint\n$UP", Ok(&[1, 2, 2, 2, 2])),
+        ("-- Migrate: all rows\nSELECT '\n-- migrate:down\n'; $UP;\n-- Down\n-- $DOWN", Ok(&[1, 2, 2])),
+        ("-- comment\r$UP;\r", Ok(&[1, 2, 2])),
+        ("\n-- comment\r$UP;", Err("line 2: the comment contains a CR")),
+        ("$UP; /* comment\n$UP;", Err("line 1: the comment has no end")),
+        ("-- +goose Up\n-- +goose ENVSUB ON\n$UP;", Err("line 2: the directive")),
+        ("-- +goose NO TRANSACTION\n-- +goose Up\n$UP;", Err("line 1: the directive")),
+        ("-- migrate:up transaction:false\n$UP;", Err("line 1: the directive")),
+        ("-- migrate:up\n$UP;\n-- migrate:dwon\n$DOWN;", Err("line 3: the directive")),
+        ("--liquibase formatted sql\n$UP;", Err("line 1: the directive")),
+        ("-- migrate:up\n$UP; -- migrate:down\n$DOWN;", Err("a line of its own")),
+        ("$UP;\n-- migrate:up\n$UP;", Err("precede the first up directive")),
+        ("-- migrate:down\n$DOWN;", Err("follows no up directive")),
+        ("-- Up\n$UP;\n-- Down\n$DOWN;", Err("line 3: statements follow")),
+        ("$UP;\n---- create above / drop below ----\n$DOWN;", Err("statements follow")),
+        ("$UP;\n-- //@UNDO\n$DOWN;", Err("statements follow")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pragmas_take_effect_or_are_refused() {
+    let rebuild =
+        "CREATE TABLE new (id INTEGER PRIMARY KEY); INSERT INTO new SELECT id FROM parent;
+        DROP TABLE parent; ALTER TABLE new RENAME TO parent";
+    let orphan = "PRAGMA foreign_keys = 0; DELETE FROM parent WHERE id = 1";
+    check_scripts(&[
+        ("PRAGMA foreign_keys=OFF; REPLACE INTO parent VALUES (1, 'b');", Ok(&[1, 2])),
+        ("pragma main.\"FOREIGN_KEYS\"('no'); DELETE FROM parent", Ok(&[1, 2])),
+        (&format!("{orphan}; PRAGMA foreign_keys = ON; DELETE FROM parent"), Ok(&[1])),
+        (&format!("{orphan}; PRAGMA foreign_key_check"), Err("row 1 of child has no parent in parent")),
+        (&format!("{orphan}; PRAGMA foreign_key_check(\"child\")"), Err("has no parent")),
+        (&format!("{orphan}; SELECT * FROM pragma_foreign_key_check"), Err("has no parent")),
+        (&format!("{orphan}; PRAGMA foreign_key_check(parent)"), Ok(&[1, 2])),
+        (
+            &format!("PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF; {rebuild}; PRAGMA foreign_key_check;
+                PRAGMA foreign_keys=ON; PRAGMA defer_foreign_keys=OFF; {rebuild}; PRAGMA integrity_check(5)"),
+            Ok(&[1, 2]),
+        ),
+        (
+            "CREATE TABLE t (x CHECK (x)); PRAGMA ignore_check_constraints = 1; INSERT INTO t VALUES (0);
+             PRAGMA ignore_check_constraints = 0; PRAGMA quick_check",
+            Err("CHECK constraint failed in t"),
+        ),
+        ("PRAGMA journal_mode = WAL; PRAGMA encoding = 'UTF-8'; $UP", Ok(&[1, 2, 2])),
+        ("PRAGMA foreign_key = OFF; DELETE FROM parent", Err("PRAGMA foreign_key would have no effect")),
+        ("PRAGMA foreign_keys = OF; DELETE FROM parent", Err("ON or OFF")),
+        ("PRAGMA auto_vacuum = FULL; $UP", Err("PRAGMA auto_vacuum would have no effect")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn settings_end_with_their_file_and_all_files_stay_atomic() {
+    let unchecked = "CREATE TABLE t (x CHECK (x)); PRAGMA ignore_check_constraints = 1";
+    check_cases(&[
+        (
+            &[
+                ("1.sql", "PRAGMA foreign_keys = OFF; DELETE FROM parent WHERE id = 1"),
+                ("2.sql", "DELETE FROM parent"),
+            ],
+            Ok(&[1]),
+        ),
+        (
+            &[
+                ("1.sql", "PRAGMA foreign_keys = OFF; $UP"),
+                ("2.sql", "INSERT INTO child VALUES (3)"),
+            ],
+            Err("FOREIGN KEY"),
+        ),
+        (&[("1.sql", unchecked), ("2.sql", "INSERT INTO t VALUES (0)")], Err("CHECK")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_file_of_a_directory_is_applied_or_refused_unless_it_reverts_another() {
+    let journal = ("meta/_journal.json", r#"{"entries": [{"tag": "0000_a"}]}"#);
+    check_cases(&[
+        (
+            &[("1.sql", UP), ("20240101_a/migration.sql", UP), ("migration_lock.toml", "")],
+            Ok(&[1, 2, 2, 2]),
+        ),
+        (
+            &[
+                ("2024-01-01_a/up.sql", UP),
+                ("2024-01-01_a/down.sql", DOWN),
+                ("2024-01-02_b/up.sql", UP),
+            ],
+            Ok(&[1, 2, 2, 2]),
+        ),
+        (
+            &[("1_a.up.sql", UP), ("1_a.DOWN.SQL", DOWN), ("README.md", ""), (".git/1.sql", DOWN)],
+            Ok(&[1, 2, 2]),
+        ),
+        (&[("V1__a.sql", UP), ("U1__a.sql", DOWN)], Ok(&[1, 2, 2])),
+        (&[("0000_a.sql", UP), journal, ("meta/0000_snapshot.json", "")], Ok(&[1, 2, 2])),
+        (&[("0000_a.sql", UP), journal, ("0001_b.sql", DOWN)], Err("0001_b.sql")),
+        (&[("1.sql", UP), ("2_a.down.sql", DOWN)], Err("2_a.down.sql")),
+        (&[("1.sql", UP), ("2_a.go", "")], Err("2_a.go")),
+        (&[("1.sql", UP), ("2_a/migration.ts", "")], Err("2_a/migration.ts")),
+        (&[("1.sql", UP), ("later/2.sql", UP)], Err("later/2.sql")),
+        (
+            &[("V1__a.sql", UP), ("V1__a.sql.conf", "shouldExecute=false")],
+            Err("script configuration"),
+        ),
+        (&[("V1__a.sql", UP), ("R__a.sql", UP)], Err("R__a.sql")),
+        (&[("V1_1__a.sql", UP)], Err("one integer")),
+        (&[("V1__a.sql", "UPDATE parent SET name = '${name}'")], Err("placeholders")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn byte_order_mark_and_line_endings_are_not_an_edit() {
+    let harness = Harness::start(1).await;
+    let forms = [
+        "$UP;\nSELECT 1;",
+        "$UP;\nSELECT 1;\n",
+        "\u{feff}$UP;\r\nSELECT 1;\r\n\r\n",
+        "$UP;\rSELECT 1;\r",
+    ];
+    for applied_form in forms {
+        let name = create_database(&harness).await;
+        let check_forms = async || {
+            for form in [applied_form].into_iter().chain(forms) {
+                let (outcome, ids) = migrate_database(&harness, &name, &[("1.sql", form)]).await;
+                outcome.expect_success();
+                assert_eq!(ids, json!([1, 2, 2]));
+            }
+        };
+        check_forms().await;
+        // What 0.2.0 recorded.
+        let checksum = xxh3_64(applied_form.replace("$UP", UP).replace("\r\n", "\n").as_bytes());
+        let update = format!("UPDATE flotilla_migrations SET checksum = '{checksum:016x}'");
+        harness.cluster.get_client(0).execute_sql(&name, &[&update]).await.unwrap();
+        check_forms().await;
+    }
+}
