@@ -120,6 +120,8 @@ async fn pragmas_take_effect_or_are_refused() {
              PRAGMA ignore_check_constraints = 0; PRAGMA quick_check",
             Err("CHECK constraint failed in t"),
         ),
+        ("PRAGMA foreign_keys = ON; DROP TABLE IF EXISTS main.[Parent]", Err("DELETE its rows first")),
+        ("PRAGMA foreign_keys = ON; DELETE FROM parent; DROP TABLE parent", Ok(&[])),
         ("PRAGMA journal_mode = WAL; PRAGMA encoding = 'UTF-8'; $UP", Ok(&[1, 2, 2])),
         ("PRAGMA foreign_key = OFF; DELETE FROM parent", Err("PRAGMA foreign_key would have no effect")),
         ("PRAGMA foreign_keys = OF; DELETE FROM parent", Err("ON or OFF")),

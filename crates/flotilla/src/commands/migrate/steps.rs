@@ -53,29 +53,41 @@ pub struct Step {
     pub sql: String,
 }
 
+#[derive(Default)]
+struct FileState {
+    /// Whether the last assignment to `foreign_keys` was `ON`.
+    has_enabled_foreign_keys: bool,
+    final_statements: BTreeSet<String>,
+}
+
 /// The last steps restore the settings, so that a file's effect does not depend on the others of its run.
 pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
-    let (mut steps, mut resets) = (Vec::new(), BTreeSet::new());
+    let (mut steps, mut state) = (Vec::new(), FileState::default());
     for (statement, statement_number) in statements.iter().zip(1..) {
-        let translation = translate_statement(statement, &mut resets)
+        let translation = translate_statement(statement, &mut state)
             .with_context(|| format!("statement {statement_number}"))?;
         let translation = translation.unwrap_or_else(|| vec![statement.to_string()]);
         steps.extend(translation.into_iter().map(|sql| Step { statement_number, sql }));
     }
-    steps.extend(resets.into_iter().map(|sql| Step { statement_number: statements.len(), sql }));
+    steps.extend(
+        state
+            .final_statements
+            .into_iter()
+            .map(|sql| Step { statement_number: statements.len(), sql }),
+    );
     Ok(steps)
 }
 
 /// Returns `None` if `statement` runs as it is.
-fn translate_statement(
-    statement: &str,
-    resets: &mut BTreeSet<String>,
-) -> Result<Option<Vec<String>>> {
+fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<Vec<String>>> {
     let mut lexer = Lexer::new(statement);
     ensure!(
         !lexer.accept(&["BEGIN", "COMMIT", "END", "ROLLBACK", "VACUUM"]),
         "remove {statement:.40}, since the command runs the files in a transaction of its own"
     );
+    if state.has_enabled_foreign_keys {
+        state.final_statements.extend(build_orphan_assertion(lexer.clone()));
+    }
     if !lexer.accept(&["PRAGMA"]) {
         let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
             .iter()
@@ -95,9 +107,13 @@ fn translate_statement(
             vec![build_assertion(&build_integrity_query(&build_call(name, argument)))]
         }
         (_, None) | ("encoding", Some("utf-8" | "utf8")) => return Ok(None),
-        ("foreign_keys", Some("on" | "1" | "true" | "yes")) => vec![RESUME_FOREIGN_KEYS.to_owned()],
+        ("foreign_keys", Some("on" | "1" | "true" | "yes")) => {
+            state.has_enabled_foreign_keys = true;
+            vec![RESUME_FOREIGN_KEYS.to_owned()]
+        }
         ("foreign_keys", Some("off" | "0" | "false" | "no")) => {
-            resets.insert(RESUME_FOREIGN_KEYS.to_owned());
+            state.has_enabled_foreign_keys = false;
+            state.final_statements.insert(RESUME_FOREIGN_KEYS.to_owned());
             let check = "SELECT 'PRAGMA foreign_keys = OFF needs nodes of version 0.3.0 or later' \
                          FROM pragma_foreign_keys WHERE foreign_keys";
             vec!["PRAGMA foreign_keys = SUSPEND".to_owned(), build_assertion(check)]
@@ -113,16 +129,32 @@ fn translate_statement(
                     || TUNING_PRAGMAS.contains(&name),
                 "PRAGMA {name} would have no effect; correct or remove it"
             );
-            resets.extend(default.map(|value| format!("PRAGMA {name} = {value}")));
+            state.final_statements.extend(default.map(|value| format!("PRAGMA {name} = {value}")));
             return Ok(None);
         }
     }))
 }
 
+/// Returns the check of a `DROP TABLE` for the end of its file. The statement runs no foreign key action,
+/// since Drizzle rebuilds tables after `PRAGMA foreign_keys = ON`.
+fn build_orphan_assertion(mut lexer: Lexer) -> Option<String> {
+    (lexer.accept(&["DROP"]) && lexer.accept(&["TABLE"])).then_some(())?;
+    while lexer.accept(&["IF", "EXISTS"]) {}
+    let table = quote_name(lexer.parse_qualified_name()?.1);
+    Some(build_assertion(&format!(
+        "SELECT 'DROP TABLE ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
+         FROM pragma_foreign_key_check WHERE parent = {table} COLLATE NOCASE"
+    )))
+}
+
+fn quote_name(name: Token) -> String {
+    format!("'{}'", name.get_name().replace('\'', "''"))
+}
+
 /// Returns the table-valued function for a checking pragma. A numeric argument only limits its rows.
 fn build_call(name: &str, argument: Option<Token>) -> String {
     match argument.filter(|token| token.text.parse::<u64>().is_err()) {
-        Some(table) => format!("pragma_{name}('{}')", table.get_name().replace('\'', "''")),
+        Some(table) => format!("pragma_{name}({})", quote_name(table)),
         None => format!("pragma_{name}"),
     }
 }
