@@ -15,7 +15,7 @@ use futures::future::{LocalBoxFuture, join_all};
 
 use crate::copies::DatabaseCopy;
 use crate::environment::{
-    Effect, Interception, Network, Phase, SimulatedPlatform, Store, StoreRequest,
+    Effect, Interception, LinkProfile, Network, Phase, SimulatedPlatform, Store, StoreRequest,
 };
 use crate::executor::{ProcessId, random, wait_until};
 use crate::failure::{Failure, require};
@@ -101,6 +101,12 @@ impl Cluster {
 
     pub fn get_running_machines(&self) -> Vec<Rc<Machine>> {
         self.machines.iter().filter(|machine| machine.get_process().is_some()).cloned().collect()
+    }
+
+    pub fn set_link_profiles(&self, profile: LinkProfile) {
+        for machine in &self.machines {
+            *self.store.get_link(machine.index).profile.lock() = profile;
+        }
     }
 
     /// Makes `verify` wait for `operations`, which run by themselves.

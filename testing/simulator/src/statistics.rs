@@ -5,8 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use metrics::{
-    Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit,
+    Counter, CounterFn, Gauge, GaugeFn, Histogram, Key, KeyName, Metadata, Recorder, SharedString,
+    Unit,
 };
+
+/// Counts the times that a node has reported a weight below 1.
+pub const LOWERED_WEIGHT_EVENT: &str = "node.lowered_weight";
 
 thread_local! {
     static STATISTICS: RefCell<Statistics> = RefCell::default();
@@ -67,6 +71,18 @@ impl CounterFn for NamedCounter {
     fn absolute(&self, _value: u64) {}
 }
 
+struct WeightGauge;
+
+impl GaugeFn for WeightGauge {
+    fn increment(&self, _value: f64) {}
+
+    fn decrement(&self, _value: f64) {}
+
+    fn set(&self, weight: f64) {
+        count_events(LOWERED_WEIGHT_EVENT, (weight < 1.0).into());
+    }
+}
+
 impl Recorder for CounterRecorder {
     fn describe_counter(&self, _: KeyName, _: Option<Unit>, _: SharedString) {}
 
@@ -78,8 +94,11 @@ impl Recorder for CounterRecorder {
         Counter::from_arc(Arc::new(NamedCounter(key.clone())))
     }
 
-    fn register_gauge(&self, _: &Key, _: &Metadata<'_>) -> Gauge {
-        Gauge::noop()
+    fn register_gauge(&self, key: &Key, _: &Metadata<'_>) -> Gauge {
+        match key.name() {
+            "flotilla_weight" => Gauge::from_arc(Arc::new(WeightGauge)),
+            _ => Gauge::noop(),
+        }
     }
 
     fn register_histogram(&self, _: &Key, _: &Metadata<'_>) -> Histogram {

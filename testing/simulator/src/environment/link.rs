@@ -1,13 +1,18 @@
 //! A machine's link to the store.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_teststore::link::{Direction, HEADER_BYTES, LinkQueue, split_into_windows};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
 
-use crate::executor::{get_time, sleep};
+use crate::executor::{self, get_time, sleep};
+
+/// The default maximum of `tcp_wmem` on Linux.
+const SEND_BUFFER_BYTES: usize = 4 << 20;
 
 /// The default is a link that takes no time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,6 +21,20 @@ pub struct LinkProfile {
     pub bytes_per_second: Option<u64>,
     /// Added to each round trip.
     pub added_delay: Duration,
+    /// Whether a socket accepts `SEND_BUFFER_BYTES` of a request ahead of the link. The sender then
+    /// does not see the upload's progress, and a cancellation does not stop those bytes.
+    pub has_send_buffers: bool,
+}
+
+impl LinkProfile {
+    /// Has the added delay of the standard conditions.
+    pub fn new_limited(bytes_per_second: u64) -> Self {
+        Self {
+            bytes_per_second: Some(bytes_per_second),
+            added_delay: Duration::from_millis(3),
+            has_send_buffers: true,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -26,6 +45,31 @@ pub struct Link {
 }
 
 impl Link {
+    /// Like `transfer`, and passes the request through a send buffer if the profile has them.
+    pub(super) async fn upload_request(self: &Arc<Self>, chunk_sizes: impl Stream<Item = usize>) {
+        if !self.profile.lock().has_send_buffers {
+            return self.transfer(Direction::Upload, chunk_sizes).await;
+        }
+        let free_bytes = Arc::new(Semaphore::new(SEND_BUFFER_BYTES));
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let link = self.clone();
+        let transfer = executor::start_task(async move {
+            let sizes = stream::poll_fn(|context| receiver.poll_recv(context));
+            link.transfer(Direction::Upload, sizes.map(|(size, _permit)| size)).await;
+        });
+        // An empty body still has headers.
+        let split_chunk = |size: usize| stream::iter(split_into_windows(size.max(1)));
+        let mut sizes = pin!(chunk_sizes.flat_map(split_chunk));
+        while let Some(size) = sizes.next().await {
+            let permit = free_bytes.clone().acquire_many_owned(size as u32).await;
+            sender
+                .send((size, permit))
+                .expect("the transfer ends only after the sender is dropped");
+        }
+        drop(sender);
+        transfer.await;
+    }
+
     /// Transfers one request or response, whose body becomes available as `chunk_sizes` yields.
     pub(super) async fn transfer(
         &self,

@@ -10,7 +10,7 @@ mod store_request;
 
 pub use disk::Disk;
 pub use interception::{Effect, Interception, Phase};
-pub use link::Link;
+pub use link::{Link, LinkProfile};
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform};
 pub use store::{Store, StoreProfile};

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 use super::interception::{Interceptor, Phase};
 use super::{Link, Method, StoreRequest};
 use crate::executor::{self, ProcessId, random, sleep};
-use crate::statistics::count_event;
+use crate::statistics::{count_event, count_events};
 
 const STALL_DURATION: Duration = Duration::from_millis(300);
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(10);
@@ -58,6 +58,8 @@ impl Default for StoreProfile {
 pub struct Store {
     pub profile: Mutex<StoreProfile>,
     pub interceptor: Interceptor<StoreRequest>,
+    /// The responses to all machines pass through it before their own links.
+    pub shared_download_link: Link,
     objects: Mutex<ObjectMap>,
     links: Mutex<BTreeMap<usize, Arc<Link>>>,
 }
@@ -187,19 +189,28 @@ impl Client {
         if self.process.is_killed() {
             return Err(create_error("the process was killed"));
         }
-        count_event(&format!("store.{}.{}", request.method, request.get_directory()));
+        let class = format!("{}.{}", request.method, request.get_directory());
+        count_event(&format!("store.{class}"));
+        let count_bytes = |byte_count: &usize| {
+            if *byte_count > 0 {
+                count_events(&format!("store_bytes.{class}"), *byte_count as u64);
+            }
+        };
         executor::record_event(&request);
         let link = self.store.get_link(self.machine);
-        // The transfers are in the caller's task, because a cancelled request stops using the link.
+        // The transfers are in the caller's task, because a cancelled request sends no further chunk.
         let round_trip = async {
             let chunks =
                 paced_chunks.unwrap_or_else(|| stream::iter([request.body.clone()]).boxed());
-            link.transfer(Direction::Upload, chunks.map(|chunk| chunk.len())).await;
+            link.upload_request(chunks.map(|chunk| chunk.len()).inspect(count_bytes)).await;
             let (sender, receiver) = oneshot::channel();
             let exchange = Exchange { store: self.store.clone(), process: self.process, request };
             executor::spawn(exchange.run(refusal, effect, sender));
             let response = receiver.await.map_err(|_| create_error("connection reset"))?;
             let body_bytes = response.as_ref().map_or(0, T::get_size);
+            count_bytes(&body_bytes);
+            let shared_link = &self.store.shared_download_link;
+            shared_link.transfer(Direction::Download, stream::iter([body_bytes])).await;
             link.transfer(Direction::Download, stream::iter([body_bytes])).await;
             response
         };

@@ -10,12 +10,14 @@ mod hand_over;
 mod hazards;
 mod idempotency;
 mod impairments;
+mod limited_links;
 mod random_faults;
 mod retention;
 mod retries;
 mod revocation;
 mod script;
 mod transactions;
+mod write_budget;
 
 pub(crate) use script::require_success;
 
@@ -96,6 +98,20 @@ pub enum Scenario {
     MovesBetweenTransactions,
     /// A node joins while some shards have transactions that stay open.
     JoinBesideOpenTransactions,
+    /// Kills, returns, restarts, a store outage and twice the load, on links of 1.3 to 10 times the demand.
+    FaultsOnLimitedLinks,
+    /// One node has the standard load on a link of 32 MB/s.
+    NearlyFullLink,
+    /// A node is killed and returns, on links of twice the demand.
+    KillOnLimitedLinks,
+    /// Each node drains and restarts, on links of 3.8 times the demand.
+    RestartsOnLimitedLinks,
+    /// A node is killed while all downloads share 25 MB/s.
+    SharedDownloadLimit,
+    /// A large update overlaps a snapshot, and a larger one follows.
+    UpdateDuringSnapshot,
+    /// Many databases together write more than the write budget at once.
+    BurstAboveBudget,
     /// The store is unreachable for 30 s.
     StoreOutage,
     /// One node owns all of a few busy databases.
@@ -198,6 +214,13 @@ impl Scenario {
                 hand_over::run_join_beside_open_transactions().await
             }
             Self::ReadBesideBusyNode => hand_over::run_read_beside_busy_node().await,
+            Self::FaultsOnLimitedLinks => limited_links::run_fault_sequence().await,
+            Self::NearlyFullLink => limited_links::run_nearly_full_link().await,
+            Self::KillOnLimitedLinks => limited_links::run_kill_and_return().await,
+            Self::RestartsOnLimitedLinks => limited_links::run_rolling_restart().await,
+            Self::SharedDownloadLimit => limited_links::run_shared_download_limit().await,
+            Self::UpdateDuringSnapshot => write_budget::run_update_during_snapshot().await,
+            Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,

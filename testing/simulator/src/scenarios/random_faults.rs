@@ -10,7 +10,7 @@ use strum::VariantArray;
 
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
-use crate::environment::{EXTENSIBLE_REQUEST_TIMEOUT, NetworkProfile, StoreProfile};
+use crate::environment::{EXTENSIBLE_REQUEST_TIMEOUT, LinkProfile, NetworkProfile, StoreProfile};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::Failure;
@@ -117,4 +117,7 @@ pub(super) fn draw_background_faults(cluster: &Cluster) {
     for machine in &cluster.machines {
         machine.disk.set_fault_probability(choose_item(&[0.0, 0.05, 0.5]));
     }
+    let link_rate = choose_item(&[None, Some(60_000_000), Some(10_000_000)]);
+    tracing::info!(?link_rate, "drew the links' bytes per second");
+    cluster.set_link_profiles(link_rate.map(LinkProfile::new_limited).unwrap_or_default());
 }

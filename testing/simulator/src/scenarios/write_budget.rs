@@ -1,0 +1,64 @@
+//! Writes that the write budget must admit, because snapshots can free the memory that they need.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_node::Operation;
+use serde_json::Value;
+
+use super::script::{measure_duration, require_duration, run_script};
+use super::transactions::execute_request;
+use crate::client::{Target, create_request};
+use crate::cluster::ClusterConfig;
+use crate::environment::Method;
+use crate::executor::{run_with_timeout, sleep};
+use crate::failure::{Failure, require};
+
+/// An update of 60 MB overwrites pages that a snapshot is uploading. The next snapshot must start as soon
+/// as an update of 100 MB needs their memory.
+pub async fn run_update_during_snapshot() -> Result<(), Failure> {
+    const DATABASE: &str = "large";
+    // One row in each page.
+    const INSERT: &str = "WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT 4000) \
+         INSERT INTO items SELECT NULL, 1000, randomblob(3500) FROM ids";
+    const FULL_UPDATE: &str = "UPDATE items SET counter = counter + 1";
+    const PARTIAL_UPDATE: &str = "UPDATE items SET counter = counter + 1 WHERE id <= 14500";
+    run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
+        let execute_sql = async |sql| execute_request(cluster, DATABASE, &Value::Null, sql).await;
+        let snapshot_timeout = 2 * cluster.config.node.snapshot_period;
+        let creation =
+            create_request(DATABASE, Operation::Create { max_size_bytes: None }, Bytes::new());
+        cluster.send_request(Target::Any, 0, creation).await.map_err(|error| error.message)?;
+        execute_sql("CREATE TABLE items (id INTEGER PRIMARY KEY, counter, payload)").await?;
+        for _ in 0..6 {
+            execute_sql(INSERT).await?;
+        }
+        sleep(snapshot_timeout).await;
+
+        let held_snapshot = cluster.hold_requests(0, Method::Put, "layers/");
+        execute_sql(PARTIAL_UPDATE).await?;
+        let has_started =
+            run_with_timeout(snapshot_timeout, held_snapshot.wait_for_match()).await.is_some();
+        require(has_started, || format!("no snapshot started within {snapshot_timeout:?}"))?;
+        // The update may also wait for the snapshot.
+        let end_snapshot = async {
+            sleep(Duration::from_secs(2)).await;
+            drop(held_snapshot);
+        };
+        futures::future::join(execute_sql(PARTIAL_UPDATE), end_snapshot).await.0?;
+        sleep(Duration::from_secs(1)).await;
+
+        let (result, duration) = measure_duration(execute_sql(FULL_UPDATE)).await;
+        result?;
+        require_duration("the update of all rows", duration, Duration::from_secs(10))
+    })
+    .await
+}
+
+/// 200 databases write 100 KB each at once, which with their records exceeds a budget of 32 MiB.
+pub async fn run_burst_above_budget() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1024, 200);
+    config.node.max_backlog_bytes = 32 << 20;
+    config.workload.payload_bytes = 100_000..100_001;
+    run_script(config, async |cluster| cluster.write_all_databases(Target::Any).await).await
+}
