@@ -18,19 +18,15 @@ CLUSTER_SIZE = 3
 BUCKET = "acceptance"
 PREFIX = "data"
 STORE_URL = f"s3://{BUCKET}/{PREFIX}"
-# docs/membership.md: a slow node has its full weight again after 84 s, or 204 s after a relapse.
-SLOW_NODE_TIMEOUT = 300.0
 
 T = TypeVar("T")
 
 
-def wait_until(
-    condition: Callable[[], T | None], description: str, timeout: float = LONG_TIMEOUT
-) -> T:
-    deadline = time.monotonic() + timeout
+def wait_until(condition: Callable[[], T | None], description: str) -> T:
+    deadline = time.monotonic() + LONG_TIMEOUT
     while not (result := condition()):
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {timeout} s for {description}")
+            raise TimeoutError(f"waited {LONG_TIMEOUT} s for {description}")
         time.sleep(0.05)
     return result
 
@@ -91,11 +87,6 @@ class Node(Server):
     def is_healthy(self) -> bool:
         self.get_process()
         return Client(self.address, token=None).send_request("GET", "/health").status == 200
-
-    def is_slow(self) -> bool:
-        """Whether the node reports a reduced weight, with which it owns fewer shards."""
-        metrics = self.fetch_resource("/metrics").body.decode()
-        return re.search(r"^flotilla_weight 0", metrics, re.MULTILINE) is not None
 
     def fetch_resource(self, path: str) -> Response:
         """Retries, because a node closes its connections when it finds that it is fenced."""
@@ -176,17 +167,8 @@ class Cluster:
                 return False
         return True
 
-    def list_slow_nodes(self) -> list[str]:
-        return [node.name for node in self.nodes if node.is_slow()]
-
     def wait_until_ready(self) -> None:
-        """On a busy machine a node can be slower than its peers. Its return is awaited first."""
-        description = f"{CLUSTER_SIZE} healthy nodes with at least 256 shards each"
-        wait_until(lambda: self.is_ready() or bool(self.list_slow_nodes()), description)
-        if names := self.list_slow_nodes():
-            print(f"         waiting for the return of slow nodes {names}", flush=True)
-            wait_until(lambda: not self.list_slow_nodes(), f"{names} to return", SLOW_NODE_TIMEOUT)
-        wait_until(self.is_ready, description)
+        wait_until(self.is_ready, f"{CLUSTER_SIZE} healthy nodes with at least 256 shards each")
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(

@@ -51,6 +51,7 @@ class FaultInjector:
             self.drain_node,
             self.pause_node,
             self.pause_isolated_node,
+            self.pause_node_during_uploads,
             self.cut_node_from_store,
             self.hold_store_requests,
             self.hold_store_requests_of_isolated_node,
@@ -89,8 +90,8 @@ class FaultInjector:
         )
         return operation
 
-    def try_old_owner_read(self, node: Node, database: str) -> bool:
-        operation = self.submit_read(node, database, is_old=True)
+    def try_read(self, node: Node, database: str) -> bool:
+        operation = self.submit_read(node, database)
         self.probes[-1].result()
         return operation.outcome == Outcome.SUCCEEDED
 
@@ -139,31 +140,43 @@ class FaultInjector:
         self.history.failovers.append(Failover(start_time, time.monotonic(), indexes))
 
     def replace_running_node(
-        self, target: Target, fault: contextlib.AbstractContextManager[None]
+        self,
+        target: Target,
+        fault: contextlib.AbstractContextManager[None],
+        *,
+        is_unaware: bool = False,
     ) -> None:
-        """Sends requests to the target before and after its replacement, then ends the fault."""
+        """Sends requests to the target before and after its replacement, then ends the fault.
+
+        `is_unaware` means that the target runs during `fault`, but reaches no peer and no store.
+        """
         fenced_count = target.node.read_metric(FENCED)
         with contextlib.ExitStack() as stack:
             with self.expect_takeover(target):
                 stack.enter_context(fault)
                 for database in target.databases[1:]:
                     self.submit_write(target.node, database, is_old=True)
+            reads = []
             for database in target.databases[1:] + appends.BUSY_DATABASES:
-                self.submit_read(target.node, database, is_old=True)
+                reads.append(self.submit_read(target.node, database, is_old=True))
                 self.submit_write(target.node, database, is_old=True)
             time.sleep(0.3)
+            if is_unaware:
+                # Shows that the old incarnation has received the reads while it had its old state.
+                is_old = target.node.read_metric(FENCED) == fenced_count
+                self.report.check_condition("unaware_owner", is_old, "it found its fence early")
+                for read in reads:
+                    has_no_result = read.outcome != Outcome.SUCCEEDED
+                    self.report.check_condition("unaware_owner", has_no_result, read)
         wait_until(
             lambda: target.node.read_metric(FENCED) > fenced_count,
             f"{target.node.name} to find that it is fenced",
         )
-        # It may have answered none of those, but must now answer without its old state.
+        # A new incarnation answers these, so they are no checks of fencing.
         for database in target.databases[1:]:
-            self.submit_read(target.node, database, is_old=True)
-            self.submit_write(target.node, database, is_old=True)
-        # It may refuse those too while it rejoins, which would leave nothing to check.
-        for database in target.databases[1:]:
+            self.submit_write(target.node, database)
             wait_until(
-                partial(self.try_old_owner_read, target.node, database),
+                partial(self.try_read, target.node, database),
                 f"a read of {database} through {target.node.name}",
             )
 
@@ -199,6 +212,22 @@ class FaultInjector:
             target, self.isolate_node(target.node, pause_process(target.node))
         )
 
+    def pause_node_during_uploads(self) -> None:
+        """Writes reach the store between the pause and the takeover, and get no response."""
+        target = self.choose_target()
+
+        @contextlib.contextmanager
+        def pause_after_writes() -> Iterator[None]:
+            delay = {"delay": {"delay_ms": 300}}
+            with self.cluster.inject_store_fault(delay, caller=target.node.name, kind="put"):
+                for database in target.databases[1:]:
+                    self.submit_write(target.node, database, is_old=True)
+                time.sleep(0.2)
+                with pause_process(target.node):
+                    yield
+
+        self.replace_running_node(target, pause_after_writes())
+
     def cut_node_from_store(self) -> None:
         target = self.choose_target()
         effect = self.rng.choice(("hang", "refuse"))
@@ -214,7 +243,7 @@ class FaultInjector:
     def hold_store_requests_of_isolated_node(self) -> None:
         target = self.choose_target()
         fault = self.cluster.inject_store_fault("hold", caller=target.node.name)
-        self.replace_running_node(target, self.isolate_node(target.node, fault))
+        self.replace_running_node(target, self.isolate_node(target.node, fault), is_unaware=True)
 
     def cut_node_from_peers(self) -> None:
         """All nodes still reach the store, so either side may replace the other."""

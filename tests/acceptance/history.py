@@ -65,6 +65,7 @@ PROMISES = {
     "isolation": "P2: transfers keep the sum, and lose no update",
     "atomicity": "P3: a transaction or a pipeline appears wholly or not at all",
     "fencing": "P4: an old owner neither writes nor answers from its old state",
+    "unaware_owner": "P4: an old owner that cannot know of its successor answers no read",
     "outage": "P5: nothing is acknowledged while the store is unreachable",
     "visibility": "no response, not even an error, shows a change that is not durable",
     "refusal": "a write that definitely failed has no effect",
