@@ -68,3 +68,7 @@ new field: its id is the complement of the file's, and the manifest's pack sizes
 The history checker allows no loss, so `repaired-objects` and `restored-objects` count rows themselves. Their first failures,
 8 of 300 seeds, were the simulator's own: a range past the end of a slot was an error there, which is retried forever, while the S3
 backend returns no bytes. A seal in place of a deleted batch is such a short slot.
+
+One seed of 20,000 then found a silent loss that needs two faults. A batch was deleted, and a bit was flipped in the summary of
+the last batch, which alone showed it to be durable. The sealer took the gap for an unfinished upload. A batch with a damaged summary
+now counts as if all entries before its own had been durable.

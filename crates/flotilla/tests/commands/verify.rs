@@ -23,6 +23,11 @@ async fn verify_names_a_damaged_batch_whose_records_have_another_copy() {
     fixture.kill_node().await;
     fixture.start_node().await;
     fixture.expect_row_counts(&[(VICTIM, 1)]).await;
+    let flip_summary_byte = |bytes: &mut Vec<u8>| bytes[11] ^= 1;
+    fixture.overwrite_objects(&keys, flip_summary_byte).await;
+    fixture.expect_problem(&keys).await;
+    fixture.overwrite_objects(&keys, flip_summary_byte).await;
+    fixture.harness.run_command("verify --store STORE").await.expect_success();
     fixture.overwrite_objects(&keys, flip_last_byte).await;
     fixture.expect_problem(&keys).await;
 }

@@ -94,6 +94,12 @@ impl StoredFormat for BatchSummary {
 }
 
 impl BatchSummary {
+    /// Returns `None` for a seal, and for a batch of format version 1.
+    pub fn decode_from_slot(bytes: &[u8]) -> Result<Option<Self>, FormatError> {
+        let decode_summary = || Self::decode_prefix(bytes).map(|(summary, _)| summary);
+        (!has_kind::<SlotContent>(bytes)).then(decode_summary).transpose()
+    }
+
     /// Returns the bytes of `slot`, with the entries sorted by shard, and the part that each LSN is in.
     pub fn encode_batch(
         &self,

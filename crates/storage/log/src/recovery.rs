@@ -13,14 +13,25 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 pub(crate) struct SlotObject {
     pub summary: Option<BatchSummary>,
     pub content: Option<SlotContent>,
+    is_summary_damaged: bool,
 }
 
 impl SlotObject {
-    pub const SEAL: Self = Self { summary: None, content: Some(SlotContent::Seal) };
+    pub const SEAL: Self =
+        Self { summary: None, content: Some(SlotContent::Seal), is_summary_damaged: false };
 
     pub fn decode(bytes: &[u8]) -> Self {
-        let summary = BatchSummary::decode_prefix(bytes).ok().map(|(summary, _)| summary);
-        Self { summary, content: SlotContent::decode(bytes).ok() }
+        let (summary, content) =
+            (BatchSummary::decode_from_slot(bytes), SlotContent::decode(bytes).ok());
+        Self { is_summary_damaged: summary.is_err(), summary: summary.unwrap_or_default(), content }
+    }
+
+    /// Returns the last entry that may have been durable when the batch was sent.
+    fn get_max_durable_lsn(&self) -> Option<Lsn> {
+        match self.is_summary_damaged {
+            true => self.get_batch()?.iter().map(|(lsn, _)| lsn.saturating_sub(1)).min(),
+            false => Some(self.summary.as_ref()?.durable_lsn),
+        }
     }
 
     pub fn get_batch(&self) -> Option<&[(Lsn, LogEntry)]> {
@@ -66,11 +77,12 @@ pub(crate) fn recover_entries(
     slots: BTreeMap<Slot, SlotObject>,
     &NodeRecord { first_slot, segmented_lsn, .. }: &NodeRecord,
 ) -> Recovery {
+    let durable_lsn = slots.values().filter_map(SlotObject::get_max_durable_lsn).max();
     let intact_slots: BTreeSet<_> =
         slots.iter().filter_map(|(slot, object)| object.get_batch().map(|_| *slot)).collect();
     let (mut intact_entries, mut summaries, mut damaged_slots) =
         (BTreeMap::new(), BTreeMap::new(), Vec::new());
-    for (slot, SlotObject { summary, content }) in slots {
+    for (slot, SlotObject { summary, content, .. }) in slots {
         summaries.extend(summary.map(|summary| (slot, summary)));
         match content {
             Some(SlotContent::Batch(batch)) => intact_entries.extend(batch),
@@ -78,7 +90,6 @@ pub(crate) fn recover_entries(
             None => damaged_slots.push(slot),
         }
     }
-    let durable_lsn = summaries.values().map(|summary| summary.durable_lsn).max();
     let find_damaged_slot = |lsn: Lsn| {
         let may_hold = |slot: &Slot| {
             summaries.range(slot..).next().is_none_or(|(_, summary)| summary.last_lsn >= lsn)
@@ -230,6 +241,13 @@ mod tests {
             });
             assert!(expected_results.contains(&recovery), "offset {offset}: {recovery:?}");
         }
+    }
+
+    #[test]
+    fn damaged_summary_does_not_hide_the_deletion_of_an_earlier_batch() {
+        let mut slots = create_slots(false, 2, |bytes| bytes[11] ^= 1);
+        slots.insert(1, SlotObject::SEAL);
+        assert_eq!(recover_slots(slots), expect_entries([create_entry(1)], Some(1)));
     }
 
     #[test]

@@ -7,7 +7,8 @@ use flotilla_format::keys::{
     parse_key_id,
 };
 use flotilla_format::{
-    IncarnationId, NodeRecord, NodeStatus, Section, SegmentIndex, SegmentRef, SlotContent,
+    BatchSummary, IncarnationId, NodeRecord, NodeStatus, Section, SegmentIndex, SegmentRef,
+    SlotContent, StoredFormat,
 };
 use flotilla_log::read_slots;
 use flotilla_shard::inspect::BucketReader;
@@ -44,9 +45,9 @@ pub async fn verify_log(
     }
     if !is_collected {
         for (slot, bytes) in read_slots(store, incarnation, record.first_slot).await {
-            errors.extend(
-                decode_object::<SlotContent>(&format_slot_key(incarnation, slot), &bytes).err(),
-            );
+            let result = SlotContent::decode(&bytes).and(BatchSummary::decode_from_slot(&bytes));
+            let key = format_slot_key(incarnation, slot);
+            errors.extend(result.err().map(|error| ObjectError::Unreadable(key, error)));
         }
     }
     // A repair leaves the damaged objects to garbage collection.
