@@ -126,3 +126,13 @@ were matched to their successors by name, and only some were compared line by li
 | The tests of refused long arguments, of unconfirmed pinned reads, of padded base64 and of a dump without its last semicolon | The promised behaviour changed, and the new tests assert it |
 | `hedging.rs` waits 1.5 s instead of for a fourth attempt | The same limits, and one more |
 | `slow-sealer` and `busy-sealer` hold all requests for `log/`, not only listings | As strict: a seal no longer waits for its listing |
+
+## Four tests restored
+
+By a model that wrote none of the loosening commits. The restorations have not been reviewed by another.
+
+| Loosened by | Now |
+|---|---|
+| `debbe14`, `95dff8d` | Requests sent after the fence was found count as ordinary checks again. An old owner may rightly answer nothing, which had left 2 of 9 runs without a check, so a new fault pauses a node with writes in flight. Losing the store's responses was tried first, and gave only one check. A separate promise requires that a replaced node which reaches no peer and no store is still the old incarnation, and answers no read |
+| `cc3b213` | Reverted: there is no extra time for nodes that shed |
+| `d55ab97`, `360a309` | The sleeps and the retry loop are gone. The tests' tolerance of 15% was wider than the balancer's 6%, so a cluster counted as started while moves were due. `Cluster::start` now waits for shard counts at which an idle cluster plans no move. Without the sleeps, `transfers_survive_the_death_of_the_owner` failed once. It looks up an owner after a kill, so it now waits for those counts too |

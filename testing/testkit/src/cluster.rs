@@ -1,7 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_teststore::{ControlClient, Fault, FaultEffect, FaultId};
@@ -21,9 +20,8 @@ const STORE_LOG_NAME: &str = "store.log";
 const PRINTED_LOG_LINE_COUNT: usize = 60;
 /// The permitted deviation of a node's shard count from the mean.
 const BALANCE_TOLERANCE: f64 = 0.15;
-const MOVE_DURATION: Duration = Duration::from_millis(250);
-/// The nodes' own tolerance is narrower, so their next round may still even out uneven counts.
-const BALANCING_ROUND_DURATION: Duration = Duration::from_millis(1500);
+/// In an idle cluster, no shard moves once all deviations are below this. See `docs/membership.md`.
+const IDLE_BALANCE_TOLERANCE: f64 = 0.06;
 
 /// A store and its nodes. Dropping it kills them, and prints their logs if the thread is panicking.
 pub struct Cluster {
@@ -39,14 +37,14 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the store and all nodes, and waits until the shards are balanced.
+    /// Starts the store and all nodes, and waits until balancing has ended.
     pub async fn start(config: ClusterConfig) -> Result<Self> {
         let cluster = Self::start_store(config).await?;
         let start_nodes = async {
             for _ in 0..cluster.config.node_count {
                 cluster.add_node().await?;
             }
-            cluster.wait_until_balanced().await
+            cluster.wait_until_settled().await
         };
         start_nodes.await.inspect_err(|_| cluster.print_logs())?;
         Ok(cluster)
@@ -212,16 +210,23 @@ impl Cluster {
     /// within one shard if that is more.
     pub async fn wait_until_balanced(&self) -> Result<()> {
         self.wait_until_healthy().await?;
-        // A move that is still in progress would change an owner that the test has just looked up.
-        let check_stable_balance = || async {
+        wait_until("the shards are balanced", || self.check_balance()).await.map(drop)
+    }
+
+    /// Waits until the shard counts of an idle cluster give no node a reason to ask for a shard.
+    pub async fn wait_until_settled(&self) -> Result<()> {
+        self.wait_until_healthy().await?;
+        wait_until("balancing has ended", || async {
             let counts = self.check_balance().await?;
-            let is_even = counts.iter().all(|left| counts.iter().all(|right| left - right <= 1.0));
-            tokio::time::sleep(if is_even { MOVE_DURATION } else { BALANCING_ROUND_DURATION })
-                .await;
-            ensure!(self.check_balance().await? == counts, "shards are still moving");
+            let mean = counts.iter().sum::<f64>() / counts.len() as f64;
+            let tolerance = (mean * IDLE_BALANCE_TOLERANCE).max(1.0);
+            ensure!(
+                counts.iter().all(|count| (count - mean).abs() < tolerance),
+                "the nodes own {counts:?} shards"
+            );
             Ok(())
-        };
-        wait_until("the shards are balanced", check_stable_balance).await
+        })
+        .await
     }
 
     /// Returns the nodes' shard counts, and fails unless they are as `wait_until_balanced` requires.

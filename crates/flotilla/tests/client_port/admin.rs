@@ -36,8 +36,7 @@ async fn databases_are_created_configured_listed_and_deleted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pages_list_each_database_once_even_if_one_member_has_most_of_them() {
-    let (cluster, client) = start_cluster(configure_cluster(4)).await;
-    cluster.wait_until_balanced().await.unwrap();
+    let (_cluster, client) = start_cluster(configure_cluster(4)).await;
     let shard_count = client.get_status().await.unwrap()["shard_count"].as_u64().unwrap() as u32;
     let is_in_first_shard =
         |name: &String| name.parse::<DatabaseName>().unwrap().get_shard(shard_count) == ShardId(0);

@@ -55,6 +55,6 @@ async fn fenced_node_closes_its_connections_and_rejoins() {
         Ok(())
     };
     wait_until("a new incarnation serves", check_incarnation).await.unwrap();
-    cluster.wait_until_balanced().await.unwrap();
+    cluster.wait_until_settled().await.unwrap();
     assert_eq!(count_items(&owner.client).await, 1);
 }

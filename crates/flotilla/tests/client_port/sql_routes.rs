@@ -8,7 +8,6 @@ use crate::{check_error, configure_cluster, count_items, start_cluster};
 #[tokio::test(flavor = "multi_thread")]
 async fn every_node_names_the_owner_and_reports_each_member() {
     let (cluster, client) = start_cluster(configure_cluster(3)).await;
-    cluster.wait_until_balanced().await.unwrap();
     let owner = cluster.find_owner("app", 0).await.unwrap();
     let pipeline = build_pipeline(&["SELECT 1"]);
     for node in cluster.get_nodes() {

@@ -98,7 +98,6 @@ async fn refused_end_of_a_transaction_is_an_http_error_and_rolls_it_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn refused_rollback_gets_an_aborting_baton_if_the_owner_does_not_answer() {
     let (cluster, client) = start_cluster(configure_cluster(2)).await;
-    cluster.wait_until_balanced().await.unwrap();
     let response = send_statements(&client, &Value::Null, &["BEGIN", INSERT]).await;
     let owner_index = usize::from(response.headers["flotilla-owner"] != client.get_url());
     let baton = check_results(response, &[None; 2]);

@@ -115,19 +115,12 @@ async fn cursor_and_large_messages_round_trip() {
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_transaction_fails_until_rollback_and_idle_stream_survives() {
     let (cluster, _) = start_cluster(configure_cluster(3)).await;
-    // Balancing can move the database until its transaction is open.
-    let (owner, mut socket) = loop {
-        let owner = cluster.find_owner("app", 0).await.unwrap();
-        let client = cluster.get_client((owner.index + 1) % 3);
-        let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
-        assert_eq!(socket.execute_sql(2, COUNT).await.unwrap(), "0");
-        socket.execute_sql(1, "BEGIN").await.unwrap();
-        socket.execute_sql(1, INSERT).await.unwrap();
-        if cluster.find_owner("app", 0).await.unwrap().index == owner.index {
-            break (owner, socket);
-        }
-        socket.execute_sql(1, "ROLLBACK").await.unwrap();
-    };
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    let client = cluster.get_client((owner.index + 1) % 3);
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    assert_eq!(socket.execute_sql(2, COUNT).await.unwrap(), "0");
+    socket.execute_sql(1, "BEGIN").await.unwrap();
+    socket.execute_sql(1, INSERT).await.unwrap();
 
     owner.kill();
     for sql in [INSERT, INSERT, "COMMIT", INSERT] {

@@ -9,7 +9,6 @@ const ENDLESS_QUERY: &str = "SELECT max(value), 'private' FROM generate_series(1
 async fn top_names_a_running_statement_and_cancel_stops_the_rest_of_its_request() {
     let config = ClusterConfig::new_small(BINARY, 2).with_node_flag("--statement-timeout", "50s");
     let harness = Harness::new(Cluster::start(config).await.unwrap());
-    harness.cluster.wait_until_balanced().await.unwrap();
     let client = harness.cluster.get_client(0);
     for name in ["heavy", "idle"] {
         client.create_database(name).await.unwrap();

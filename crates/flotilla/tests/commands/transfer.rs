@@ -150,10 +150,10 @@ async fn transfers_survive_the_death_of_the_owner() {
     harness.create_file("app.db", &format_items_sql(70_000));
     let name = find_name(&harness, "app", 1).await;
     run_with_killed_owner(&harness, &format!("db import {name} app.db"), 1).await.expect_success();
-    harness.cluster.wait_until_balanced().await.unwrap();
+    harness.cluster.wait_until_settled().await.unwrap();
     let fork = find_name(&harness, "fork", 2).await;
     run_with_killed_owner(&harness, &format!("db fork {name} {fork}"), 2).await.expect_success();
-    harness.cluster.wait_until_balanced().await.unwrap();
+    harness.cluster.wait_until_settled().await.unwrap();
 
     // The owner dies while a piped export waits for its reader, and an export to a file for the store.
     let owner = harness.cluster.find_owner(&fork, 0).await.unwrap();
