@@ -118,6 +118,11 @@ int flotilla_charge_work(sqlite3 *db, i64 work){
   return FLOTILLA_CHARGE(db, work);
 }
 
+/* SQLite does this only while no statement is active, and an R-Tree keeps one for its whole transaction. */
+void flotilla_clear_interrupt(sqlite3 *db){
+  AtomicStore(&db->u1.isInterrupted, 0);
+}
+
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
   db->nChange = changeCount;
   db->nTotalChange = totalChangeCount;

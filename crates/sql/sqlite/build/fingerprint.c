@@ -41,6 +41,11 @@ u64 flotilla_compute_fingerprint(sqlite3 *db){
   FLOTILLA_HASH(&hash, sqlite3BtreeTxnState(btree), sqlite3BtreeSecureDelete(btree, -1),
                 sqlite3PcachePagecount(sqlite3BtreePager(btree)->pPCache));
   for(int index = 0; index < SQLITE_N_LIMIT; index++) FLOTILLA_HASH(&hash, db->aLimit[index]);
+  for(int bucket = 0; bucket < SQLITE_FUNC_HASH_SZ; bucket++){
+    for(FuncDef *first = sqlite3BuiltinFunctions.a[bucket]; first; first = first->u.pHash){
+      for(FuncDef *function = first; function; function = function->pNext) FLOTILLA_HASH(&hash, function->funcFlags);
+    }
+  }
   FLOTILLA_HASH(&hash, schema->iGeneration, schema->schemaFlags & ~DB_UnresetViews, schema->idxHash.count,
                 schema->trigHash.count, schema->fkeyHash.count, db->aDb[1].pSchema->trigHash.count);
   for(HashElem *entry = sqliteHashFirst(&schema->tblHash); entry; entry = sqliteHashNext(entry)){

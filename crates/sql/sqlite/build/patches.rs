@@ -214,6 +214,12 @@ pub const PATCHES: &[Patch] = &[
              sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, sqlite3_stricmp(zRight, "resume")==0, (int*)0);
            }else $0"#,
     ),
+    // If `PRAGMA case_sensitive_like` cannot define the connection's own function, SQLite changes the flags of
+    // the previous one. That may be the built-in function of all connections.
+    patch_unique(
+        "pDef->funcFlags |= flags;",
+        "if( db->nVdbeActive || (pDef->funcFlags & SQLITE_FUNC_BUILTIN) ) return; $0",
+    ),
     // SQLite's generator is process-wide, has a mutex, and cannot be seeded by the simulator.
     patch(
         "void sqlite3_randomness(int N, void *pBuf){",

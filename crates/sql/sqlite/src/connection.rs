@@ -372,6 +372,8 @@ impl Connection {
         if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
             return Ok(code);
         }
+        // SAFETY: The handle is open.
+        unsafe { extension::flotilla_clear_interrupt(self.get_handle()) };
         // SAFETY: The handle is open. The message is a C string, valid until the next call.
         let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.get_handle())) };
         Err(cause.unwrap_or_else(|| Error::new(code, message.to_string_lossy())))

@@ -49,6 +49,7 @@ unsafe extern "C" {
     pub(crate) fn flotilla_get_state(handle: *mut ffi::sqlite3) -> *mut State;
     /// Returns nonzero if the running statement must stop.
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
+    pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);

@@ -67,3 +67,18 @@ fn storage_pragmas_leave_capture_intact() {
         "1,4096,ok"
     );
 }
+
+/// The R-Tree keeps a statement active, so SQLite cannot define the connection's own `like`.
+#[test]
+fn case_sensitive_like_never_changes_the_builtin_function() {
+    Client::new().execute_all(&[
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+        "BEGIN",
+        "INSERT INTO boxes VALUES (1, 0, 1)",
+        "PRAGMA case_sensitive_like = ON",
+    ]);
+    let mut client = Client::new();
+    client
+        .execute_all(&["CREATE TABLE users(name TEXT UNIQUE)", "INSERT INTO users VALUES ('Ada')"]);
+    assert_eq!(client.execute("SELECT name FROM users WHERE name LIKE 'a%'"), "Ada");
+}

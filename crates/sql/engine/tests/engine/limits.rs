@@ -268,3 +268,14 @@ fn connection_pool_stays_within_its_size() {
     }
     assert!((MIB / 2..=MIB).contains(&client.engine.get_memory_bytes()));
 }
+
+/// The R-Tree keeps a statement active, and SQLite clears an interrupt only when none is.
+#[test]
+fn timeout_of_a_query_ends_with_it_after_a_write_to_an_rtree() {
+    let mut client = Client::new();
+    client.execute("CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)");
+    client.execute_all(&["BEGIN", "INSERT INTO boxes VALUES (1, 0, 1)"]);
+    send_until_timeout(&mut client, &[ENDLESS_QUERY]);
+    client.execute("COMMIT");
+    assert_eq!(client.execute("SELECT id FROM boxes"), "1");
+}
