@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use flotilla_runtime::Pool;
+use futures::future::join_all;
 
 use crate::{Store, StoreError};
 
@@ -14,6 +15,9 @@ const MAX_KEYS_PER_REQUEST: usize = 250;
 const MAX_QUEUED_KEY_COUNT: usize = 200_000;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
+/// Requests overlap only after one took this long, because a burst could exceed the store's rate limit.
+const SLOW_REQUEST_TIME: Duration = Duration::from_millis(250);
+const MAX_CONCURRENCY: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct DeletionQueue {
@@ -41,10 +45,10 @@ impl DeletionQueue {
         dropped_count
     }
 
-    fn take_request(&mut self) -> Vec<String> {
+    fn take_keys(&mut self, request_count: usize) -> Vec<String> {
         let cursor = Bound::Excluded(self.cursor.as_str());
         let later_keys = self.keys.range::<str, _>((cursor, Bound::Unbounded));
-        let key_count = self.keys.len().min(MAX_KEYS_PER_REQUEST);
+        let key_count = self.keys.len().min(request_count * MAX_KEYS_PER_REQUEST);
         let keys: Vec<_> = later_keys.chain(&self.keys).take(key_count).cloned().collect();
         for key in &keys {
             self.keys.remove(key);
@@ -53,9 +57,9 @@ impl DeletionQueue {
         keys
     }
 
-    /// Returns the delay before the next request.
-    fn record_result(&mut self, failed_keys: Vec<String>) -> Duration {
-        self.backoff = match failed_keys.is_empty() {
+    /// Returns the delay before the next request. S3 fails single keys, which is no reason to back off.
+    fn record_result(&mut self, key_count: usize, failed_keys: Vec<String>) -> Duration {
+        self.backoff = match 2 * failed_keys.len() < key_count {
             true if self.backoff <= MIN_BACKOFF => Duration::ZERO,
             true => self.backoff / 4,
             false => (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF),
@@ -84,7 +88,16 @@ impl Store {
         }
     }
 
+    /// Returns whether deletions fail, or more keys wait than the next requests can take.
+    pub fn has_deletion_backlog(&self) -> bool {
+        let queue = self.shared.deletions.lock();
+        queue.keys.len() > MAX_CONCURRENCY * MAX_KEYS_PER_REQUEST
+            || queue.has_worker && !queue.backoff.is_zero()
+    }
+
     async fn delete_queued_keys(self) {
+        let (runtime, backend) = (&self.shared.runtime, &self.shared.backends.background);
+        let mut request_count = 1;
         loop {
             let keys = {
                 let mut queue = self.shared.deletions.lock();
@@ -93,22 +106,25 @@ impl Store {
                 if !queue.has_worker {
                     return;
                 }
-                queue.take_request()
+                queue.take_keys(request_count)
             };
-            let (failed_keys, error) = match self.shared.backends.background.delete(&keys).await {
-                Ok(()) => (Vec::new(), None),
-                Err(StoreError::PartiallyDeleted { failed_keys, cause }) => {
-                    (failed_keys, Some(cause))
-                }
-                Err(error) => (keys, Some(error.to_string())),
-            };
-            let failed_count = failed_keys.len();
-            let backoff = self.shared.deletions.lock().record_result(failed_keys);
+            let start_time = runtime.get_monotonic_time();
+            let chunks = keys.chunks(MAX_KEYS_PER_REQUEST);
+            let results = join_all(chunks.clone().map(|keys| backend.delete(keys))).await;
+            let failures = chunks.zip(results).filter_map(|(keys, result)| match result.err()? {
+                StoreError::PartiallyDeleted { failed_keys, cause } => Some((failed_keys, cause)),
+                error => Some((keys.to_vec(), error.to_string())),
+            });
+            let (failed_keys, errors): (Vec<_>, Vec<_>) = failures.unzip();
+            let backoff =
+                self.shared.deletions.lock().record_result(keys.len(), failed_keys.concat());
+            let is_slow = runtime.get_elapsed_time(start_time) >= SLOW_REQUEST_TIME;
+            request_count = if is_slow && backoff.is_zero() { MAX_CONCURRENCY } else { 1 };
             if backoff == MAX_BACKOFF {
-                tracing::warn!(failed_count, error, "the store keeps refusing deletions");
+                tracing::warn!(error = errors.first(), "the store keeps refusing deletions");
             }
             if !backoff.is_zero() {
-                self.shared.runtime.sleep_with_jitter(backoff).await;
+                runtime.sleep_with_jitter(backoff).await;
             }
         }
     }
@@ -126,19 +142,19 @@ mod tests {
     fn failed_keys_are_repeated_after_the_others() {
         let mut queue = DeletionQueue::default();
         queue.add_keys(create_keys(0..300));
-        assert_eq!(queue.take_request(), create_keys(0..250));
-        assert_eq!(queue.record_result(create_keys(3..5)), MIN_BACKOFF);
-        assert_eq!(queue.take_request(), [create_keys(250..300), create_keys(3..5)].concat());
-        assert_eq!(queue.record_result(Vec::new()), Duration::ZERO);
+        assert_eq!(queue.take_keys(1), create_keys(0..250));
+        assert_eq!(queue.record_result(250, create_keys(3..5)), Duration::ZERO);
+        assert_eq!(queue.take_keys(1), [create_keys(250..300), create_keys(3..5)].concat());
+        assert_eq!(queue.record_result(52, Vec::new()), Duration::ZERO);
         assert!(queue.keys.is_empty());
     }
 
     #[test]
     fn backoff_reaches_its_limit_and_ends_after_successes() {
         let mut queue = DeletionQueue::default();
-        let backoffs = [(); 12].map(|()| queue.record_result(create_keys(0..1)));
+        let backoffs = [(); 12].map(|()| queue.record_result(1, create_keys(0..1)));
         assert_eq!(backoffs[11], MAX_BACKOFF);
-        assert_eq!([(); 6].map(|()| queue.record_result(Vec::new()))[5], Duration::ZERO);
+        assert_eq!([(); 6].map(|()| queue.record_result(1, Vec::new()))[5], Duration::ZERO);
     }
 
     #[test]

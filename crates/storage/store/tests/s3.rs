@@ -11,7 +11,9 @@ use flotilla_store::{
     check_store, create_s3_backends, try_put_if,
 };
 use flotilla_system::SystemPlatform;
-use flotilla_teststore::{Fault, FaultEffect, LatencyProfile, TestStore, TestStoreArgs};
+use flotilla_teststore::{
+    Fault, FaultEffect, LatencyProfile, RequestKind, TestStore, TestStoreArgs,
+};
 use futures::{StreamExt, stream};
 use tokio::net::TcpListener;
 
@@ -276,4 +278,34 @@ fn store_that_refuses_quoted_etags_is_reported_at_once() {
         check_store(&Store::new(Runtime::new(platform.clone()), &backends)).await.unwrap_err()
     });
     assert!(error.contains("quoted ETag"), "{error}");
+}
+
+/// Returns how many of 5,000 keys remain 5 s after their deletion was queued.
+fn count_undeleted_keys(effect: FaultEffect) -> usize {
+    let platform = SystemPlatform::with_core_count(2).unwrap();
+    platform.run_main(async {
+        let (test_store, _) = start_store().await;
+        let settings = create_settings(&test_store.get_endpoint());
+        let backends = create_s3_backends("s3://bucket", &settings).unwrap();
+        let keys: Vec<_> = (0..5000).map(|index| format!("log/{index}")).collect();
+        let put_key = async |key: &String| {
+            backends.log.put(key, CONTENT, PutCondition::None).await.unwrap();
+        };
+        stream::iter(&keys).for_each_concurrent(16, put_key).await;
+        let fault = Fault::new(effect).with_kind(RequestKind::Delete);
+        test_store.create_control_client().add_fault(fault).await.unwrap();
+        Store::new(Runtime::new(platform.clone()), &backends).enqueue_deletion(keys);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        backends.log.list("log/").await.unwrap().len()
+    })
+}
+
+#[test]
+fn deletion_keeps_up_while_some_keys_fail() {
+    assert_eq!(count_undeleted_keys(FaultEffect::FailKeys { percent: 1 }), 0);
+}
+
+#[test]
+fn deletion_keeps_up_with_slow_requests() {
+    assert_eq!(count_undeleted_keys(FaultEffect::Delay { delay_ms: 700 }), 0);
 }
