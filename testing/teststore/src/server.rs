@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, StatusCode};
@@ -32,6 +34,8 @@ use crate::storage::Storage;
 
 /// Like S3, the store closes idle connections.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// S3 is reported to close a connection after this many requests.
+const MAX_REQUESTS_PER_CONNECTION: u32 = 100;
 const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -150,7 +154,9 @@ impl Server {
 
     async fn serve_connection(self, stream: TcpStream) {
         let _ = stream.set_nodelay(true);
+        let request_count = AtomicU32::new(0);
         let service = service_fn(|request| {
+            let is_last = request_count.fetch_add(1, Relaxed) + 1 >= MAX_REQUESTS_PER_CONNECTION;
             // hyper drops this future when the caller disconnects, so a separate task does the work.
             let (responder, response) = oneshot::channel();
             self.spawn_task(handle_request(
@@ -159,7 +165,12 @@ impl Server {
                 Instant::now(),
                 responder,
             ));
-            response.map_ok(|response| response.map(Full::new))
+            response.map_ok(move |mut response| {
+                if is_last {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response.map(Full::new)
+            })
         });
         // Connection errors are expected: callers cancel requests, and faults close connections.
         let _ = http1::Builder::new()

@@ -17,7 +17,9 @@ use object_store::client::{
 };
 use parking_lot::Mutex;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+use super::dns::CachingResolver;
+
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// It includes the time for which a saturated link holds back the body.
 const PACED_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
@@ -61,12 +63,15 @@ impl HttpConnector for SharedConnector {
 pub(super) fn create_http_client(
     uses_tls: bool,
     ca_bundle: Option<&[u8]>,
+    resolver: CachingResolver,
 ) -> Result<HttpClient, Box<dyn std::error::Error>> {
     let options = create_client_options(ca_bundle)?
+        .with_dns_resolver(Arc::new(resolver.clone()))
         .with_allow_http(!uses_tls)
         .with_no_system_certificates(!uses_tls);
     let certificates = reqwest::Certificate::from_pem_bundle(ca_bundle.unwrap_or_default())?;
     let builder = reqwest::Client::builder()
+        .dns_resolver(resolver)
         .connect_timeout(CONNECT_TIMEOUT)
         .timeout(PACED_REQUEST_TIMEOUT)
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)

@@ -1,5 +1,6 @@
 //! `StoreBackend` for S3 and compatible stores.
 
+mod dns;
 mod errors;
 mod http;
 mod renewal;

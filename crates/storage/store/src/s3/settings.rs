@@ -10,6 +10,7 @@ use object_store::{RetryConfig, StaticCredentialProvider};
 use url::Url;
 
 use super::S3Backend;
+use super::dns::CachingResolver;
 use super::http::{SharedConnector, create_client_options, create_http_client};
 use super::renewal::{ClientFactory, RenewingClient};
 use crate::{StoreBackend, StoreBackends};
@@ -146,8 +147,9 @@ fn create_client_factory(
         builder = builder.with_s3_express(true);
         session_path = Some(Path::parse(format!("{prefix}probes/session")).map_err(convert_error)?);
     }
-    let http_client =
-        create_http_client(uses_tls, settings.ca_bundle.as_deref()).map_err(convert_error)?;
+    let resolver = CachingResolver::from_system_config();
+    let http_client = create_http_client(uses_tls, settings.ca_bundle.as_deref(), resolver)
+        .map_err(convert_error)?;
     let builder = builder
         .with_http_connector(SharedConnector(http_client))
         .with_virtual_hosted_style_request(settings.uses_virtual_host)

@@ -1,0 +1,84 @@
+//! Resolves the store's host name. S3 closes a connection after about 100 requests, so commits would
+//! depend on DNS if a new connection waited for a lookup.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::panic::{RefUnwindSafe, UnwindSafe};
+use std::sync::Arc;
+
+use hickory_resolver::TokioResolver;
+use object_store::client::{DnsError, DnsFuture, DnsResolver};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+
+use super::http::CONNECT_TIMEOUT;
+
+/// Returns a host's last answer at once, whatever its age, and refreshes it in the background.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CachingResolver {
+    /// `None` selects `getaddrinfo`, which also works without a valid `/etc/resolv.conf`.
+    client: Option<TokioResolver>,
+    answers: Arc<Mutex<BTreeMap<String, Vec<IpAddr>>>>,
+    refresh_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+// `DnsResolver` requires both. A panic aborts the node.
+impl UnwindSafe for CachingResolver {}
+impl RefUnwindSafe for CachingResolver {}
+
+impl CachingResolver {
+    pub fn from_system_config() -> Self {
+        let client = TokioResolver::builder_tokio().and_then(|builder| builder.build());
+        Self { client: client.ok(), ..Self::default() }
+    }
+
+    async fn get_addresses(self, host: String) -> Result<Vec<IpAddr>, DnsError> {
+        if !self.answers.lock().contains_key(&host) {
+            let result = self.update_answer(&host).await;
+            result.map_err(|error| format!("the lookup of {host} failed: {error}"))?;
+        } else if let Ok(guard) = self.refresh_lock.clone().try_lock_owned() {
+            let (resolver, host) = (self.clone(), host.clone());
+            tokio::spawn(async move {
+                if let Err(error) = resolver.update_answer(&host).await {
+                    tracing::warn!(host, %error, "a DNS lookup failed; keeping the last answer");
+                    tokio::time::sleep(CONNECT_TIMEOUT).await;
+                }
+                drop(guard);
+            });
+        }
+        let mut addresses = self.answers.lock()[&host].clone();
+        addresses.shuffle(&mut rand::rng());
+        // A missing route fails at once for IPv4, but often times out for IPv6.
+        addresses.sort_by_key(IpAddr::is_ipv6);
+        Ok(addresses)
+    }
+
+    async fn update_answer(&self, host: &str) -> Result<(), DnsError> {
+        let addresses = match &self.client {
+            Some(client) => client.lookup_ip(host).await?.iter().collect(),
+            None => tokio::net::lookup_host((host, 0)).await?.map(|address| address.ip()).collect(),
+        };
+        self.answers.lock().insert(host.to_owned(), addresses);
+        Ok(())
+    }
+}
+
+impl DnsResolver for CachingResolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        Box::pin(self.clone().get_addresses(host.to_owned()))
+    }
+}
+
+impl Resolve for CachingResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let addresses = DnsResolver::resolve(self, name.as_str());
+        // The URL's port replaces 0.
+        Box::pin(async move {
+            Ok(Box::new(addresses.await?.into_iter().map(|ip| SocketAddr::new(ip, 0))) as Addrs)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

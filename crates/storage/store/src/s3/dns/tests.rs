@@ -1,0 +1,114 @@
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_teststore::{LatencyProfile, TestStore, TestStoreArgs};
+use futures::{StreamExt, stream};
+use hickory_resolver::config::{NameServerConfig, ResolverConfig};
+use hickory_resolver::proto::op::{Message, ResponseCode};
+use hickory_resolver::proto::rr::{RData, Record, RecordType};
+use object_store::client::HttpClient;
+use tokio::net::UdpSocket;
+use tokio::time::{sleep, timeout};
+
+use super::super::http::{PacedBody, create_http_client};
+use super::*;
+
+const HOST: &str = "store.flotilla.test";
+/// Shorter than the timeout of a lookup.
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug)]
+enum Reply {
+    Address(Ipv4Addr),
+    Error(ResponseCode),
+    Timeout,
+}
+
+/// A DNS server on loopback, whose answers have a TTL of 0.
+struct NameServer {
+    socket: UdpSocket,
+    reply: Mutex<Reply>,
+    query_count: AtomicUsize,
+}
+
+impl NameServer {
+    async fn start() -> (Arc<Self>, CachingResolver) {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let mut config = NameServerConfig::udp(Ipv4Addr::LOCALHOST.into());
+        config.connections[0].port = socket.local_addr().unwrap().port();
+        let config = ResolverConfig::from_parts(None, Vec::new(), vec![config]);
+        let client = TokioResolver::builder_with_config(config, Default::default()).build();
+        let reply = Mutex::new(Reply::Address(Ipv4Addr::LOCALHOST));
+        let server = Arc::new(Self { socket, reply, query_count: 0.into() });
+        tokio::spawn(server.clone().serve_queries());
+        (server, CachingResolver { client: Some(client.unwrap()), ..Default::default() })
+    }
+
+    async fn serve_queries(self: Arc<Self>) {
+        let mut buffer = [0; 512];
+        while let Ok((length, sender)) = self.socket.recv_from(&mut buffer).await {
+            self.query_count.fetch_add(1, SeqCst);
+            let mut response = Message::from_vec(&buffer[..length]).unwrap().into_response();
+            let query = response.queries[0].clone();
+            match *self.reply.lock() {
+                Reply::Address(address) if query.query_type() == RecordType::A => {
+                    let data = RData::A(address.into());
+                    response.add_answer(Record::from_rdata(query.name().clone(), 0, data));
+                }
+                Reply::Address(_) => {}
+                Reply::Error(code) => response.metadata.response_code = code,
+                Reply::Timeout => continue,
+            }
+            self.socket.send_to(&response.to_vec().unwrap(), sender).await.unwrap();
+        }
+    }
+}
+
+/// Sends one plain and one paced PUT, which use different connections.
+async fn put_objects(client: &HttpClient, url: &str) {
+    for is_paced in [false, true] {
+        let content = Bytes::from_static(b"x");
+        let mut request = http::Request::put(url).header("content-length", 1);
+        if is_paced {
+            request = request.extension(PacedBody::new(stream::iter([content.clone()]).boxed()));
+        }
+        let response = timeout(TIMEOUT, client.execute(request.body(content.into()).unwrap()));
+        assert_eq!(response.await.unwrap().unwrap().status(), 200);
+    }
+}
+
+#[tokio::test]
+async fn requests_reconnect_while_dns_fails() {
+    let args = TestStoreArgs { latency: LatencyProfile::None, ..TestStoreArgs::default() };
+    let store = TestStore::start(args).await.unwrap();
+    let url = store.get_endpoint().replace("127.0.0.1", HOST) + "/bucket/key";
+    let errors = [ResponseCode::ServFail, ResponseCode::NXDomain].map(Reply::Error);
+    for failure in errors.into_iter().chain([Reply::Timeout]) {
+        let (server, resolver) = NameServer::start().await;
+        let client = create_http_client(false, None, resolver).unwrap();
+        put_objects(&client, &url).await;
+        sleep(Duration::from_millis(100)).await;
+        *server.reply.lock() = failure;
+        server.query_count.store(0, SeqCst);
+        for _ in 0..350 {
+            put_objects(&client, &url).await;
+        }
+        assert!(server.query_count.load(SeqCst) > 0, "no connection was opened during {failure:?}");
+    }
+}
+
+#[tokio::test]
+async fn changed_address_replaces_the_last_answer() {
+    let (server, resolver) = NameServer::start().await;
+    for expected in [Ipv4Addr::new(127, 0, 0, 2), Ipv4Addr::new(127, 0, 0, 3)] {
+        *server.reply.lock() = Reply::Address(expected);
+        let wait_for_address = async {
+            while DnsResolver::resolve(&resolver, HOST).await.unwrap() != [expected] {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(TIMEOUT, wait_for_address).await.unwrap();
+    }
+}
