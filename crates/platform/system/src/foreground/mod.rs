@@ -5,6 +5,7 @@
 //! its slot to another thread. So does a *long job*, after 2 ms of computation, which then runs only during
 //! time slices (`time_slices`).
 
+mod job_limit;
 mod run_queue;
 mod scheduler;
 mod time_slices;

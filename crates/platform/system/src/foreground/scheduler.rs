@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Builder;
 
+use super::job_limit::read_job_limit;
 use super::run_queue::{RunQueue, Work};
 use super::time_slices::TimeSlices;
 use super::worker::{get_thread_id, start_worker};
@@ -31,8 +32,7 @@ const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
 /// The supervisor stops its timer once no work has started for this long.
 const SUPERVISOR_IDLE_TIMEOUT: Duration = Duration::from_millis(4);
-/// Each started job has a thread.
-const MAX_JOB_COUNT: usize = 4096;
+const THREAD_START_RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Scheduler {
@@ -68,15 +68,33 @@ struct State {
     last_start_time: Instant,
     /// Whether a thread has been started or unparked, and has not yet looked at the queue.
     is_wake_up_pending: bool,
+    /// No thread is started before this time, because an attempt has failed.
+    thread_retry_time: Instant,
+    /// The threads in `serve_queue`.
     thread_count: usize,
     job_count: usize,
+    max_job_count: usize,
     is_supervisor_idle: bool,
     is_stopped: bool,
 }
 
 impl State {
     fn has_work(&self) -> bool {
-        self.queue.has_work(self.job_count < MAX_JOB_COUNT)
+        self.queue.has_work(self.allows_jobs())
+    }
+
+    /// Returns whether a further job would leave a thread for tasks and I/O. Jobs can block for long,
+    /// and the system can refuse a new thread.
+    fn has_spare_thread(&self) -> bool {
+        self.job_count + 1 < self.thread_count
+    }
+
+    fn allows_jobs(&self) -> bool {
+        self.job_count < self.max_job_count && self.has_spare_thread()
+    }
+
+    fn allows_thread_start(&self, now: Instant) -> bool {
+        !self.is_wake_up_pending && !self.is_stopped && now >= self.thread_retry_time
     }
 
     fn find_slot(&self, thread_id: ThreadId) -> Option<usize> {
@@ -92,10 +110,11 @@ impl State {
     /// queued.
     fn defer_work(&mut self, work: Work) -> Option<Work> {
         let Some(index) = self.find_slot(get_thread_id()) else { return Some(work) };
+        let allows_jobs = self.allows_jobs();
         let slot = &mut self.slots[index];
         let is_continuation = match work {
             Work::Task(_) => slot.job_start_time.is_some(),
-            Work::Job(_) => slot.job_start_time.is_none() && self.job_count < MAX_JOB_COUNT,
+            Work::Job(_) => slot.job_start_time.is_none() && allows_jobs,
         };
         if is_continuation && slot.next_work.is_none() {
             return slot.next_work.replace(work);
@@ -117,7 +136,9 @@ impl State {
             && self.slots.iter().filter(|slot| slot.is_in_lock_chain).count() < max_chain_count;
         let poll_time = self.poller.is_none().then_some(self.last_poll_time);
         let mut wait_times = self.queue.get_oldest_time().into_iter().chain(poll_time);
-        if is_in_lock_chain || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY) {
+        if (matches!(work, Work::Task(_)) || self.allows_jobs())
+            && (is_in_lock_chain || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY))
+        {
             return Some((work, is_in_lock_chain));
         }
         self.queue.push_work(work, now);
@@ -142,8 +163,10 @@ impl Scheduler {
             last_wake_up_time: now,
             last_start_time: now,
             is_wake_up_pending: false,
+            thread_retry_time: now,
             thread_count: 0,
             job_count: 0,
+            max_job_count: read_job_limit(),
             is_supervisor_idle: false,
             is_stopped: false,
         };
@@ -203,12 +226,14 @@ impl Scheduler {
     pub fn serve_queue(self: &Arc<Self>, mut run_work: impl FnMut(Work)) {
         let mut state = self.state.lock();
         state.is_wake_up_pending = false;
+        state.thread_count += 1;
+        metrics::gauge!("flotilla_sql_threads").set(state.thread_count as f64);
         let mut has_polled = false;
         while !state.is_stopped {
             let now = Instant::now();
             let next_work = state.finish_work(self.slot_count / SLOTS_PER_LOCK_CHAIN, now);
             let has_free_slot = state.slots.len() < self.slot_count;
-            let allows_jobs = state.job_count < MAX_JOB_COUNT;
+            let allows_jobs = state.allows_jobs();
             let is_poll_due = !has_polled && now >= state.last_poll_time + WAKE_UP_INTERVAL;
             has_polled = next_work.is_none()
                 && has_free_slot
@@ -267,6 +292,7 @@ impl Scheduler {
             }
             state.is_supervisor_idle = state.slots.is_empty()
                 && state.poller_waker.is_some()
+                && state.has_spare_thread()
                 && now >= state.last_start_time + SUPERVISOR_IDLE_TIMEOUT;
             match state.is_supervisor_idle {
                 true => self.supervisor_signal.wait(&mut state),
@@ -331,6 +357,9 @@ impl Scheduler {
 
     /// Wakes a thread if the queue or the I/O driver is unattended. Its system call is made without the lock.
     fn wake_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        if !state.has_spare_thread() && state.allows_thread_start(now) {
+            return self.start_thread(state, now);
+        }
         let is_due = state.queue.get_length() >= MAX_BACKLOG_PER_THREAD * state.slots.len()
             || now >= state.last_wake_up_time + WAKE_UP_INTERVAL;
         if !is_due || state.slots.len() >= self.slot_count || state.is_stopped {
@@ -346,27 +375,29 @@ impl Scheduler {
             }
             return;
         }
-        if std::mem::replace(&mut state.is_wake_up_pending, true) {
+        if state.is_wake_up_pending {
             return;
         }
         state.last_wake_up_time = now;
-        let thread = state.idle_threads.pop();
-        state.thread_count += usize::from(thread.is_none());
-        let thread_count = state.thread_count;
-        drop(state);
-        match thread {
-            Some(thread) => thread.unpark(),
-            None => self.start_thread(thread_count),
+        if let Some(thread) = state.idle_threads.pop() {
+            state.is_wake_up_pending = true;
+            drop(state);
+            thread.unpark();
+        } else if state.allows_thread_start(now) {
+            self.start_thread(state, now);
         }
     }
 
-    fn start_thread(self: &Arc<Self>, thread_count: usize) {
-        metrics::gauge!("flotilla_sql_threads").set(thread_count as f64);
+    fn start_thread(self: &Arc<Self>, mut state: MutexGuard<State>, now: Instant) {
+        state.is_wake_up_pending = true;
+        let thread_count = state.thread_count;
+        drop(state);
         if let Err(error) = start_worker(self.clone()) {
             tracing::warn!(%error, thread_count, "cannot start a foreground thread");
             let mut state = self.state.lock();
-            state.thread_count -= 1;
+            state.thread_retry_time = now + THREAD_START_RETRY_DELAY;
             state.is_wake_up_pending = false;
+            self.wake_thread_if_needed(state, now);
         }
     }
 }
@@ -385,6 +416,7 @@ mod tests {
         const MAX_CHAIN_COUNT: usize = 2;
         let scheduler = Scheduler::new(8).unwrap();
         let state = &mut *scheduler.state.lock();
+        state.thread_count = 8;
         let (start_time, end_time) = (state.last_poll_time, state.last_poll_time + delay);
         state.queue.push_work(create_task(), start_time);
         for index in 0..other_chain_count {
