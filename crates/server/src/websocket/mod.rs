@@ -4,6 +4,7 @@
 //! `stream` executes its requests in order, and `outbox` writes the responses.
 
 mod cursor;
+mod drain;
 pub(crate) mod frames;
 pub(crate) mod messages;
 mod outbox;
@@ -23,6 +24,7 @@ use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use flotilla_format::DatabaseName;
+use flotilla_runtime::CancellationToken;
 use futures::StreamExt;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
@@ -34,6 +36,7 @@ use crate::error::ApiError;
 use crate::limits::LINGER_TIMEOUT;
 use crate::selection::select_database;
 use crate::state::ServerState;
+use drain::wait_until_closable;
 use frames::{CloseReason, FrameReader, write_frame};
 use session::Session;
 
@@ -92,12 +95,19 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
     let mut output = BufWriter::new(output);
     let (outbox, outbox_receiver) = outbox::create_outbox();
     let (stream_sender, stream_receiver) = futures::channel::mpsc::unbounded();
-    let stop_reading = context.state.close_idle.create_child();
+    let stop_reading = CancellationToken::new();
+    let ServerState { config, close_idle, .. } = &*context.state;
+    let drain = wait_until_closable(outbox.is_busy.subscribe(), &config.drain_request, close_idle);
 
     let read_messages = async {
         let messages =
             Session::new(context.clone(), outbox, stream_sender).read_messages(&mut reader);
-        match stop_reading.run_until_cancelled(messages).await {
+        let result = tokio::select! {
+            biased;
+            result = stop_reading.run_until_cancelled(messages) => result,
+            () = drain => None,
+        };
+        match result {
             Some(Err(close_reason)) => {
                 context.is_abandoned.store(true, Ordering::Relaxed);
                 close_reason

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::frames::write_frame;
@@ -22,19 +22,28 @@ struct OutgoingFrame {
 pub struct Outbox {
     sender: mpsc::UnboundedSender<OutgoingFrame>,
     permits: Arc<Semaphore>,
+    /// Whether a message is unanswered.
+    pub is_busy: watch::Sender<bool>,
 }
 
-pub struct OutboxReceiver(mpsc::UnboundedReceiver<OutgoingFrame>);
+pub struct OutboxReceiver {
+    frames: mpsc::UnboundedReceiver<OutgoingFrame>,
+    permits: Arc<Semaphore>,
+    is_busy: watch::Sender<bool>,
+}
 
 pub fn create_outbox() -> (Outbox, OutboxReceiver) {
-    let (sender, receiver) = mpsc::unbounded_channel();
+    let (sender, frames) = mpsc::unbounded_channel();
     let permits = Arc::new(Semaphore::new(MAX_PENDING_COUNT));
-    (Outbox { sender, permits }, OutboxReceiver(receiver))
+    let is_busy = watch::Sender::new(false);
+    let outbox = Outbox { sender, permits: permits.clone(), is_busy: is_busy.clone() };
+    (outbox, OutboxReceiver { frames, permits, is_busy })
 }
 
 impl Outbox {
     pub async fn reserve_slot(&self) -> ResponseSlot {
         let permit = self.permits.clone().acquire_owned().await.expect("the semaphore stays open");
+        self.is_busy.send_replace(true);
         ResponseSlot { sender: self.sender.clone(), permit }
     }
 }
@@ -80,12 +89,14 @@ impl Responder {
 impl OutboxReceiver {
     /// Writes frames until the outbox and all its slots are dropped.
     pub async fn write_frames(mut self, output: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        while let Some(frame) = self.0.recv().await {
+        while let Some(frame) = self.frames.recv().await {
             let JsonText { prefix, middle, suffix } = &frame.payload;
             write_frame(output, frame.opcode, &[prefix.as_bytes(), middle, suffix.as_bytes()])
                 .await?;
-            if self.0.is_empty() {
+            if self.frames.is_empty() {
                 output.flush().await?;
+                drop(frame);
+                self.is_busy.send_replace(self.permits.available_permits() < MAX_PENDING_COUNT);
             }
         }
         Ok(())
