@@ -213,7 +213,13 @@ paths:
     get:
       operationId: checkHealth
       tags: [Monitoring]
-      summary: Check that the node can serve any database
+      summary: Check that the node has joined and is not draining
+      parameters:
+        - name: strict
+          in: query
+          description: Also fail while the node is cut off, or slower at forwarding than its peers
+          allowEmptyValue: true
+          schema: { type: string, maxLength: 0 }
       security: []
       responses: &text
         "200":
@@ -463,5 +469,9 @@ components:
               health:
                 enum: [ready, not_ready, unreachable]
                 description: What its /health says, unless it does not reply within 1 s
+              warnings:
+                type: array
+                items: { type: string }
+                description: Names such as slow_node, which operations.md lists
               shard_count: { type: integer }
               requests_per_second: { type: integer, description: Those that it executes as owner }

@@ -61,15 +61,17 @@ spec:
           ports:
             - { name: client, containerPort: 8080 }
             - { name: peer, containerPort: 7070 }
+          # Not /health?strict: a store stall would empty the Service, and a slow pod block rollouts.
           readinessProbe:
             httpGet: { path: /health, port: client }
             periodSeconds: 2
+            timeoutSeconds: 5
           # A starting node waits up to 5 minutes for the store before it serves any route.
           startupProbe:
             httpGet: { path: /version, port: client }
             periodSeconds: 2
             failureThreshold: 180
-          # Not /health: that fails during a store outage, which a restart does not end.
+          # Not /health: a joining node fails it during a store outage, which a restart does not end.
           livenessProbe:
             httpGet: { path: /version, port: client }
             timeoutSeconds: 5
@@ -106,5 +108,6 @@ metadata:
   name: flotilla
 spec:
   maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: { app: flotilla }

@@ -4,7 +4,9 @@ groups:
   - name: flotilla
     rules:
       - alert: FlotillaNoReadyNode
-        expr: absent(flotilla_ready == 1)
+        expr: |
+          absent(flotilla_ready == 1
+            unless on (job, instance) flotilla_warning{cause="requests_stalled"} == 1)
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -17,6 +19,30 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: FlotillaRequestsStalled
+        expr: flotilla_warning{cause="requests_stalled"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Requests from {{ $labels.instance }} to the store or its peers make no progress."
+      - alert: FlotillaSlowNode
+        expr: flotilla_warning{cause="slow_node"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slower than its peers, and has given up load."
+      - alert: FlotillaCheckpointsBehind
+        expr: flotilla_warning{cause="checkpoints_behind"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Checkpoints of {{ $labels.instance }} are behind, so a takeover would take longer."
+      - alert: FlotillaDeletionsBehind
+        expr: flotilla_warning{cause="deletions_behind"} == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Deletions of {{ $labels.instance }} are behind, so garbage grows in the store."
       - alert: FlotillaShardCannotLoad
         expr: increase(flotilla_claim_errors_total[5m]) > 0
         labels: { severity: critical }

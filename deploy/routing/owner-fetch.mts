@@ -1,20 +1,64 @@
 // A `fetch` for @libsql/client that sends each request to its database's owner. Copy it into your
 // application. docs/routing.md explains it.
 
-type Fetch = (request: Request) => Promise<Response>;
+/** Signals go in `options`: that of a `Request` stops working once the `Request` is collected. */
+type Fetch = (request: Request, options?: RequestInit) => Promise<Response>;
 
 /** Node.js's codes for a connection that was never established, so that nothing was sent. */
 const CONNECT_ERROR_CODES = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
+/** While a request waits, its owner is probed at this interval. */
+const PROBE_INTERVAL_MS = 250;
+/** The cluster replaces a node that is frozen for 0.6 s or more. */
+const PROBE_TIMEOUT_MS = 1000;
 
 function isConnectError(error: unknown): boolean {
   const cause = (error as { cause?: { code?: string; syscall?: string } }).cause;
   return cause?.syscall === "connect" || CONNECT_ERROR_CODES.includes(cause?.code ?? "");
 }
 
+/** Stock clients send the baton first. */
+function hasBaton(body: ArrayBuffer): boolean {
+  return new TextDecoder().decode(body.slice(0, 10)) === '{"baton":"';
+}
+
 /** Share the result among all clients of a process. It keeps `maxRouteCount` owners. */
 export function createOwnerFetch(baseFetch: Fetch = fetch, maxRouteCount = 100_000): Fetch {
   /** The origin of the owner by the database's URL, from the least to the most recently used. */
   const owners = new Map<string, string>();
+  /** The probe in progress by owner, which all of its waiting requests share. */
+  const probes = new Map<string, Promise<boolean>>();
+
+  /** Only a timeout counts: a draining node refuses connections, but finishes its requests. */
+  async function isUnresponsive(owner: string): Promise<boolean> {
+    const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+    await baseFetch(new Request(`${owner}/version`), { signal })
+      .then((response) => response.arrayBuffer())
+      .catch(() => {});
+    probes.delete(owner);
+    if (signal.aborted) {
+      owners.forEach((value, key) => value === owner && owners.delete(key));
+    }
+    return signal.aborted;
+  }
+
+  /** Aborts `send` if `owner` is frozen or cut off, but not if it is only slow. */
+  async function watchOwner(owner: string, send: (signal: AbortSignal) => Promise<Response>) {
+    const controller = new AbortController();
+    let isWaiting = true;
+    const timer = setInterval(async () => {
+      const probe = probes.get(owner) ?? isUnresponsive(owner);
+      probes.set(owner, probe);
+      if ((await probe) && isWaiting) {
+        controller.abort(new Error(`${owner} did not answer in ${PROBE_TIMEOUT_MS} ms`));
+      }
+    }, PROBE_INTERVAL_MS);
+    try {
+      return await send(controller.signal);
+    } finally {
+      isWaiting = false;
+      clearInterval(timer);
+    }
+  }
 
   return async (request) => {
     const { origin, pathname, search } = new URL(request.url);
@@ -23,18 +67,29 @@ export function createOwnerFetch(baseFetch: Fetch = fetch, maxRouteCount = 100_0
       return baseFetch(request);
     }
     const key = origin + prefix;
-    const { method, headers, signal } = request;
-    const options = { method, headers, signal, body: await request.arrayBuffer() };
-    const sendTo = (target: string) => baseFetch(new Request(target + pathname + search, options));
+    const [headers, body] = [new Headers(request.headers), await request.arrayBuffer()];
+    const sendTo = (target: string, ...signals: AbortSignal[]) => {
+      const signal = AbortSignal.any([request.signal, ...signals]);
+      return baseFetch(new Request(target + pathname + search, { method: "POST", headers, body }), {
+        signal,
+      });
+    };
 
-    let response: Response;
     const owner = owners.get(key);
+    // A stream is lost with its owner, so only a request that opens one is worth repeating.
+    if (owner !== undefined && !hasBaton(body) && !headers.has("idempotency-key")) {
+      headers.set("idempotency-key", crypto.randomUUID());
+    }
+    let response: Response;
     try {
-      response = await sendTo(owner ?? origin);
+      response = await (owner === undefined
+        ? sendTo(origin)
+        : watchOwner(owner, (signal) => sendTo(owner, signal)));
     } catch (error) {
       owners.delete(key);
-      // After any other error, the request may have run.
-      if (owner === undefined || !isConnectError(error)) {
+      // Without a key, a request that may have been sent could run twice.
+      const isRepeatable = headers.has("idempotency-key") || isConnectError(error);
+      if (owner === undefined || !isRepeatable) {
         throw error;
       }
       response = await sendTo(origin);

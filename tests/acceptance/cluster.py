@@ -86,7 +86,7 @@ class Node(Server):
 
     def is_healthy(self) -> bool:
         self.get_process()
-        return Client(self.address, token=None).send_request("GET", "/health").status == 200
+        return Client(self.address, token=None).send_request("GET", "/health?strict").status == 200
 
     def fetch_resource(self, path: str) -> Response:
         """Retries, because a node closes its connections when it finds that it is fenced."""

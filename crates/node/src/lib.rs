@@ -14,6 +14,7 @@ mod protocol;
 mod routing;
 mod status;
 mod token_keys;
+mod warnings;
 
 pub use activity::ClusterActivity;
 pub use api::*;

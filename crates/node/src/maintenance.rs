@@ -43,6 +43,7 @@ impl Node {
     pub(crate) async fn run_periodic_cleanup(self: Arc<Self>) {
         loop {
             self.runtime.sleep(CLEANUP_INTERVAL).await;
+            self.update_warnings();
             self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
             self.remove_unused_replicas();
             let usage = self.context.page_store.get_usage();

@@ -10,10 +10,12 @@ use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
 use flotilla_store::{Store, StoreBackends, TrafficClass};
+use parking_lot::Mutex;
 
 use crate::execution::Executor;
 use crate::ownership::{Balancer, Ownership};
 use crate::routing::{Router, ShardClaims};
+use crate::warnings::WarningMonitor;
 use crate::{NodeConfig, NodeError, Reply, Request};
 
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,6 +45,7 @@ pub struct Node {
     pub(crate) balancer: Arc<Balancer>,
     pub(crate) executor: Arc<Executor>,
     pub(crate) router: Arc<Router>,
+    pub(crate) warning_monitor: Mutex<WarningMonitor>,
     this: Weak<Self>,
 }
 
@@ -108,6 +111,7 @@ impl Node {
             config,
             context,
             ownership: Ownership::default(),
+            warning_monitor: Mutex::default(),
             this: this.clone(),
         });
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
@@ -129,13 +133,17 @@ impl Node {
         self.this.upgrade().expect("a node exists only inside an Arc")
     }
 
-    /// Returns whether the node has joined, is not draining, reaches the store and its peers, and
-    /// forwards requests as fast as they do.
+    /// Returns whether the node has joined and is not draining.
     pub fn is_ready(&self) -> bool {
         !self.runtime.is_cancelled()
             && self.cluster.own.is_accepting()
-            && self.cluster.is_healthy()
             && self.ownership.has_known_all_owners()
+    }
+
+    /// Returns whether the node is ready, reaches the store and its peers, and forwards requests as fast
+    /// as they do. It can be false on all nodes at once, so a load balancer must fall back to `is_ready`.
+    pub fn is_preferred(&self) -> bool {
+        self.is_ready() && self.cluster.is_healthy()
     }
 
     /// Moves all shards to other nodes. The node still forwards requests afterwards.

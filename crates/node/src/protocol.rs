@@ -30,7 +30,7 @@ pub(crate) enum PeerRequest {
     Abandon(ShardId, u64),
     /// Asks the node to replay a shard that it is about to get. The reply is `None` if it refuses.
     PrepareShard(Preparation),
-    /// The reply is `Node::is_ready`.
+    /// The reply is that of `Node::report_health`.
     CheckReadiness,
     /// The reply is a `DatabaseActivity` for each of the node's busiest databases.
     MeasureActivity,
@@ -113,7 +113,10 @@ async fn dispatch_request(
         PeerRequest::MeasureActivity => {
             encode_reply(&node.measure_own_activity().await, Bytes::new())
         }
-        PeerRequest::CheckReadiness => encode_reply(&node.is_ready(), Bytes::new()),
+        PeerRequest::CheckReadiness => {
+            let (is_ready, warnings) = node.report_health();
+            encode_reply(&is_ready, warnings)
+        }
         PeerRequest::RequestShards(request) => {
             encode_reply(&node.balancer.give_shards(node, request).await, Bytes::new())
         }

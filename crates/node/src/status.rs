@@ -61,25 +61,34 @@ impl Node {
         ClusterStatus { incarnation: self.incarnation, shard_count: self.shard_count, members }
     }
 
-    /// Asks each of `members` for its `is_ready`. The result has the order of `members`.
-    pub async fn check_members(&self, members: &[MemberStatus]) -> Vec<MemberHealth> {
+    /// Asks each of `members` for its health and warnings. The result has the order of `members`.
+    pub async fn check_members(
+        &self,
+        members: &[MemberStatus],
+    ) -> Vec<(MemberHealth, Vec<String>)> {
         let checks = members.iter().map(async |member| {
-            match self.fetch_readiness(member.incarnation).await {
-                Some(true) => MemberHealth::Ready,
-                Some(false) => MemberHealth::NotReady,
-                None => MemberHealth::Unreachable,
-            }
+            let Some((is_ready, warnings)) = self.fetch_health(member.incarnation).await else {
+                return (MemberHealth::Unreachable, Vec::new());
+            };
+            let health = if is_ready { MemberHealth::Ready } else { MemberHealth::NotReady };
+            (health, String::from_utf8_lossy(&warnings).lines().map(String::from).collect())
         });
         join_all(checks).await
     }
 
-    async fn fetch_readiness(&self, incarnation: IncarnationId) -> Option<bool> {
+    /// Returns `is_ready`, and a line for each warning. Those are the reply's body, which 0.2.0
+    /// ignores and leaves empty.
+    pub(crate) fn report_health(&self) -> (bool, Bytes) {
+        (self.is_ready(), self.get_warnings().join("\n").into())
+    }
+
+    async fn fetch_health(&self, incarnation: IncarnationId) -> Option<(bool, Bytes)> {
         if incarnation == self.incarnation {
-            return Some(self.is_ready());
+            return Some(self.report_health());
         }
         let member = self.cluster.get_view().get_member(incarnation).cloned()?;
         let call = self.cluster.call(&member, &PeerRequest::CheckReadiness, Bytes::new());
-        Some(self.runtime.run_with_timeout(HEALTH_TIMEOUT, call).await?.ok()?.0)
+        self.runtime.run_with_timeout(HEALTH_TIMEOUT, call).await?.ok()
     }
 
     /// Returns the client URL of the member that this node believes to own `database`.

@@ -69,19 +69,24 @@ pub struct Member {
     pub url: Option<String>,
     pub version: Option<String>,
     pub health: MemberHealth,
+    /// Absent from the responses of 0.2.0.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     pub shard_count: u32,
     pub requests_per_second: u32,
 }
 
 impl Status {
     /// `health` has the order of `status.members`.
-    pub(crate) fn new(status: ClusterStatus, health: Vec<MemberHealth>) -> Self {
-        let members = status.members.into_iter().zip(health).map(|(member, health)| Member {
+    pub(crate) fn new(status: ClusterStatus, health: Vec<(MemberHealth, Vec<String>)>) -> Self {
+        let members = status.members.into_iter().zip(health);
+        let members = members.map(|(member, (health, warnings))| Member {
             incarnation: member.incarnation.to_string(),
             peer_address: member.peer_address,
             url: member.client_url,
             version: member.version,
             health,
+            warnings,
             shard_count: member.shard_count,
             requests_per_second: member.requests_per_second,
         });

@@ -43,7 +43,7 @@ impl Environment {
         balancer.check_nodes().await;
         ensure!(
             balancer.nodes.iter().any(|node| node.is_healthy()),
-            "no node answers GET /health with status 200"
+            "no node answers GET /health?strict with status 200"
         );
         Ok(Self {
             store_addresses: store_urls

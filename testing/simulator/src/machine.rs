@@ -79,7 +79,7 @@ impl Machine {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.get_node().is_some_and(|node| node.is_ready())
+        self.get_node().is_some_and(|node| node.is_preferred())
     }
 
     /// Starts a process, unless one is running.

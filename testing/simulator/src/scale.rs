@@ -150,7 +150,7 @@ async fn start_and_balance(cluster: &Cluster) -> Result<(), Failure> {
     start_machines_at_random_times(cluster).await;
     let mean = f64::from(cluster.config.shard_count) / cluster.machines.len() as f64;
     let get_shard_count = |machine: &Rc<Machine>| {
-        let status = machine.get_node().filter(|node| node.is_ready())?.get_status();
+        let status = machine.get_node().filter(|node| node.is_preferred())?.get_status();
         let own = status.members.iter().find(|member| member.incarnation == status.incarnation)?;
         (status.members.len() == cluster.machines.len()).then_some(own.shard_count)
     };

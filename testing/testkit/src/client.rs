@@ -180,7 +180,7 @@ impl Client {
     }
 
     pub async fn check_health(&self) -> Result<()> {
-        self.send_request("GET", "/health", &[], "").await?.require_success().map(drop)
+        self.send_request("GET", "/health?strict", &[], "").await?.require_success().map(drop)
     }
 
     pub async fn get_metrics(&self) -> Result<Metrics> {

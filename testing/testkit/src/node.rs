@@ -155,7 +155,7 @@ impl Node {
         self.send_signal(Signal::CONT);
     }
 
-    /// Waits until `/health` returns 200. Fails at once if the process exits.
+    /// Waits until `/health?strict` returns 200. Fails at once if the process exits.
     pub async fn wait_until_healthy(&self) -> Result<()> {
         let check = || async {
             match self.check_process() {

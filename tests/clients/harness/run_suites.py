@@ -42,6 +42,9 @@ SUITES = {
     "rust": ("rust", [*CARGO_TEST, "--test", "libsql"]),
     "javascript-failover": ("javascript", [*NODE, "failover.test.ts"]),
     "owner-routing": ("javascript", [*NODE, "owner-routing.test.ts"]),
+    "stalls": ("javascript", [*NODE, "stalls.test.ts"]),
+    "frozen-owner": ("javascript", [*NODE, "frozen-owner.test.ts"]),
+    "drain": ("javascript", [*NODE, "drain.test.ts"]),
     "python-failover": ("python", [*PYTEST, "test_failover.py"]),
     "rust-failover": ("rust", [*CARGO_TEST, "--test", "failover"]),
 }
@@ -71,7 +74,10 @@ def start_cluster(binary: Path, data_directory: Path) -> Iterator[dict[str, str]
                 if not (line := process.stdout.readline()):
                     raise RuntimeError(f"flotilla dev did not start:\n{output}")
                 output += line
+            child_pids = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+            (store_pid,) = set(child_pids.split()) - {pid for _, pid in nodes}
             yield environment | {
+                "FLOTILLA_STORE_PID": store_pid,
                 "FLOTILLA_NODES": json.dumps([{"url": url, "pid": int(pid)} for url, pid in nodes]),
                 "FLOTILLA_FIXTURE": str(ROOT / "harness" / "fixture.py"),
                 "NO_PROXY": "127.0.0.1",

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { type Client, createClient } from "@libsql/client";
@@ -69,4 +70,15 @@ export async function queryColumn(
 /** Returns an HTTP client of another node than the one that `getConfig` selects by default. */
 export function createObserver(database: Database): Client {
   return createClient(getConfig(database, "http", 1));
+}
+
+/** Returns the process id of a node. The index -1 selects the owner of new databases. */
+export function getNodePid(nodeIndex: number): number {
+  return JSON.parse(process.env.FLOTILLA_NODES ?? "[]").at(nodeIndex).pid;
+}
+
+export async function freezeProcess(pid: number, durationMs: number): Promise<void> {
+  process.kill(pid, "SIGSTOP");
+  await setTimeout(durationMs);
+  process.kill(pid, "SIGCONT");
 }

@@ -1,45 +1,16 @@
 // The files of deploy/routing, before and after the owner is killed.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
-import { type AddressInfo, createServer } from "node:net";
-import { tmpdir } from "node:os";
-import { after, test } from "node:test";
-import { setTimeout } from "node:timers/promises";
+import { test } from "node:test";
 
 import { type Client, createClient } from "@libsql/client";
 
 import { createOwnerFetch } from "../../../deploy/routing/owner-fetch.mts";
 import { createDatabase, getConfig, queryColumn, runFixture } from "./fixture.ts";
+import { startHaproxy } from "./haproxy.ts";
 
 const database = await createDatabase();
 const origins = database.urls.map((url) => new URL(url).origin);
 let rowCount = 0;
-
-/** Returns the database's URL at HAProxy, whose configuration differs only in its addresses. */
-async function startHaproxy(): Promise<string> {
-  const listener = createServer().listen(0, "127.0.0.1");
-  await once(listener, "listening");
-  const address = `127.0.0.1:${(listener.address() as AddressInfo).port}`;
-  await once(listener.close(), "close");
-
-  const config = (await readFile("../../../deploy/routing/haproxy.cfg", "utf8"))
-    .replace("bind :8080", `bind ${address}`)
-    .replace(/10\.0\.0\.(\d):8080/g, (_, number) => new URL(origins[number - 1]).host);
-  const directory = await mkdtemp(`${tmpdir()}/flotilla-haproxy-`);
-  await writeFile(`${directory}/haproxy.cfg`, config);
-  const haproxy = spawn("haproxy", ["-db", "-n", "100", "-f", `${directory}/haproxy.cfg`], {
-    env: { PATH: `${process.env.PATH}:/usr/sbin` },
-    stdio: "inherit",
-  });
-  after(() => haproxy.kill() && rm(directory, { recursive: true }));
-  while (!(await fetch(`http://${address}/health`).catch(() => undefined))?.ok) {
-    assert.equal(haproxy.exitCode, null);
-    await setTimeout(20);
-  }
-  return `http://${address}/db/${database.name}/`;
-}
 
 async function countForwardedRequests(liveOrigins: string[]): Promise<number> {
   let total = 0;
@@ -71,7 +42,7 @@ const plainClient = createClient(getConfig(database));
 await plainClient.execute("CREATE TABLE items (value)");
 const routingClients = {
   wrapper: createClient({ ...getConfig(database), fetch: createOwnerFetch() }),
-  haproxy: createClient({ url: await startHaproxy(), authToken: database.token }),
+  haproxy: createClient({ url: await startHaproxy(database), authToken: database.token }),
 };
 
 test("without routing, every request is forwarded", async () => {
@@ -102,7 +73,7 @@ test("wrapper: a stale route is forwarded once", async () => {
   assert.equal(await measureForwarding(client), 1);
 });
 
-test("wrapper: a request whose response is lost is not repeated", async () => {
+test("wrapper: a request whose response is lost runs once", async () => {
   let losesResponse = false;
   const fetchWithLoss = async (request: Request) => {
     const response = await fetch(request);

@@ -155,7 +155,11 @@ impl Cluster {
 
     /// Returns whether this node can do its work, and delays no request that it forwards.
     pub fn is_healthy(&self) -> bool {
-        self.health_monitor.health.lock().get_impairment().is_none() && !self.is_slow_entry()
+        !self.is_impaired() && !self.is_slow_entry()
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.health_monitor.health.lock().get_impairment().is_some()
     }
 
     /// Returns whether this node takes a shard that another wants to move to it now.

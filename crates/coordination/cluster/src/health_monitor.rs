@@ -85,7 +85,7 @@ impl HealthMonitor {
             Some(impairment) => tracing::error!(
                 requests = impairment.get_name(),
                 stalled_time = ?health.get_stalled_time(impairment, now),
-                "requests of this node make no progress; it reports that it is not ready"
+                "requests of this node make no progress"
             ),
             None => tracing::info!("the requests of this node make progress again"),
         }

@@ -36,12 +36,16 @@ fn format_status(status: &Status) -> String {
             MemberHealth::NotReady => "not ready",
             MemberHealth::Unreachable => "unreachable",
         };
+        let health = match member.warnings.is_empty() {
+            true => health.to_owned(),
+            false => format!("{health} ({})", member.warnings.join(", ")),
+        };
         [
             member.peer_address.as_str(),
             member.url.as_deref().unwrap_or("-"),
             &member.incarnation,
             member.version.as_deref().unwrap_or("-"),
-            health,
+            &health,
             &member.shard_count.to_string(),
             &member.requests_per_second.to_string(),
             if member.incarnation == status.incarnation { "(this node)" } else { "" },

@@ -3,6 +3,7 @@
 mod admin;
 mod authorization;
 mod dev;
+mod health;
 mod http;
 mod lifecycle;
 mod monitoring;

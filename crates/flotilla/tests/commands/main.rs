@@ -11,6 +11,7 @@ mod migration_formats;
 mod repair;
 mod repair_beside_nodes;
 mod shell;
+mod status;
 mod top;
 mod transfer;
 mod vector_exports;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
@@ -25,9 +25,19 @@ fn is_ready(state: &ServerState) -> bool {
     !state.config.drain_request.is_cancelled() && state.node.is_ready()
 }
 
-async fn check_health(State(state): State<Arc<ServerState>>) -> Result<&'static str, ApiError> {
-    let message = "the node is joining or draining, or does not reach the store or its peers";
-    is_ready(&state).then_some("ok\n").ok_or_else(|| ApiError::new(ErrorCode::NotReady, message))
+/// `strict` is a parameter and not a path, because 0.2.0 ignores it and always checks strictly.
+async fn check_health(
+    State(state): State<Arc<ServerState>>,
+    RawQuery(query): RawQuery,
+) -> Result<&'static str, ApiError> {
+    let message = if !is_ready(&state) {
+        "the node is joining or draining"
+    } else if query.as_deref() == Some("strict") && !state.node.is_preferred() {
+        "the node does not reach the store or its peers, or has a slower processor or network than they do"
+    } else {
+        return Ok("ok\n");
+    };
+    Err(ApiError::new(ErrorCode::NotReady, message))
 }
 
 async fn render_metrics(

@@ -205,6 +205,10 @@ impl Log {
         self.checkpointed_lsn.fetch_max(lsn, Ordering::AcqRel);
     }
 
+    pub fn get_checkpointed_lsn(&self) -> Lsn {
+        self.checkpointed_lsn.load(Ordering::Acquire)
+    }
+
     pub(crate) fn get_early_segment_bytes(&self) -> u64 {
         self.config.max_unsegmented_bytes / 6
     }

@@ -105,6 +105,10 @@ pub async fn run_degraded_nodes(degradations: &[Degradation]) -> Result<(), Fail
             require(machine.is_ready() != is_slow_entry, || {
                 format!("node {index} with {degradation:?} has is_ready = {is_slow_entry}")
             })?;
+            let status = machine.get_node().map(|node| (node.is_ready(), node.get_warnings()));
+            require(!is_slow_entry || status == Some((true, vec!["slow_node"])), || {
+                format!("the slow node {index} has the readiness and warnings {status:?}")
+            })?;
         }
         result.and(cluster.require_no_fencing())
     })

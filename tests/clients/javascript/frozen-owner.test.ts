@@ -1,0 +1,40 @@
+// The fetch wrapper of deploy/routing, while the owner is frozen.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { createClient } from "@libsql/client";
+
+import { createOwnerFetch } from "../../../deploy/routing/owner-fetch.mts";
+import { createDatabase, freezeProcess, getConfig, getNodePid, queryColumn } from "./fixture.ts";
+
+test("wrapper: requests leave a frozen owner, and a write runs once", async (context) => {
+  const ownerFetch = createOwnerFetch();
+  const clients = [];
+  for (let index = 0; index < 3; index++) {
+    clients.push(createClient({ ...getConfig(await createDatabase()), fetch: ownerFetch }));
+    await clients[index].execute("CREATE TABLE items (value)");
+  }
+  const plainClient = createClient(getConfig(await createDatabase()));
+  const transaction = await clients[2].transaction("write");
+  await transaction.execute("INSERT INTO items VALUES (1)");
+
+  const freeze = freezeProcess(getNodePid(-1), 6000);
+  const startTime = performance.now();
+  const takeover = plainClient.execute("SELECT 1").then(() => performance.now() - startTime);
+  await Promise.all([
+    clients[0].execute("INSERT INTO items VALUES (1)"),
+    assert.rejects(transaction.execute("INSERT INTO items VALUES (2)")),
+  ]);
+  // This database's route is dropped with the others, so it does not wait for another probe.
+  await clients[1].execute("INSERT INTO items VALUES (1)");
+  const durationMs = performance.now() - startTime;
+  context.diagnostic(`the fallback took ${durationMs} ms, and the takeover ${await takeover} ms`);
+  await freeze;
+  assert(durationMs < 2900, `the fallback took ${durationMs} ms`);
+
+  // The resumed node finds the first attempt in its socket.
+  await setTimeout(1000);
+  const counts = clients.map((client) => queryColumn(client, "SELECT count(*) FROM items"));
+  assert.deepEqual(await Promise.all(counts), [[1], [1], [0]]);
+});
