@@ -36,7 +36,7 @@ with `--read-lease`.
 | Path | Rule |
 |---|---|
 | Page 1 changes in every commit | It is compared with the durable one, apart from the change counter, page count and freelist fields |
-| A pragma shows those fields, also as a table-valued function in a view | Any compiled pragma waits for all commits |
+| A pragma shows those fields, also as a table-valued function in a view | Any pragma or virtual table waits for all commits, except `json_each` and `generate_series` |
 | The freelist's first trunk page changes whenever a page is allocated | It is ignored: it decides only where content goes |
 | `SQLITE_FULL`, or its absence, shows the page count | An error waits for all commits, and so does a transaction near the size limit |
 | SQLite's page cache | It is emptied when tracking starts |
@@ -57,3 +57,11 @@ and covers the later requests.
 Two holes appeared on rereading it. SQLite skips the write of an equal value, so a transaction can commit no page because of a
 commit that is not durable; such a `COMMIT` now waits for its snapshot. And a temporary table can carry data past a `ROLLBACK`,
 so a stream that has one is not replayed.
+
+## Three more holes
+
+| Hole | Rule |
+|---|---|
+| Each request was replayed on the state that was durable then. A value changed and changed back, so the first read matched the oldest state, and the second the middle one. Together they showed the last, which was lost | A transaction keeps its base until the commit that it skipped is durable. Giving up whenever the durable state has advanced would be simpler, but on a busy database that is nearly always |
+| `dbstat` shows page numbers, which depend on the ignored page count | Naming what can show them had failed, so the rule now names what cannot: queries and data changes on ordinary tables |
+| Statistics live in the parsed schema, so a plan, and the order of rows, showed a lost `ANALYZE` | A connection records the commit from which it loaded them. On an earlier snapshot it loads them again, so readers still never wait. For a writer that commit counts as read |

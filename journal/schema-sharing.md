@@ -18,6 +18,8 @@ A SHA-256 digest of `sqlite_schema`, without its root pages, selects the connect
 for each schema cookie of a database. Tenants that ran the same migrations at different times have different root pages,
 so these are rewritten: in a cached statement when it next runs, and in the parsed schema when SQLite next compiles.
 
+The first version argued from this list, which [was wrong](#the-list-of-state-was-incomplete).
+
 | State of a connection | Why the next database cannot see it |
 |---|---|
 | Page cache | Freed at each release. SQLite's own validation would not do: two databases can have the same change counter |
@@ -58,8 +60,8 @@ The runs with 100 tables peaked at 1.3 to 2.8 GB, right after their set-up had w
 ## What did not work, or was not built
 
 - Rewriting the parsed schema at each change of database cost 30 µs for 300 objects.
-- A connection that had run a migration stayed in the pool: 7,700 of them, 250 MB, after the set-up of a benchmark. Now at
-  most 64 stay.
+- A connection that had run a migration stayed in the pool: 7,700 of them, 250 MB, after the set-up of a benchmark. Now it
+  is closed.
 - With schemas that all differ, 32 cached statements a connection kept a part of the schemas out of the pool. Dropping
   statements before connections cut the cost to a third.
 - Small schemas that all differ are slower than before, probably because each request now starts without cached pages.
@@ -67,3 +69,49 @@ The runs with 100 tables peaked at 1.3 to 2.8 GB, right after their set-up had w
   that refers to its own, and a missed one skips a cascade silently. Not built.
 - A smaller header in the allocator would save about 8 bytes a block. Its time is in the cache misses of the underlying
   allocator, about 1% of a node's, and not in the accounting. Not built.
+
+## The list of state was incomplete
+
+In 0.2.0 a connection was shared unless something known had happened to it. Five things were not known.
+
+| One database ran | The next one got | Why |
+|---|---|---|
+| A trigger and `ALTER COLUMN`, rolled back | The trigger, which deleted its rows | Reloading the schema cleared SQLite's flag for uncommitted changes |
+| A failing `ADD COLUMN` or `CREATE VIRTUAL TABLE`, then `COMMIT` | The column or the table | SQLite undoes a statement only in the pages |
+| A pragma in a replayed request that rolled back | The setting | Our copy of the settings was updated on another path |
+| `EXPLAIN PRAGMA` | Statements compiled without `CHECK` | The flag changes at compilation, and the expiry only at execution |
+| Statistics, later deleted | Its plan | Loading statistics does not reset every field |
+
+In the first two, SQLite would have noticed by its schema cookie, which relocation overwrote without looking at it.
+
+### An allow-list
+
+`reuse.rs` gives each connection one of three values, which only narrows: any database with the digest, its own database, or
+none. Authorizer actions, pragmas, virtual tables and result codes each have a short list for the wider values. Relocation
+verifies each cookie before it overwrites it. Debug builds compare a hash of the connection with that at its opening. A second,
+new connection would be the stronger comparison, but would parse the schema for each request of every fault test.
+
+| Decision | Reason |
+|---|---|
+| Close a connection after a schema statement, instead of keeping it for its database | With sharing off, three of the five defects still reached other streams of the same database. It also removes the list of migrating connections, and the check that made a used connection shareable again |
+| Not the authorizer alone | It does not see the compilation of `VACUUM`, or `ANALYZE sqlite_schema`. Any other kind of statement that writes or fails to compile closes the connection |
+| Constraint violations keep a connection shareable | Applications cause them routinely |
+| Settings are not part of the pool's key | A stream starts with the defaults, so each would change a connection's key. Instead `foreign_keys = ON` is listed as changing nothing, and other settings keep the connection with its database |
+| A database prefers its own connections | Otherwise each request with a pragma would take another from the shared ones |
+
+Discarding the parsed schema after each failed schema change looked like a cheap extra. It made FTS5 searches wrong: the new
+instance of the table does not see the pending terms of the old one. So until its request or transaction ends, that stream
+sees what plain SQLite would.
+
+### The differential test
+
+With 130 seeds of 10,000 statements, 50 fail on 0.2.0. They include the rolled-back `ALTER COLUMN` (seed 40), the failed
+`ADD COLUMN` (47) and `CREATE VIRTUAL TABLE` (50), the replayed pragma (117) and `EXPLAIN PRAGMA` (118). The replayed pragma
+appeared only once some seeds confined their writes to one table. The last two are each found by about one seed, so run 130 after a
+change to `reuse.rs`.
+
+After the allow-list, it found two more defects, both because an R-Tree keeps a statement active during its transaction.
+One was [process-wide](tenant-isolation.md#what-else-databases-share). In the other, SQLite never cleared the interrupt of a timeout.
+Three further failures were the reference's: plain SQLite keeps deleted or rolled-back statistics until it next parses the
+schema, so plans are not compared on a connection that has changed them. So was a fourth: under `reverse_unordered_selects` it
+loaded the samples of `sqlite_stat4` backwards.

@@ -12,6 +12,24 @@ assignments, and on a VFS without a file system. The VFS alone is not enough: `A
 selects another one. Denying every `ATTACH` breaks `VACUUM`, which attaches `''` internally, so that one name
 is allowed while a statement runs.
 
+## What else databases share
+
+[schema-sharing.md](schema-sharing.md) covers connections.
+
+| Shared | Finding |
+|---|---|
+| SQL functions and modules | `fts3_tokenizer` showed and accepted addresses: its option exempts bound arguments. Denying it in the authorizer would miss stored schemas and imports, so it is removed from the build, like `load_extension`. A test lists every remaining name |
+| SQLite's table of built-in functions | `PRAGMA case_sensitive_like` ignores a failure to define its own `like`, and then sets its flags on the built-in one. Index searches of all databases missed rows from then on. Reading our code had not shown this; the differential test did. Patched, and part of the debug assertion |
+| Heap limits and directories | The pragmas are refused or ignored, in imports too |
+| Compiled statements | One database could leave 35 MB of them, for which the next was charged. Now at most 4 MiB |
+| Compiled regular expressions | They belong to one execution of one statement |
+| Temporary files | In memory, zeroed, and owned by one connection |
+| The thread-local scope | Restored after each call, and cleared while a job blocks |
+| Random numbers | From the runtime, not from SQLite's generator |
+
+One channel remains: a tenant that has another's exact schema can tell by timing whether a guessed SQL text is in the statement
+cache. Bound values are not part of that text.
+
 ## Memory
 
 | Option | Result |

@@ -3,12 +3,13 @@
 
 mod generator;
 mod reference;
+pub mod tenants;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::generator::Generator;
-use crate::reference::Reference;
+use crate::reference::{Reference, compare_results, decode_result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -87,19 +88,8 @@ impl Comparison {
     fn compare_results(&mut self, results: &[Value], first_index: usize) -> Result<()> {
         for (sql, result) in self.statements.iter().zip(results).skip(first_index) {
             let expected = self.reference.execute(sql);
-            let actual = match result["type"].as_str() {
-                Some("ok") => {
-                    let result = &result["response"]["result"];
-                    Ok(json!([result["cols"], result["rows"], result["affected_row_count"]]))
-                }
-                _ => Err(result["error"]["message"].as_str().unwrap_or_default().to_owned()),
-            };
-            ensure!(
-                actual == expected,
-                "results differ for {sql}\nexpected {:.2000}\nactual   {:.2000}",
-                format!("{expected:?}"),
-                format!("{actual:?}"),
-            );
+            let actual = decode_result(&result["response"]["result"], &result["error"]);
+            compare_results(sql, &expected, &actual)?;
             *if expected.is_ok() { &mut self.success_count } else { &mut self.error_count } += 1;
         }
         Ok(())

@@ -1,5 +1,9 @@
 //! Plain SQLite, with its results in Hrana's encoding.
 
+use std::fmt::Debug;
+use std::path::Path;
+
+use anyhow::ensure;
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use rusqlite::Connection;
@@ -16,8 +20,27 @@ impl Reference {
         Ok(Self(connection))
     }
 
+    pub fn open_file(path: &Path) -> rusqlite::Result<Self> {
+        let connection = Connection::open(path)?;
+        connection.execute_batch(
+            "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA foreign_keys = ON",
+        )?;
+        Ok(Self(connection))
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         !self.0.is_autocommit()
+    }
+
+    /// Parses the schema as a new connection would.
+    pub fn reset_schema(&self) -> rusqlite::Result<()> {
+        // With this setting, SQLite would load the samples of `sqlite_stat4` in the wrong order.
+        const SETTING: &str = "reverse_unordered_selects";
+        let value: i64 = self.0.pragma_query_value(None, SETTING, |row| row.get(0))?;
+        self.0.execute_batch(&format!(
+            "PRAGMA {SETTING} = 0; PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE 0;
+             PRAGMA {SETTING} = {value}"
+        ))
     }
 
     /// Returns the columns, the rows and the affected row count, or SQLite's error message.
@@ -31,18 +54,43 @@ impl Reference {
 
     fn query(&self, sql: &str) -> rusqlite::Result<Value> {
         let mut statement = self.0.prepare(sql)?;
+        let encode_row = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
+            (0..row.as_ref().column_count())
+                .map(|index| row.get_ref(index).map(encode_value))
+                .collect()
+        };
+        let rows: Value = statement.query_map([], encode_row)?.collect::<Result<_, _>>()?;
+        // The first step may have compiled the statement again, with other columns.
         let columns: Vec<_> = statement
             .columns()
             .map(|column| json!({"name": column.name(), "decltype": column.decl_type()}))
             .collect();
-        let encode_row = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
-            (0..columns.len()).map(|index| row.get_ref(index).map(encode_value)).collect()
-        };
-        let rows: Value = statement.query_map([], encode_row)?.collect::<Result<_, _>>()?;
         let changes_rows =
             ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
         Ok(json!([columns, rows, if changes_rows { self.0.changes() } else { 0 }]))
     }
+}
+
+/// Converts a statement's Hrana `result`, or its `error` if that is null, to the form of `Reference::execute`.
+pub(crate) fn decode_result(result: &Value, error: &Value) -> Result<Value, String> {
+    match result {
+        Value::Null => Err(error["message"].as_str().unwrap_or_default().to_owned()),
+        _ => Ok(json!([result["cols"], result["rows"], result["affected_row_count"]])),
+    }
+}
+
+pub(crate) fn compare_results<T: Debug + PartialEq>(
+    sql: &str,
+    expected: &T,
+    actual: &T,
+) -> anyhow::Result<()> {
+    ensure!(
+        actual == expected,
+        "results differ for {sql}\nexpected {:.2000}\nactual   {:.2000}",
+        format!("{expected:?}"),
+        format!("{actual:?}"),
+    );
+    Ok(())
 }
 
 fn encode_value(value: ValueRef) -> Value {
