@@ -73,6 +73,68 @@ async fn nested_virtual_tables_do_not_overflow_the_stack() -> Result<()> {
     Ok(())
 }
 
+/// SQLite's own limit on the depth of an expression counts none of these nestings.
+#[tokio::test(flavor = "multi_thread")]
+async fn deep_expressions_do_not_overflow_the_stack() -> Result<()> {
+    let cluster = Cluster::start(configure_cluster(1)).await?;
+    let client = cluster.get_client(0);
+    client.create_database("app").await?;
+    client.execute_sql("app", &["CREATE TABLE t0 (x)", "INSERT INTO t0 VALUES (0)"]).await?;
+    let (additions, comparisons) = ("+1".repeat(400), " LIKE 1".repeat(990));
+    // In `body`, `@` stands for the previous table.
+    let chain_subqueries = |body: &str, count: usize| {
+        let tables = (0..count).map(|index| {
+            format!("t{} AS ({})", index + 1, body.replace('@', &format!("t{index}")))
+        });
+        format!("WITH {} SELECT x FROM t{count}", Vec::from_iter(tables).join(","))
+    };
+    let flattened_body = format!("SELECT x{additions} AS x FROM @");
+    let scalar_body =
+        format!("SELECT {}SELECT x FROM @{} AS x", "1+(".repeat(600), ")".repeat(600));
+    let nest_expression = |prefix: &str, suffix: &str, count| {
+        format!(
+            "SELECT {}1{}",
+            prefix.repeat(count),
+            format!("{suffix}{comparisons}").repeat(count)
+        )
+    };
+    let aliases = (0..100).rev().fold("1".to_owned(), |condition, index| {
+        format!("(SELECT 1 FROM (SELECT a{index}{additions} AS a{} WHERE {condition}))", index + 1)
+    });
+    // An automatic index joins these terms in a chain.
+    let terms = (0..16).fold("y>0".to_owned(), |terms, _| format!("({terms} AND {terms})"));
+    for sql in [
+        format!("SELECT 1 FROM t0, (SELECT x+1 AS y FROM t0 LIMIT 1e3) WHERE x = y AND {terms}"),
+        chain_subqueries(&flattened_body, 100),
+        chain_subqueries(&scalar_body, 900),
+        nest_expression("count() FILTER (WHERE ", ")", 300),
+        nest_expression("(SELECT 1 FROM (SELECT ", "))", 180),
+        format!("SELECT x AS a0 FROM t0 WHERE {aliases}"),
+    ] {
+        let result = client.execute_sql("app", &[&sql]).await;
+        let message = format!("{:#}", result.expect_err("the statement is past the limit"));
+        ensure!(
+            message.contains("an expression has over 4000 levels"),
+            "{sql:.60}: {message:.300}"
+        );
+    }
+    ensure!(client.query_integer("app", &chain_subqueries(&flattened_body, 9)).await? == 3600);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn values_with_a_window_function_do_not_overflow_the_stack() -> Result<()> {
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "60s");
+    let cluster = Cluster::start(config).await?;
+    let client = cluster.get_client(0);
+    client.create_database("app").await?;
+    let sql = format!("VALUES {}", ["(row_number() OVER ())"].repeat(60_000).join(","));
+    let result = client.execute_sql("app", &[&sql]).await;
+    let message = format!("{:#}", result.expect_err("the statement is past the limit"));
+    ensure!(message.contains("nested too deeply"), "{message:.300}");
+    Ok(())
+}
+
 /// An open request keeps the receipts of its node's later requests, in memory and in manifests.
 #[tokio::test(flavor = "multi_thread")]
 async fn receipts_behind_a_slow_request_keep_no_large_response() -> Result<()> {

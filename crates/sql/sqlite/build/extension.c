@@ -10,7 +10,10 @@ struct Expr;
 struct ExprList;
 struct Module;
 struct Parse;
+struct Select;
 struct Table;
+struct Walker;
+struct yyStackEntry;
 
 /* Our fields of a connection. `State` in src/extension.rs has the same layout. */
 typedef struct {
@@ -30,6 +33,7 @@ struct {
   void (*beginCompilation)(void);
   void (*recordVirtualTableUse)(void);
   void (*recordStatisticsLoad)(void);
+  void (*reportExcessiveDepth)(int maxDepth);
   void (*addBuiltinFunctions)(void);
   const struct sqlite3_module *(*findModule)(const char *name, void **userData);
   int (*isVectorType)(const char *columnType);
@@ -59,6 +63,10 @@ static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, st
 static int flotillaIsPartialIndex(const struct Expr *condition);
 static int flotillaSkipForeignKeys(struct sqlite3 *db);
 static int flotillaMatchRandomRowid(const char *sql);
+static int flotillaCheckDepth(struct sqlite3 *db, int depth);
+static void flotillaReduceDepth(struct sqlite3 *db, struct yyStackEntry *first, int count, int isExpression);
+static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr *expression, int flags);
+static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 
 /* Whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. */
 #define FLOTILLA_OMITS_KEY(key) \
@@ -70,6 +78,7 @@ static int flotillaMatchRandomRowid(const char *sql);
   (((table)->tabFlags & (FLOTILLA_RANDOM_ROWID|TF_Autoincrement))==FLOTILLA_RANDOM_ROWID)
 
 #include "sqlite3.c"
+#include "depth.c"
 #include "fingerprint.c"
 #include "libsql.c"
 

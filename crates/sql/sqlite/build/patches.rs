@@ -26,7 +26,7 @@ const MARK_RANDOM_ROWID: Patch = patch(
 );
 
 pub const PATCHES: &[Patch] = &[
-    patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla;"),
+    patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla; int flotillaDepth;"),
     // Interruption. SQLite calls the progress handler only at jumps, by the count of opcodes, and also after
     // a commit. We call it before any opcode, by the amount of work. The first opcode after an interrupted
     // loop fails, so nothing uses that loop's incomplete result.
@@ -130,6 +130,34 @@ pub const PATCHES: &[Patch] = &[
         "int rc = SQLITE_OK;",
         "$0 if( FLOTILLA_CHARGE(((Fts5Table*)pCsr->base.pVtab)->pConfig->db, 4) ) return SQLITE_INTERRUPT;",
     ),
+    // The depth of expressions: see depth.c.
+    patch_unique("struct yyStackEntry {", "$0 int flotillaDepth;"),
+    patch_unique("yytos->major = yyMajor;", "$0 yytos->flotillaDepth = 0;"),
+    patch_unique("case 197: /* expr ::= expr AND expr */", "$0\n#define FLOTILLA_AND_RULE 197"),
+    patch_unique(
+        "yymsp->major = (YYCODETYPE)yygoto;",
+        "$0 flotillaReduceDepth(yypParser->pParse->db, yymsp, -yysize, yygoto==yyRuleInfoLhs[FLOTILLA_AND_RULE]);",
+    ),
+    patch_unique("exprDup(db, p, flags, 0)", "flotillaCopyExpression(db, p, flags)"),
+    patch_unique(
+        "pExpr->pLeft = substExpr(pSubst, pExpr->pLeft);",
+        "pSubst->pParse->db->flotillaDepth++; $0",
+    ),
+    patch("substExprList(pSubst, pWin->pOrderBy);", "}", "$0 pSubst->pParse->db->flotillaDepth--;"),
+    patch_unique("struct Select {", "$0 int flotillaDepth;"),
+    patch_unique("pNew->nSelectRow = 0;", "$0 pNew->flotillaDepth = 0;"),
+    patch_unique("pNew->nSelectRow = p->nSelectRow;", "$0 pNew->flotillaDepth = db->flotillaDepth;"),
+    patch_unique("xSelectCallback = selectExpander;", "xSelectCallback = flotillaExpandSelect;"),
+    patch_unique(
+        "int sqlite3ExprCheckHeight(Parse *pParse, int nHeight){",
+        "$0 flotillaCheckDepth(pParse->db, nHeight);",
+    ),
+    // VALUES with a window function recurses once for each row. The allocation checks the stack.
+    patch(
+        "SQLITE_PRIVATE int sqlite3Select(\n",
+        "v = sqlite3GetVdbe(pParse);",
+        "$0 sqlite3DbFree(db, sqlite3DbMallocRawNN(db, 1));",
+    ),
     // Foreign keys that are on only by default affect no schema change. Migration tools assume SQLite's
     // default, or turn them off on another stream, and the implicit DELETE of DROP TABLE would cascade.
     patch(
@@ -205,6 +233,18 @@ pub const PATCHES: &[Patch] = &[
     patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
     // `fts3_tokenizer` returns and accepts addresses of the process. Its option exempts bound arguments.
     patch_unique(r#"sqlite3Fts3InitHashTable(db,&pHash->hash,"fts3_tokenizer")"#, "SQLITE_OK"),
+    // `EXPLAIN` would show an address too.
+    patch_unique(r#""vtab:%p", pVtab"#, r#""vtab""#),
+    // A module that is registered at its first use keeps that statement's spelling, which later users would
+    // see. And the pragmas have enough modules to change the order of `PRAGMA module_list`.
+    patch_unique(
+        "memcpy(zCopy, zName, nName+1);",
+        "for(int index = 0; index <= nName; index++) zCopy[index] = sqlite3Tolower(zName[index]);",
+    ),
+    patch_unique(
+        "pMod = sqlite3PragmaVtabRegister(db, zName);",
+        "$0 if( pMod ) flotillaHooks.recordVirtualTableUse();",
+    ),
     // `PRAGMA foreign_keys = SUSPEND` and `RESUME` also work inside a transaction, as this option does.
     patch(
         "case PragTyp_FLAG: {",

@@ -9,7 +9,7 @@ use rusqlite::ffi;
 
 use crate::functions::hooks::{add_builtin_functions, find_module, is_vector_type};
 use crate::relocation::PendingRelocation;
-use crate::{Reuse, scope};
+use crate::{Error, Reuse, scope};
 
 /// Our fields of a SQLite connection.
 #[repr(C)]
@@ -36,6 +36,7 @@ struct Hooks {
     begin_compilation: extern "C" fn(),
     record_virtual_table_use: extern "C" fn(),
     record_statistics_load: extern "C" fn(),
+    report_excessive_depth: extern "C" fn(c_int),
     add_builtin_functions: unsafe extern "C" fn(),
     find_module:
         unsafe extern "C" fn(*const c_char, *mut *const c_void) -> *const ffi::sqlite3_module,
@@ -67,6 +68,7 @@ pub(crate) unsafe fn install_hooks() {
         begin_compilation,
         record_virtual_table_use,
         record_statistics_load,
+        report_excessive_depth,
         add_builtin_functions,
         find_module,
         is_vector_type,
@@ -114,6 +116,14 @@ extern "C" fn record_virtual_table_use() {
 
 extern "C" fn record_statistics_load() {
     scope::with_context(|context| context.file.borrow_mut().record_statistics_load());
+}
+
+extern "C" fn report_excessive_depth(max_depth: c_int) {
+    let message = format!(
+        "the statement is nested too deeply: with its subqueries and views, an expression has over \
+         {max_depth} levels"
+    );
+    scope::with_context(|context| context.set_cause(Error::new(ffi::SQLITE_NOMEM, message)));
 }
 
 /// Returns the answer to `PRAGMA data_version`. Outside a `Connection` it is `connection_version`.

@@ -44,8 +44,8 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let ColumnAlteration { table, column, definition, .. } = alteration;
     let table_name = ValueRef::Text(table.as_bytes());
     let rows = connection.query(
-        "SELECT sql, schema_version
-         FROM main.sqlite_master AS master, pragma_schema_version, pragma_table_list(?1) AS list,
+        "SELECT sql
+         FROM main.sqlite_master AS master, pragma_table_list(?1) AS list,
              pragma_table_xinfo(?1, 'main') AS info
          WHERE master.type = 'table' AND master.name = ?1 COLLATE NOCASE
              AND master.name NOT LIKE 'sqlite\\_%' ESCAPE '\\' AND list.schema = 'main'
@@ -53,10 +53,13 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         &[table_name, ValueRef::Text(column.as_bytes())],
     )?;
     let create_not_found_error = || create_error(format!("no such column: {table}.{column}"));
-    let Some([Value::Text(old_sql), Value::Integer(schema_version)]) =
-        rows.first().and_then(|row| row.first_chunk())
-    else {
+    let Some(Value::Text(old_sql)) = rows.first().and_then(|row| row.first()) else {
         return Err(create_not_found_error());
+    };
+    // A table or a view of the database can hide the function `pragma_schema_version`.
+    let Value::Integer(schema_version) = connection.query("PRAGMA main.schema_version", &[])?[0][0]
+    else {
+        unreachable!("schema_version is a 32-bit integer")
     };
     let new_sql = replace_column_definition(old_sql, column, definition)
         .ok_or_else(create_not_found_error)?;

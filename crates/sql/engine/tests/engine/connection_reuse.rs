@@ -44,6 +44,26 @@ fn rolled_back_alter_column_leaves_no_schema_objects() {
 }
 
 #[test]
+fn spelling_of_a_module_reaches_no_other_stream() {
+    for function in ["PRAGMA_Table_Info", "Generate_Series(1)"] {
+        check_other_streams(
+            |client| drop(client.execute(&format!("SELECT * FROM {function} WHERE 0"))),
+            |client| {
+                let results = client
+                    .send_statements(&[
+                        "SELECT * FROM generate_series(1, 2, 3, 4)",
+                        "PRAGMA module_list",
+                    ])
+                    .results;
+                let expected = "SQLITE_ERROR: too many arguments on generate_series() - max 3";
+                assert_eq!(format_error(&results[0]), expected);
+                assert_eq!(format_rows(&results[1]), Client::new().execute("PRAGMA module_list"));
+            },
+        );
+    }
+}
+
+#[test]
 fn failed_schema_change_leaves_no_schema_objects() {
     for sql in [
         "ALTER TABLE t ADD COLUMN s DEFAULT 'secret' CHECK (s = '')",

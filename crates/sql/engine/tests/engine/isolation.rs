@@ -82,3 +82,22 @@ fn case_sensitive_like_never_changes_the_builtin_function() {
         .execute_all(&["CREATE TABLE users(name TEXT UNIQUE)", "INSERT INTO users VALUES ('Ada')"]);
     assert_eq!(client.execute("SELECT name FROM users WHERE name LIKE 'a%'"), "Ada");
 }
+
+#[test]
+fn explain_shows_no_address() {
+    let program = Client::new().execute("EXPLAIN SELECT * FROM json_each('1')");
+    assert!(program.contains("VOpen,0,0,0,vtab,"), "{program}");
+}
+
+#[test]
+fn view_cannot_choose_the_schema_version_of_alter_column() {
+    for version in [1, i64::MAX] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE t(x)",
+            &format!("CREATE VIEW pragma_schema_version AS SELECT {version} AS schema_version"),
+            "ALTER TABLE t ALTER COLUMN x TO x DEFAULT 5",
+        ]);
+        assert_eq!(client.execute("PRAGMA schema_version"), "3");
+    }
+}
