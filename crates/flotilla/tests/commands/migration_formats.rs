@@ -92,8 +92,26 @@ async fn only_up_sections_run_and_other_directives_are_refused() {
         ("-- Up\n$UP;\n-- Down\n$DOWN;", Err("line 3: statements follow")),
         ("$UP;\n---- create above / drop below ----\n$DOWN;", Err("statements follow")),
         ("$UP;\n-- //@UNDO\n$DOWN;", Err("statements follow")),
+        ("$UP;\n-- ==== DOWN ====\n$DOWN;", Err("statements follow")),
+        ("$UP;\n-- Rollback script\n$DOWN;", Err("statements follow")),
+        ("-- +micrate Up\n$UP;\n-- +micrate Down\n$DOWN;", Err("statements follow")),
+        ("-- +goose Up\n$UP;\n-- goose Down\n$DOWN;", Err("line 3: statements follow")),
+        ("-- migrate:up\n-- Undo\n$UP;\n-- migrate:down\n-- Down\n$DOWN;", Ok(&[1, 2, 2])),
+        ("-- Round down\n-- Migration\n$UP;", Ok(&[1, 2, 2])),
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn temporary_objects_end_with_their_file() {
+    let files = [
+        "CREATE TEMP TABLE child (id)",
+        "CREATE TABLE IF NOT EXISTS \"temp\".[child] (id)",
+        "CREATE TEMPORARY TRIGGER erase AFTER INSERT ON child BEGIN $DOWN; END",
+        "CREATE TEMP TABLE child (id); DROP TABLE child",
+    ]
+    .map(|sql| [("1.sql", sql), ("2.sql", "$UP")]);
+    check_cases(&files.each_ref().map(|files| (&files[..], Ok(&[1, 2, 2][..])))).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

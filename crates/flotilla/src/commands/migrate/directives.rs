@@ -1,7 +1,23 @@
 //! Obeys the comments with which migration tools divide a file, and refuses those that it cannot obey.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use flotilla_sqlite::lexer::{scan_element, split_statements};
+
+const DOWN_WORDS: &[&str] = &["down", "downgrade", "downs", "revert", "rollback", "undo"];
+/// The words that can accompany one of `DOWN_WORDS` in the heading of a section.
+const HEADING_WORDS: &[&str] = &[
+    "begin",
+    "goose",
+    "micrate",
+    "migrate",
+    "migration",
+    "name",
+    "script",
+    "section",
+    "sql",
+    "start",
+    "transaction",
+];
 
 enum Directive {
     Up,
@@ -23,21 +39,26 @@ enum Section {
 pub fn extract_up_statements(sql: &str) -> Result<Vec<&str>> {
     let (mut statements, mut section) = (Vec::new(), Section::Unmarked);
     let (mut part_start, mut offset) = (0, 0);
+    // A possible down section inside an up section, unless a down directive follows it.
+    let mut ambiguity = Ok(());
     while let Some((length, is_token)) = scan_element(&sql.as_bytes()[offset..]) {
         let (before, element) = (&sql[..offset], &sql[offset..offset + length]);
         offset += length;
         if is_token {
             continue;
         }
+        let describe_line = || format!("line {}", before.split('\n').count());
         let mut apply_directive = || {
             let Some(directive) = parse_directive(element)? else { return Ok(()) };
             if let Directive::PossibleDown = directive {
-                ensure!(
-                    section != Section::Unmarked
-                        || split_statements(&sql[offset..]).next().is_none(),
-                    "statements follow {element:?}; if they revert the migration, mark the sections with \
-                     `-- migrate:up` and `-- migrate:down`, and otherwise reword the comment"
-                );
+                if section != Section::Down && split_statements(&sql[offset..]).next().is_some() {
+                    let error = anyhow!(
+                        "statements follow {element:?}; if they revert the migration, mark the sections with \
+                         `-- migrate:up` and `-- migrate:down`, and otherwise reword the comment"
+                    );
+                    ensure!(section == Section::Up, error);
+                    ambiguity = Err(error.context(describe_line()));
+                }
                 return Ok(());
             }
             if section != Section::Down {
@@ -52,15 +73,19 @@ pub fn extract_up_statements(sql: &str) -> Result<Vec<&str>> {
                     bail!("{element:?} follows no up directive")
                 }
                 (Directive::Up, _) => Section::Up,
-                (Directive::Down, _) => Section::Down,
+                (Directive::Down, _) => {
+                    ambiguity = Ok(());
+                    Section::Down
+                }
                 _ => return Ok(()),
             };
             let line_start = before.rsplit('\n').next().unwrap_or_default();
             ensure!(line_start.trim().is_empty(), "{element:?} needs a line of its own");
             Ok(())
         };
-        apply_directive().with_context(|| format!("line {}", before.split('\n').count()))?;
+        apply_directive().with_context(describe_line)?;
     }
+    ambiguity?;
     if section != Section::Down {
         statements.extend(split_statements(&sql[part_start..]));
     }
@@ -98,11 +123,9 @@ fn parse_directive(element: &str) -> Result<Option<Directive>> {
             Directive::Separator
         }
         ["+goose", "envsub", "off"] => return Ok(None),
-        ["down" | "rollback" | "undo"]
-        | ["down" | "rollback" | "undo", "migration"]
-        | ["!downs" | "@undo", ..]
-        | ["goose", "down"]
-        | ["create", "above", "/", "drop", "below"] => Directive::PossibleDown,
+        ["!downs" | "@undo", ..] | ["create", "above", "/", "drop", "below"] => {
+            Directive::PossibleDown
+        }
         _ if ["+goose", "+migrate", "liquibase formatted"]
             .iter()
             .any(|prefix| text.starts_with(prefix))
@@ -119,6 +142,15 @@ fn parse_directive(element: &str) -> Result<Option<Directive>> {
                  sections, substitutes no variables, and runs all files in one transaction"
             )
         }
+        _ if is_down_heading(&text) => Directive::PossibleDown,
         _ => return Ok(None),
     }))
+}
+
+/// Ignores all punctuation, in which the tools differ. `text` is in lower case.
+fn is_down_heading(text: &str) -> bool {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    let mut words =
+        words.filter(|word| !word.is_empty() && !HEADING_WORDS.contains(word)).peekable();
+    words.peek().is_some() && words.all(|word| DOWN_WORDS.contains(&word))
 }

@@ -60,7 +60,8 @@ struct FileState {
     final_statements: BTreeSet<String>,
 }
 
-/// The last steps restore the settings, so that a file's effect does not depend on the others of its run.
+/// The last steps restore the settings and drop the temporary objects, so that a file's effect does not depend
+/// on the others of its run.
 pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
     let (mut steps, mut state) = (Vec::new(), FileState::default());
     for (statement, statement_number) in statements.iter().zip(1..) {
@@ -88,6 +89,7 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     if state.has_enabled_foreign_keys {
         state.final_statements.extend(build_orphan_assertion(lexer.clone()));
     }
+    state.final_statements.extend(build_temporary_drop(lexer.clone()));
     if !lexer.accept(&["PRAGMA"]) {
         let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
             .iter()
@@ -145,6 +147,18 @@ fn build_orphan_assertion(mut lexer: Lexer) -> Option<String> {
         "SELECT 'DROP TABLE ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
          FROM pragma_foreign_key_check WHERE parent = {table} COLLATE NOCASE"
     )))
+}
+
+/// Returns the `DROP` of a temporary object that the statement creates, which could hide a table from later files.
+fn build_temporary_drop(mut lexer: Lexer) -> Option<String> {
+    lexer.accept(&["CREATE"]).then_some(())?;
+    let has_keyword = lexer.accept(&["TEMP", "TEMPORARY"]);
+    lexer.accept(&["VIRTUAL"]);
+    let kind = lexer.next().filter(|token| token.is_any(&["TABLE", "TRIGGER", "VIEW"]))?;
+    while lexer.accept(&["IF", "NOT", "EXISTS"]) {}
+    let (schema, name) = lexer.parse_qualified_name()?;
+    (has_keyword || schema?.get_name().eq_ignore_ascii_case("temp"))
+        .then(|| format!("DROP {} IF EXISTS temp.{}", kind.text, name.text))
 }
 
 fn quote_name(name: Token) -> String {
