@@ -22,7 +22,8 @@ async fn repair_keeps_the_batches_that_a_live_owner_has_inherited() {
     tokio::time::sleep(LATE_UPLOAD_TIME).await;
     let keys = fixture.list_keys("segments").await;
     fixture.delete_objects(&keys).await;
-    fixture.harness.run_command("repair --store STORE --yes").await.expect_success();
+    let output = fixture.harness.run_command("repair --store STORE --yes").await.expect_success();
+    assert!(output.contains("owner is live or not sealed yet were not checked"), "{output}");
 
     // Sealed logs are collected four times in each snapshot period.
     tokio::time::sleep(Duration::from_secs(4)).await;

@@ -172,7 +172,10 @@ fn format_report(report: &Report) -> String {
         add_line(format!("not repairable: {message}"));
     }
     let summary = match (text.is_empty(), report.is_applied) {
-        (true, _) => "No shard needs a repair.",
+        (true, _) => {
+            "Found nothing to repair. Shards whose owner is live or not sealed yet were not checked: \
+             `flotilla verify` checks them."
+        }
         (false, true) => "Applying the repairs.",
         (false, false) => {
             "Nothing was changed. Restore the objects, or give up their records with --yes."
