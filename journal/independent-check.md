@@ -76,3 +76,37 @@ throwaway scripts on the client of `tests/acceptance`. None found a lost commit,
 | 320 databases with a temporary table of 1.5 MB each made every request of other databases fail with `OUT_OF_MEMORY`. 0.1.0 served them | The end of the base pool is for databases that hold little: 383 of 383 succeed |
 | `rows_read` included the rows of `sqlite_schema` whenever the connection had to parse the schema | They do not count |
 | The `rootpage` of a table that an open transaction had created showed that a commit which was not durable had freed that page | A transaction that changes the schema waits for all earlier commits |
+
+## Third check: isolation, `db migrate` and `repair`
+
+By a model that wrote none of those fixes, on debug builds, with throwaway scripts and inputs derived from the code. No input
+showed or changed another database's rows. But one `SELECT` could abort the node, and `db migrate` could still delete rows.
+
+| Check | Size | Result |
+|---|---|---|
+| Random `SUSPEND`, `RESUME`, savepoints, violations and modules in one database, then probes of its twin | 2,229 rounds; 111 exports searched for the other's bytes | No difference. It ran after the fixes below |
+| One idempotency key in two databases and a fork; a baton of another database | Once each | Separate; refused |
+| Every function with boundary arguments, in UTF-8 and UTF-16 | 50,897 calls | No crash |
+| Deep JSONB; deep `MATCH`, `REGEXP` and grammar | 30; 37 statements | No crash |
+| Nestings that SQLite's depth limit does not count | About 50 statements | Stack overflows: see below |
+| Imported virtual tables with a root page, which the digest takes for ordinary tables, and their forks | 4 modules | Own rows only: opening the table ends the sharing |
+| `db migrate` | 38 directories | 15 ran a down section; 4 further faults below |
+| `db cancel` during a copy that a `DELETE` follows, with `@libsql/client` over HTTP and WebSocket | 6 call patterns on each | All rows kept |
+| Truncated batches, segments, blobs and layers, after kills, a drain or neither; `repair` before, during and after a takeover | 30 runs, 240 databases | 104 intact; 63 with a loss, all named; 73 with an error, and `verify` failed |
+
+| Fault found | Now |
+|---|---|
+| 100 flattened CTEs of depth 400, a 43 KB query, overflowed the stack. So did nested `FILTER` and `OVER` clauses, and CTEs in scalar subqueries. The stack check assumed that each level of a recursion allocates | `depth.c` limits the depth wherever a tree grows, which is fewer places than those that recurse. Its first version omitted the expansion of CTEs, and two new inputs crashed it |
+| 60,000 rows of `VALUES` with a window function overflowed it too | Each `SELECT` checks the stack |
+| An automatic index on 65,536 terms ran for 27 and 39 s under a timeout of 3 s | The same limit ends it |
+| `EXPLAIN` showed a virtual table's heap address | Omitted |
+| A shared connection showed another database's spelling of a module, such as `PRAGMA_TaBlE_iNfO` in `module_list` | Names are in lower case, and a pragma's module ends the sharing |
+| A view named `pragma_schema_version` chose the cookie of `ALTER COLUMN`: an unchanged one, or an overflow that aborts a debug build | It reads the pragma |
+| `db migrate` ran what followed `-- ==== DOWN ====`, `-- +micrate Down`, or `-- goose Down` in an up section | Refused whatever the punctuation. It remains a list of words |
+| A temporary table of one file received the next file's rows | Dropped at the end of its file |
+| `repair` printed "No shard needs a repair" after it had skipped damaged shards | It says what it did not check |
+| A file leaves `defer_foreign_keys` on and inserts an orphan, and the next file turns it off: the orphan commits | Open. SQLite then discards its count |
+| `2_name_down.sql`, alone in its version, runs as a migration. `1_name.py` beside `1_name.sql` is skipped | Open. Both names are ambiguous |
+| A raw `@libsql/hrana-client` stream queues the `DELETE` behind the cancelled copy, without a transaction: the rows are gone | Documented. Such a request also runs after any other failed statement |
+
+The cost of the depth count in the parser was not measured.
