@@ -21,7 +21,7 @@ export async function startHaproxy(database: Pick<Database, "name" | "urls">): P
     .replace(/10\.0\.0\.(\d):8080/g, (_, number) => new URL(database.urls[number - 1]).host);
   const directory = await mkdtemp(`${tmpdir()}/flotilla-haproxy-`);
   await writeFile(`${directory}/haproxy.cfg`, config);
-  const haproxy = spawn("haproxy", ["-db", "-n", "400", "-f", `${directory}/haproxy.cfg`], {
+  const haproxy = spawn("haproxy", ["-db", "-dW", "-n", "400", "-f", `${directory}/haproxy.cfg`], {
     env: { PATH: `${process.env.PATH}:/usr/sbin` },
     stdio: "inherit",
   });
