@@ -105,13 +105,31 @@ sees what plain SQLite would.
 
 ### The differential test
 
-With 130 seeds of 10,000 statements, 50 fail on 0.2.0. They include the rolled-back `ALTER COLUMN` (seed 40), the failed
+With 130 seeds of 10,000 statements, 50 and 51 failed in two runs on 0.2.0. They include the rolled-back `ALTER COLUMN` (seed 40), the failed
 `ADD COLUMN` (47) and `CREATE VIRTUAL TABLE` (50), the replayed pragma (117) and `EXPLAIN PRAGMA` (118). The replayed pragma
 appeared only once some seeds confined their writes to one table. The last two are each found by about one seed, so run 130 after a
-change to `reuse.rs`.
+change to `reuse.rs`. A replay depends on timing: seed 117 failed in one of the two runs, and in 0 of 5 runs alone.
 
 After the allow-list, it found two more defects, both because an R-Tree keeps a statement active during its transaction.
 One was [process-wide](tenant-isolation.md#what-else-databases-share). In the other, SQLite never cleared the interrupt of a timeout.
 Three further failures were the reference's: plain SQLite keeps deleted or rolled-back statistics until it next parses the
 schema, so plans are not compared on a connection that has changed them. So was a fourth: under `reverse_unordered_selects` it
 loaded the samples of `sqlite_stat4` backwards.
+
+Then 520 seeds passed on a debug build: 5,219,963 statements, of which 23% were errors on both sides, with 4,839 replays that
+differed from their request.
+
+### Cost
+
+`schema_cost` in µs of CPU per query with 2,000 databases: the median and range of five runs. Both builds ran at the same time,
+at a load average of about 50.
+
+| Tables | 0.2.0 | Allow-list |
+|---|---|---|
+| 2, equal | 18.1 (14.2-19.1) | 16.9 (13.9-18.5) |
+| 100, equal | 22.3 (18.9-25.1) | 21.9 (18.7-24.6) |
+| 100, different root pages | 23.5 (22.0-26.3) | 22.8 (21.3-23.1) |
+
+In three earlier runs of the allow-list, the ratio of 100 tables to 2 ranged from 1.1 to 1.8. Not measured: a database that
+changes a setting on each stream now has connections of its own, and one that sends a schema statement in each request parses
+its schema for each.
