@@ -108,7 +108,8 @@ sees what plain SQLite would.
 With 130 seeds of 10,000 statements, 50 and 51 failed in two runs on 0.2.0. They include the rolled-back `ALTER COLUMN` (seed 40), the failed
 `ADD COLUMN` (47) and `CREATE VIRTUAL TABLE` (50), the replayed pragma (117) and `EXPLAIN PRAGMA` (118). The replayed pragma
 appeared only once some seeds confined their writes to one table. The last two are each found by about one seed, so run 130 after a
-change to `reuse.rs`. A replay depends on timing: seed 117 failed in one of the two runs, and in 0 of 5 runs alone.
+change to `reuse.rs`. A replay depends on timing: seed 117 failed only in the first run, and in none of five runs alone.
+In the second run, seed 79 read a wrong setting instead.
 
 After the allow-list, it found two more defects, both because an R-Tree keeps a statement active during its transaction.
 One was [process-wide](tenant-isolation.md#what-else-databases-share). In the other, SQLite never cleared the interrupt of a timeout.
