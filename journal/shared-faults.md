@@ -26,6 +26,9 @@ operators. They travel in the body of the existing readiness reply, which needed
 the last one, and a new connection never waits for the refresh. After an address changes, one more connection uses the old one.
 With the map bypassed, the test fails at the first reconnection. NSS modules no longer apply to the store's name.
 
+A node ran in its own network and mount namespaces, with a name server on loopback that stopped answering, and one sequential writer.
+Before, 376 writes succeeded and 4 timed out in 20 s. Now all 60,759 writes of ten minutes succeeded.
+
 ## Deletions
 
 Of 5,000 keys, 3,271 remained after 5 s with 1% of keys failing, and 3,250 with requests of 700 ms. Backing off only when most
@@ -37,6 +40,9 @@ is a burst of 2,000 writes against the rate limit that the log needs.
 `pids.max` alone misses `RLIMIT_NPROC`, cgroup v1 and a pod's limit that the container cannot see. So a job starts only while another thread
 has no job, and a thread counts only once it runs. `pids.max` still lowers the job limit, to leave threads for other pools.
 `/metrics` is rendered in a job, so it still waits at the limit.
+
+With `prlimit --nproc=60`, 120 cold reads and page GETs held for 10 s, `/version` took 8.0 s before and 2 ms after, and the log had 9,078 and 11
+warnings. The 53 reads that had a thread exceeded the statement timeout.
 
 ## The fetch wrapper
 
