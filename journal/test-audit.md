@@ -135,4 +135,5 @@ By a model that wrote none of the loosening commits. The restorations have not b
 |---|---|
 | `debbe14`, `95dff8d` | Requests sent after the fence was found count as ordinary checks again. An old owner may rightly answer nothing, which had left 2 of 9 runs without a check, so a new fault pauses a node with writes in flight. Losing the store's responses was tried first, and gave only one check. A separate promise requires that a replaced node which reaches no peer and no store is still the old incarnation, and answers no read |
 | `cc3b213` | Reverted: there is no extra time for nodes that shed |
+| `e509c5f` | `concurrent-drains` again allows a receiver four shards at once, and keeps the limit on each shard's fetches |
 | `d55ab97`, `360a309` | The sleeps and the retry loop are gone. The tests' tolerance of 15% was wider than the balancer's 6%, so a cluster counted as started while moves were due. `Cluster::start` now waits for shard counts at which an idle cluster plans no move. Without the sleeps, `transfers_survive_the_death_of_the_owner` failed once. It looks up an owner after a kill, so it now waits for those counts too |

@@ -11,9 +11,12 @@ pub struct NodeConfig {
     pub client_url: String,
     /// The mean time between log uploads under load, unless batches are full.
     pub batch_interval: Duration,
-    /// How many later batches repeat a record before it is overdue. 0 halves the log's bytes, and lets a
-    /// stalled upload cost a round trip instead of an interval: see `journal/group-commit.md`.
+    /// How many later batches repeat every record. 1 lets a stalled upload cost one interval instead of three,
+    /// and is off because it uploads a fifth more bytes. Use it with a store that stalls often, on a link
+    /// with spare capacity: see `journal/group-commit.md`.
     pub eager_repeat_count: u32,
+    /// Whether the successors of this node's shards cache their active databases: see `journal/standbys.md`.
+    pub has_standbys: bool,
     /// How long a confirmation of ownership stands. Zero confirms every read. A lease makes reads
     /// local, but safety then depends on the clock: use it where machines are never paused with their
     /// clocks stopped. See `journal/fencing.md`.
@@ -40,7 +43,8 @@ impl NodeConfig {
             peer_address,
             client_url: String::new(),
             batch_interval: Duration::from_millis(3),
-            eager_repeat_count: 1,
+            eager_repeat_count: 0,
+            has_standbys: true,
             read_lease: Duration::ZERO,
             segment_period: Duration::from_secs(1),
             snapshot_period: Duration::from_secs(40),

@@ -46,6 +46,8 @@ impl Node {
             self.update_warnings();
             self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
             self.remove_unused_replicas();
+            self.remove_unused_working_sets();
+            self.context.store.export_gauges();
             let usage = self.context.page_store.get_usage();
             metrics::gauge!("flotilla_cache_memory_bytes").set(usage.memory_bytes as f64);
             metrics::gauge!("flotilla_cache_disk_bytes").set(usage.disk_bytes as f64);

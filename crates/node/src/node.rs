@@ -71,7 +71,7 @@ impl Node {
         let page_store = PageStore::new(store.clone(), services.cache_device, cache_config);
         let NodeConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes, .. } = config;
         let shard_config = ShardConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes };
-        let sealing_store = store.with_runtime(services.runtime);
+        let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {
             min_shedding_load: config.base_load / 20,
@@ -118,6 +118,9 @@ impl Node {
         runtime.spawn(Pool::Foreground, node.balancer.clone().shed_shards(node.clone()));
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
+        if node.config.has_standbys {
+            runtime.spawn(Pool::Background, node.clone().update_standbys());
+        }
         node
     }
 

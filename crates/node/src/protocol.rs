@@ -7,10 +7,11 @@ use bytes::Bytes;
 use flotilla_cluster::{Received, Route, ShardRequest, encode_reply};
 use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
+use flotilla_runtime::Pool;
 use flotilla_shard::Grant;
 use serde::{Deserialize, Serialize};
 
-use crate::ownership::Preparation;
+use crate::ownership::{Preparation, Warming};
 use crate::{Credential, ListQuery, Node, NodeError, Operation, Reply};
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub(crate) enum PeerRequest {
     CheckReadiness,
     /// The reply is a `DatabaseActivity` for each of the node's busiest databases.
     MeasureActivity,
+    /// The reply is that of `Node::warm_cache`.
+    WarmCache(Warming),
 }
 
 /// Identifies one attempt at a forwarded request.
@@ -109,6 +112,10 @@ async fn dispatch_request(
         }
         PeerRequest::PrepareShard(preparation) => {
             encode_reply(&node.prepare_replica(preparation).await, Bytes::new())
+        }
+        PeerRequest::WarmCache(warming) => {
+            let reply = node.runtime.run_on(Pool::Background, node.clone().warm_cache(warming));
+            encode_reply(&reply.await, Bytes::new())
         }
         PeerRequest::MeasureActivity => {
             encode_reply(&node.measure_own_activity().await, Bytes::new())

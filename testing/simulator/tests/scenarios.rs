@@ -312,3 +312,49 @@ fn lost_replies_do_not_delay_a_drain() {
 fn busy_sealer_leaves_the_next_log_to_another_watcher() {
     assert_seeds_pass(Scenario::BusySealer, 20);
 }
+
+#[test]
+fn pages_overwritten_during_a_snapshot_do_not_block_a_large_update() {
+    assert_seeds_pass(Scenario::UpdateDuringSnapshot, 2);
+}
+
+#[test]
+fn short_burst_above_the_write_budget_is_not_refused() {
+    assert_seeds_pass(Scenario::BurstAboveBudget, 4);
+}
+
+/// Runs one such scenario at a time, because a seed takes up to 6 GB of memory.
+fn assert_seeds_pass_under_load(scenario: Scenario, seed_count: u64) -> Summary {
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = LOCK.lock();
+    assert_seeds_pass(scenario, seed_count)
+}
+
+#[test]
+fn standard_load_fits_a_nearly_full_link() {
+    assert_seeds_pass_under_load(Scenario::NearlyFullLink, 2);
+}
+
+#[test]
+fn kill_and_return_on_limited_links_fail_no_commit() {
+    assert_seeds_pass_under_load(Scenario::KillOnLimitedLinks, 2);
+}
+
+#[test]
+fn rolling_restart_on_limited_links_fails_no_commit() {
+    assert_seeds_pass_under_load(Scenario::RestartsOnLimitedLinks, 2);
+}
+
+#[test]
+fn takeover_is_bounded_when_downloads_share_one_limit() {
+    assert_seeds_pass_under_load(Scenario::SharedDownloadLimit, 2);
+}
+
+#[test]
+fn failures_and_moves_end_with_their_cause_at_every_link_rate() {
+    let summary = assert_seeds_pass_under_load(Scenario::FaultsOnLimitedLinks, 5);
+    for ratio in [1.3, 2.0, 4.0, 10.0] {
+        let seed_count = summary.coverage.get_count(&format!("load.link_ratio_{ratio}"));
+        assert!(seed_count > 0, "no seed has the link ratio {ratio}");
+    }
+}

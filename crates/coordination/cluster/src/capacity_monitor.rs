@@ -15,8 +15,8 @@ use tokio::sync::Notify;
 
 use crate::announcer::Announcer;
 use crate::control::{
-    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, ProbeResult, Resource,
-    WINDOW_DURATION, compute_limit, compute_link_delay,
+    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, SLOW_STORE_DURATION,
+    SUSPICION_DURATION, WINDOW_DURATION, compute_limit,
 };
 use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
 use crate::messenger::Messenger;
@@ -25,7 +25,7 @@ use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
 /// A takeover loads its successors for about this long, which says nothing about their capacity.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+const TAKEOVER_DURATION: Duration = Duration::from_secs(15);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
@@ -105,29 +105,50 @@ impl CapacityMonitor {
             let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
             let log_latency = (log.get_last_lsn() > previous_lsn).then(|| log.get_latency());
             let heartbeat_latency = self.health_monitor.heartbeat_latency.lock().take();
-            let link = self.store.get_link_status();
-            let link_delay = compute_link_delay(
-                link.upload_capacity.filter(|_| link.is_saturated),
-                self.estimate_upload_demand(),
-            );
+            // A new node fills its cache, and a successor replays while the log is being sealed.
+            let is_recovering = now < self.first_report_time
+                || !self.directory.get_view().get_failed_members().is_empty();
             let delays = {
                 let mut controller = self.controller.lock();
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
-                controller.record_delay(Resource::Link, link_delay, now);
                 if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);
                 }
                 if let Some(time) = self.directory.get_takeover_time() {
                     controller.ignore_delays(time + TAKEOVER_DURATION);
                 }
+                if is_recovering || self.store.has_transfer_burst() {
+                    controller.ignore_delays(now);
+                }
                 controller.get_delays()
             };
-            let upload_rate = link.upload_rate;
-            self.directory
-                .own
-                .update_state(|state| state.report = PeerReport { delays, upload_rate });
+            self.directory.own.update_state(|state| {
+                state.report = PeerReport { delays, upload_rate: self.store.get_upload_demand() }
+            });
+            if self.needs_idle_link(now) {
+                self.store.suspend_paced_transfers(interval * 3 / 2);
+            }
             self.sample_signal.notify_one();
         }
+    }
+
+    /// An outlier suspends its bulk transfers for a bounded time. If its log then recovers, they were the
+    /// cause and it keeps its shards. If not, the shards' last records need the link.
+    fn needs_idle_link(&self, now: Duration) -> bool {
+        let Some(reference) = self.get_watched_delays() else { return false };
+        let slow_time = self.controller.lock().get_slow_time(&reference, Resource::Store, now);
+        let is_shedding = self.directory.get_own_weight() == 0.0;
+        let max_time = SLOW_STORE_DURATION * if is_shedding { 4 } else { 1 } + SUSPICION_DURATION;
+        (SUSPICION_DURATION..max_time).contains(&slow_time)
+            && self.may_shed()
+            && self.has_cluster_load()
+    }
+
+    /// A move loads its receiver as a takeover does.
+    pub fn record_incoming_move(&self) {
+        self.controller
+            .lock()
+            .ignore_delays(self.runtime.get_monotonic_time() + TAKEOVER_DURATION / 3);
     }
 
     async fn adjust_capacity(self: Arc<Self>) {
@@ -142,8 +163,8 @@ impl CapacityMonitor {
                     self.runtime.sleep(COMPARISON_INTERVAL).await;
                 }
             } else if self.controller.lock().is_probe_due(self.runtime.get_monotonic_time()) {
-                let result = self.probe_capacity().await;
-                self.update_capacity(|controller, now| controller.record_probe(result, now));
+                let is_fast = self.probe_capacity().await;
+                self.update_capacity(|controller, now| controller.record_probe(is_fast, now));
             }
         }
     }
@@ -183,14 +204,6 @@ impl CapacityMonitor {
             .then(|| Delays::from_fn(|resource| get_delay(resource).unwrap_or_default()))
     }
 
-    /// Returns the bytes per second that this node's share of the load would upload.
-    fn estimate_upload_demand(&self) -> f64 {
-        let rate = PeerReport::compute_median(&self.list_watched_reports())
-            .unwrap_or_default()
-            .upload_rate;
-        rate as f64 * self.directory.get_own_weight()
-    }
-
     pub fn is_slowing_down(&self) -> bool {
         let now = self.runtime.get_monotonic_time();
         self.get_watched_delays()
@@ -201,13 +214,7 @@ impl CapacityMonitor {
     fn suspects_slowness(&self) -> bool {
         let now = self.runtime.get_monotonic_time();
         let Some(reference) = self.get_watched_delays() else { return false };
-        let find_slowness =
-            |may_be_unfit| self.controller.lock().find_slowness(&reference, may_be_unfit, now);
-        if find_slowness(true).is_none() {
-            return false;
-        }
-        let may_be_unfit = self.directory.get_view().allows_unfit_member();
-        if find_slowness(may_be_unfit).is_none() {
+        if self.controller.lock().find_slowness(&reference, now).is_none() || !self.may_shed() {
             return false;
         }
         // A node whose writes have stopped cannot release a shard, and is replaced instead.
@@ -218,6 +225,11 @@ impl CapacityMonitor {
         self.has_cluster_load()
     }
 
+    fn may_shed(&self) -> bool {
+        self.directory.own.get_capacity().is_limited()
+            || self.directory.get_view().allows_slow_member()
+    }
+
     fn has_cluster_load(&self) -> bool {
         let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
@@ -226,17 +238,14 @@ impl CapacityMonitor {
 
     /// Returns `None` if the capacity is unchanged.
     async fn limit_capacity(&self) -> Option<()> {
-        let reference = self.fetch_peer_report().await?.delays;
-        let (may_be_unfit, weight_floor) = {
-            let view = self.directory.get_view();
-            (view.allows_unfit_member(), view.get_weight_floor())
-        };
+        let reference = self.fetch_peer_report().await.filter(|_| self.may_shed())?.delays;
+        let weight_floor = self.directory.get_view().get_weight_floor();
         self.update_capacity(|controller, now| {
-            let slowness = controller.find_slowness(&reference, may_be_unfit, now)?;
-            controller.record_slowness(slowness, weight_floor, now);
+            let resource = controller.find_slowness(&reference, now)?;
+            controller.record_slowness(resource, weight_floor, now);
             tracing::warn!(
-                ?slowness, delays = ?controller.get_delays().0, peer_delays = ?reference.0,
-                "this node is slower than its peers in store, link, processor or network delay"
+                ?resource, delays = ?controller.get_delays().0, peer_delays = ?reference.0,
+                "this node is slower than its peers in store, processor or network delay"
             );
             metrics::counter!("flotilla_capacity_reductions_total").increment(1);
             Some(())
@@ -274,27 +283,20 @@ impl CapacityMonitor {
         Some(report)
     }
 
-    /// Tests whether this node has its peers' delays, and its link carries their upload rate.
-    async fn probe_capacity(&self) -> ProbeResult {
-        let Some(report) = self.fetch_peer_report().await else { return ProbeResult::NoReport };
-        let (is_fast, delays) = {
-            let controller = self.controller.lock();
-            let now = self.runtime.get_monotonic_time();
-            (controller.is_fast(&report.delays, now), controller.get_delays())
-        };
+    /// Returns whether this node has its peers' delays, and its link carries their upload rate.
+    async fn probe_capacity(&self) -> bool {
+        let Some(report) = self.fetch_peer_report().await else { return false };
+        let is_fast =
+            self.controller.lock().is_fast(&report.delays, self.runtime.get_monotonic_time());
         let (rate, latency) = report.compute_probe_target();
         // A node that the cluster cannot spare is tested by its client traffic, which a probe would delay.
         let has_traffic = self.directory.get_own_weight() > 0.0;
-        let result = match is_fast {
-            true if has_traffic || self.probe_link(rate, latency).await => ProbeResult::Passed,
-            true => ProbeResult::SlowLink,
-            false => ProbeResult::SlowDelays,
-        };
+        let has_passed = is_fast && (has_traffic || self.probe_link(rate, latency).await);
         tracing::info!(
-            ?result, delays = ?delays.0, peer_delays = ?report.delays.0, rate,
+            is_fast, has_passed, delays = ?self.controller.lock().get_delays().0, peer_delays = ?report.delays.0, rate,
             "probed this node's delays and its link"
         );
-        result
+        has_passed
     }
 
     /// Returns whether the link carries `rate` bytes a second with the requests in flight that this

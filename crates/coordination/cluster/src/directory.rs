@@ -73,7 +73,7 @@ impl Directory {
     pub fn get_own_weight(&self) -> f64 {
         let capacity = self.own.get_capacity();
         let floor = if capacity.is_limited() { self.get_view().get_weight_floor() } else { 0.0 };
-        capacity.get_weight_above(floor)
+        capacity.get_weight().max(floor)
     }
 
     /// Returns whether load balancers should skip this node, which holds only for a minority.
@@ -197,7 +197,6 @@ impl Directory {
     }
 
     pub(crate) async fn list_members(&self) {
-        self.view.write().expire_losses(self.runtime.get_monotonic_time());
         let entries = self.store.with_class(TrafficClass::Awaited).list(HEARTBEAT_PREFIX).await;
         let mut listed: Vec<_> = entries
             .iter()

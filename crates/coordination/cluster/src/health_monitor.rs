@@ -55,7 +55,7 @@ impl HealthMonitor {
             let activity = Activity {
                 durable_lsn: log.get_durable_lsn(),
                 stalled_time: log.get_stalled_time(),
-                recent_latency: self.store.get_log_conditions().recent_latency,
+                recent_latency: self.store.get_log_latencies().recent,
             };
             if let Some(counter) = self.update_health(activity, now) {
                 self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));

@@ -12,15 +12,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::control::{PeerReport, compute_weight_floor};
+use crate::control::{PeerReport, compute_weight_floor, count_spare_members};
 use crate::messenger::Link;
-use crate::{Capacity, Placement, Usage};
+use crate::{Capacity, Usage};
 
 /// Each node watches this many responsive members that follow it on the ring.
 pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
-
-/// After this time, a cluster that has lost members counts as complete again.
-const LOSS_RETENTION: Duration = Duration::from_secs(600);
 
 /// A manifest's ownership fields, as last heard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,8 +129,6 @@ pub struct View {
     assignments: BTreeMap<ShardId, IncarnationId>,
     /// By address, the capacities of the members that were limited when they were sealed.
     former_capacities: BTreeMap<String, Capacity>,
-    /// The number of accepting members before the recent failures, and the time of the last one.
-    expected_count: (usize, Duration),
 }
 
 impl View {
@@ -147,7 +142,6 @@ impl View {
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
             assignments: BTreeMap::new(),
             former_capacities: BTreeMap::new(),
-            expected_count: Default::default(),
         }
     }
 
@@ -196,26 +190,17 @@ impl View {
         members.map(|member| member.get_capacity()).collect()
     }
 
-    /// Returns the least weight of an accepting member that is not unfit.
+    /// Returns the least weight of an accepting member. It is above 0 only if too many are limited, because
+    /// they found themselves slow at the same moment, or because others have left.
     pub(crate) fn get_weight_floor(&self) -> f64 {
-        let capacities = self.list_capacities();
-        let list_weights = |is_unfit| -> Vec<_> {
-            let capacities = capacities.iter().filter(|capacity| capacity.is_unfit == is_unfit);
-            capacities.map(Capacity::get_weight).collect()
-        };
-        compute_weight_floor(list_weights(false), &list_weights(true), self.expected_count.0)
+        compute_weight_floor(self.list_capacities().iter().map(Capacity::get_weight).collect())
     }
 
-    /// Returns whether one more member may be unfit, which at most a third are.
-    pub(crate) fn allows_unfit_member(&self) -> bool {
+    /// Returns whether one more member may give up load.
+    pub(crate) fn allows_slow_member(&self) -> bool {
         let capacities = self.list_capacities();
-        capacities.iter().filter(|capacity| capacity.is_unfit).count() < capacities.len() / 3
-    }
-
-    pub(crate) fn expire_losses(&mut self, now: Duration) {
-        if now > self.expected_count.1 + LOSS_RETENTION {
-            self.expected_count.0 = 0;
-        }
+        let limited_count = capacities.iter().filter(|capacity| capacity.is_limited()).count();
+        limited_count < count_spare_members(capacities.len())
     }
 
     /// Returns those of the accepting members.
@@ -225,7 +210,7 @@ impl View {
             let state = member.state.lock();
             (state.phase == Phase::Accepting).then(|| Usage {
                 member: member.incarnation,
-                weight: state.capacity.get_weight_above(weight_floor),
+                weight: state.capacity.get_weight().max(weight_floor),
                 shard_count: self.get_shard_count(member.incarnation),
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),
@@ -269,24 +254,41 @@ impl View {
     }
 
     /// All nodes must agree without a message. So the only inputs are the weights, which are broadcast,
-    /// and not counts and loads, of which their views differ.
-    fn choose_successors(&self, shards: &BTreeSet<ShardId>) -> Vec<(ShardId, IncarnationId)> {
-        let remove_shards = |usage| Usage { shard_count: 0, load: 0.0, peak_load: 0.0, ..usage };
-        let usages = self.list_usages().into_iter().map(remove_shards);
-        let usages = usages.filter(|usage| !self.failed.contains(&usage.member)).collect();
-        let placement = Placement::new(usages, self.routes.len() as u32, 1);
-        placement.assign_shards(shards.iter().map(|shard| (*shard, 0.0)).collect())
+    /// and not counts and loads, of which their views differ. A shard goes to its first member by rendezvous
+    /// hashing that is below its share, so few change their standby when a member or a shard is added.
+    fn choose_successors(
+        &self,
+        owner: IncarnationId,
+        shards: &BTreeSet<ShardId>,
+    ) -> BTreeMap<ShardId, IncarnationId> {
+        let mut members = self.list_usages();
+        members.retain(|usage| usage.member != owner && !self.failed.contains(&usage.member));
+        let total_weight: f64 = members.iter().map(|usage| usage.weight).sum();
+        let get_share = |usage: &Usage| {
+            let share = if total_weight > 0.0 { usage.weight / total_weight } else { 1.0 };
+            (usage.member, share * shards.len() as f64)
+        };
+        let mut shares: Vec<_> = members.iter().map(get_share).collect();
+        let choose_successor = |shard: &ShardId| {
+            let (member, share) = shares.iter_mut().max_by_key(|(member, share)| {
+                (*share >= 1.0, *share > 0.0, compute_score(*member, shard.0.into()))
+            })?;
+            *share -= 1.0;
+            Some((*shard, *member))
+        };
+        shards.iter().filter_map(choose_successor).collect()
     }
 
     pub fn get_failed_members(&self) -> &BTreeSet<IncarnationId> {
         &self.failed
     }
 
-    /// Returns the shards that `successor` is likely to get once `owner` is sealed.
-    pub fn predict_orphans(&self, owner: IncarnationId, successor: IncarnationId) -> Vec<ShardId> {
-        let shards = self.owned_shards.get(&owner).map(|shards| self.choose_successors(shards));
-        let shards = shards.into_iter().flatten().filter(|(_, member)| *member == successor);
-        shards.map(|(shard, _)| shard).collect()
+    /// Returns the member that is likely to get each shard of `owner` once that is sealed.
+    pub fn predict_successors(&self, owner: IncarnationId) -> BTreeMap<ShardId, IncarnationId> {
+        self.owned_shards
+            .get(&owner)
+            .map(|shards| self.choose_successors(owner, shards))
+            .unwrap_or_default()
     }
 
     /// Returns whether this is new.
@@ -332,10 +334,6 @@ impl View {
         self.failed.remove(&incarnation);
         if let Some(member) = self.members.remove(&incarnation) {
             member.sealed.cancel();
-            if member.is_accepting() {
-                self.expected_count =
-                    (self.expected_count.0.max(self.list_capacities().len() + 1), now);
-            }
             if member.get_capacity().is_limited() {
                 self.former_capacities.insert(member.address.clone(), member.get_capacity());
             } else if member.get_phase() != Phase::Joining {
@@ -347,7 +345,7 @@ impl View {
         self.orphans.extend(shards.iter().map(|&shard| (shard, now)));
         let unclaimed = self.assignments.extract_if(.., |_, member| *member == incarnation);
         shards.extend(unclaimed.map(|(shard, _)| shard));
-        self.assignments.extend(self.choose_successors(&shards));
+        self.assignments.extend(self.choose_successors(incarnation, &shards));
         Some(shard_count)
     }
 

@@ -108,10 +108,15 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().batch_interval.into())]
     batch_interval: DurationText,
 
-    /// Number of later uploads that repeat a commit; 0 halves the log's bytes and raises the latency
+    /// Number of later uploads that repeat every commit; 1 doubles the log's bytes and lowers the latency
     /// after a stalled upload
     #[arg(long, value_name = "COUNT", default_value_t = get_defaults().eager_repeat_count)]
     eager_repeat_count: u32,
+
+    /// Do not have other nodes cache this node's active databases; saves their downloads and disk space,
+    /// and makes takeovers and drains slower
+    #[arg(long)]
+    no_standbys: bool,
 
     /// Serve reads without a store request for this long after one; relies on clock rates, and
     /// delays each takeover by as much
@@ -182,6 +187,7 @@ impl TuningArguments {
             client_url,
             batch_interval: self.batch_interval.into(),
             eager_repeat_count: self.eager_repeat_count,
+            has_standbys: !self.no_standbys,
             read_lease: self.read_lease.into(),
             segment_period: self.segment_period.into(),
             snapshot_period: self.snapshot_period.into(),

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
 use flotilla_format::{DatabaseId, DatabaseName};
 use flotilla_log::ConfirmationTicket;
-use flotilla_pages::PageError;
+use flotilla_pages::{PageError, ReadHistory};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
 use super::Execution;
@@ -34,6 +34,7 @@ struct ShardSnapshot {
     shard: Arc<Shard>,
     /// `None` if the volume is closed, which the first read reports.
     pin: Option<Arc<VersionPin>>,
+    history: ReadHistory,
 }
 
 impl ShardVolume {
@@ -55,7 +56,7 @@ impl ShardVolume {
         let (context, engine, shard) =
             (self.context.clone(), self.engine.clone(), self.shard.clone());
         let pin = shard.pin_version(&self.name, self.database_id, choice).ok();
-        Arc::new(ShardSnapshot { context, engine, shard, pin })
+        Arc::new(ShardSnapshot { context, engine, shard, pin, history: ReadHistory::default() })
     }
 }
 
@@ -135,10 +136,12 @@ impl Snapshot for ShardSnapshot {
             return Ok(page);
         }
         let volume_id = create_volume_id(&self.shard, version.database_id);
-        let page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
-        let request_count = page_wait.as_ref().map_or(0, |wait| wait.request_count);
-        page_store.prefetch_for_queue(version, request_count.saturating_sub(1));
-        match self.context.runtime.block_on(page_store.read_page(version, page_number)) {
+        let _page_wait = self.engine.upgrade().and_then(|engine| engine.begin_page_wait(volume_id));
+        match self.context.runtime.block_on(page_store.read_page(
+            version,
+            page_number,
+            &self.history,
+        )) {
             Some(Ok(page)) => Ok(page),
             // The request is repeated until its own timeout, like one that waits for an owner.
             Some(Err(PageError::Timeout(_))) => Err(VolumeError::Closed),

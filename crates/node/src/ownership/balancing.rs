@@ -23,7 +23,8 @@ use crate::protocol::PeerRequest;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause after requests that have brought no shard.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration =
+    MoveReason::Balance.get_warming_timeout().saturating_add(Duration::from_secs(10));
 /// A shard without an owner is about to change the members' figures, unless it has had none for this long.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 

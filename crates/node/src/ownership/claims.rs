@@ -1,21 +1,25 @@
 //! Claims the shards that have no live owner: this node's share at once, and others' when they are late.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_cluster::Route;
-use flotilla_format::{DatabaseName, ShardId};
+use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
-use flotilla_shard::{ClaimOutcome, DatabaseView, Grant, Shard, claim_shard};
+use flotilla_shard::{ClaimOutcome, Grant, claim_shard};
 
 use crate::errors::report_storage_failure;
+use crate::protocol::PeerRequest;
 use crate::{Node, NodeError};
 
-/// An orphan is left to its first-ranked member for this long, then also to the second, and so on.
-const CLAIM_DELAY_PER_RANK: Duration = Duration::from_secs(1);
+/// An orphan is left to its first-ranked member for this long, then also to the second, and so on. It exceeds
+/// the time of a replay, which a second claimant would slow down by downloading the same records.
+const CLAIM_DELAY_PER_RANK: Duration = Duration::from_secs(5);
+/// After this time, the first member by rank reminds the one that should claim an orphan.
+const REMINDER_DELAY: Duration = Duration::from_millis(500);
 /// How long a cluster in which no shard has an owner waits for members that are still joining.
 const COLD_START_TIMEOUT: Duration = Duration::from_secs(3);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -25,20 +29,16 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL_PER_ORPHAN: Duration = Duration::from_micros(5);
 /// How long the error of a failed claim is reported before the claim is repeated.
 const FAILURE_RETENTION: Duration = Duration::from_secs(2);
-/// A database with a commit in this time is prefetched. Any other costs its next request a round trip.
-const PREFETCH_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
-/// Leaves the network and the disk to the requests that have waited for a takeover.
-const PREFETCH_DELAY: Duration = Duration::from_secs(2);
-pub(super) const MAX_CONCURRENT_PREFETCHES: usize = 4;
 
 impl Node {
     pub(crate) async fn watch_orphans(self: Arc<Self>) {
         self.runtime.run_with_timeout(COLD_START_TIMEOUT, self.wait_for_joining_members()).await;
         self.ownership.first_sweep_time.get_or_init(|| self.runtime.get_monotonic_time());
-        let mut failed_members = BTreeSet::new();
+        let (mut failed_members, mut late_orphans) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
             self.claim_orphans(None);
+            self.request_late_claims(&mut late_orphans);
             let current_members = self.cluster.get_view().get_failed_members().clone();
             current_members.difference(&failed_members).for_each(|id| self.prepare_orphans(*id));
             failed_members = current_members;
@@ -54,6 +54,30 @@ impl Node {
             self.runtime
                 .sleep(MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_ORPHAN * orphan_count))
                 .await;
+        }
+    }
+
+    /// Nodes that have heard of several seals in different orders can each expect another to claim a shard.
+    fn request_late_claims(&self, requested_shards: &mut BTreeSet<ShardId>) {
+        let view = self.cluster.get_view();
+        requested_shards.retain(|shard| view.get_orphans().contains_key(shard));
+        for (&shard, since) in view.get_orphans() {
+            if self.runtime.get_elapsed_time(*since) >= REMINDER_DELAY
+                && requested_shards.insert(shard)
+                && view.is_within_rank(self.incarnation, shard.0.into(), 0)
+                && let Some(member) = view.find_preferred_member(shard).cloned()
+                && member.incarnation != self.incarnation
+            {
+                let (cluster, request) =
+                    (self.cluster.clone(), PeerRequest::FindRoute(shard, view.get_route(shard)));
+                self.runtime.spawn(Pool::Foreground, async move {
+                    let call =
+                        cluster.call::<Result<Route, NodeError>>(&member, &request, Bytes::new());
+                    if let Ok((Ok(route), _)) = call.await {
+                        cluster.record_route(shard, route);
+                    }
+                });
+            }
         }
     }
 
@@ -176,7 +200,7 @@ impl Node {
             Ok(ClaimOutcome::Claimed(shard)) => {
                 self.shards.insert(shard.clone());
                 self.cluster.announce_shards(vec![(id, shard.epoch)]);
-                self.runtime.spawn(Pool::Background, self.clone().prefetch_active_databases(id));
+                self.prefetch_claimed_shard(&shard);
             }
             Ok(ClaimOutcome::Owned { owner, epoch }) => {
                 self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
@@ -199,30 +223,5 @@ impl Node {
     pub(super) fn end_transition(&self, id: ShardId) {
         self.ownership.transitions.lock().remove(&id);
         self.cluster.signal_change();
-    }
-
-    /// Returns them by their last commit, the latest first.
-    pub(super) fn list_active_databases(&self, shard: &Shard) -> Vec<(DatabaseName, DatabaseView)> {
-        let window_ms = PREFETCH_ACTIVITY_WINDOW.as_millis() as u64;
-        let oldest_time_ms = self.context.get_unix_time_ms().saturating_sub(window_ms);
-        let mut databases = shard.list_databases();
-        databases.retain(|(_, view)| view.metadata.last_commit_at_ms >= oldest_time_ms);
-        databases.sort_by_key(|(_, view)| Reverse(view.metadata.last_commit_at_ms));
-        databases
-    }
-
-    async fn prefetch_active_databases(self: Arc<Self>, id: ShardId) {
-        self.runtime.sleep(PREFETCH_DELAY).await;
-        let databases = self.shards.get(id).map(|shard| self.list_active_databases(&shard));
-        let databases =
-            databases.into_iter().flatten().map(|(name, view)| (name, view.metadata.id));
-        for (name, database_id) in databases.collect::<Vec<_>>() {
-            let _permit = self.ownership.prefetch_permits.0.acquire().await;
-            let version =
-                self.shards.get(id).map(|shard| shard.get_latest_version(&name, database_id));
-            if let Some(Ok(version)) = version {
-                self.context.page_store.prefetch_database(&version).await;
-            }
-        }
     }
 }

@@ -86,7 +86,8 @@ impl Balancer {
             return false;
         }
         tracing::info!(?reason, shard_count = shards.len(), "giving shards away");
-        let receivers = self.assign_shards(shards.clone(), reason, &[]);
+        // The standbys have the shards in their caches.
+        let receivers = self.cluster.get_view().predict_successors(self.cluster.own.incarnation);
         let moves = shards
             .into_iter()
             .map(|shard| self.move_shard(mover, shard, receivers.get(&shard.0).copied(), reason));

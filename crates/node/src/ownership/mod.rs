@@ -6,6 +6,7 @@ mod evacuation;
 mod loads;
 mod moves;
 mod replicas;
+mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,6 +22,8 @@ pub(crate) use self::balancing::Balancer;
 use self::moves::MoveReason;
 pub(crate) use self::replicas::Preparation;
 use self::replicas::Replicas;
+pub(crate) use self::standby::Warming;
+use self::standby::WorkingSets;
 use crate::{Node, NodeError};
 
 struct Permits<const COUNT: usize>(tokio::sync::Semaphore);
@@ -39,7 +42,8 @@ pub(crate) struct Ownership {
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
     replicas: Replicas,
     stop_permits: Permits<{ moves::MAX_CONCURRENT_STOPS }>,
-    prefetch_permits: Permits<{ claims::MAX_CONCURRENT_PREFETCHES }>,
+    preparation_permits: Permits<{ replicas::MAX_CONCURRENT_PREPARATIONS }>,
+    working_sets: WorkingSets,
     /// Before this time, the node claims only the shards that a request needs.
     first_sweep_time: OnceLock<Duration>,
     has_known_all_owners: AtomicBool,

@@ -14,7 +14,7 @@ use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, join_all, select};
 
-use super::replicas::{PREPARATION_TIMEOUT, Preparation, Warming};
+use super::replicas::{PREPARATION_TIMEOUT, Preparation};
 use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
@@ -41,7 +41,16 @@ pub(crate) enum MoveReason {
 }
 
 impl MoveReason {
-    /// Returns how long a move waits for the receiver's cache, and then for open transactions.
+    /// Returns how long a move waits for the receiver's cache. One for balance is then given up.
+    pub(super) const fn get_warming_timeout(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Balance => 30_000,
+            Self::Drain => 2000,
+            Self::Shed => 0,
+        })
+    }
+
+    /// Returns how long a move waits for open transactions.
     fn get_step_timeout(self) -> Duration {
         Duration::from_millis(match self {
             Self::Balance => 5000,
@@ -63,6 +72,13 @@ impl Node {
             let node = self.clone();
             self.runtime.run_on(Pool::Foreground, async move {
                 let id = shard.id;
+                if let Some(target) = target.as_ref().filter(|_| reason != MoveReason::Shed) {
+                    let warming = node.warm_target(&shard, target);
+                    let result =
+                        node.runtime.run_with_timeout(reason.get_warming_timeout(), warming).await;
+                    // A refusal does not end the move: an older release does not know the request.
+                    (result.is_some() || reason != MoveReason::Balance).then_some(())?;
+                }
                 if !node.ownership.transitions.lock().insert(id) {
                     return None;
                 }
@@ -93,8 +109,7 @@ impl Node {
             runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, shard.suspend_snapshots())
         };
         let mut snapshot_lock = suspend_snapshots().await;
-        let warming = Warming { blocks: self.list_hot_blocks(&shard), timeout };
-        self.prepare_target(&shard, target, Some(warming)).await?;
+        self.prepare_target(&shard, target).await?;
 
         let deadline = runtime.get_monotonic_time() + timeout;
         let Range { start, end } = SUSPENSION_TIME_RANGE;
@@ -108,7 +123,7 @@ impl Node {
                 MoveReason::Shed => None,
                 _ => Some(self.ownership.stop_permits.0.acquire().await),
             };
-            self.prepare_target(&shard, target, None).await?;
+            self.prepare_target(&shard, target).await?;
             let start_time = runtime.get_monotonic_time();
             retry_delay *= 2;
             let is_last_attempt = start_time + suspension_time + retry_delay >= deadline;
@@ -135,31 +150,24 @@ impl Node {
             .record(runtime.get_elapsed_time(pause_start_time));
         drop(snapshot_lock);
         // Freeing its pages takes time.
-        runtime.spawn(Pool::Background, async move { drop(shard) });
+        let node = self.clone();
+        runtime.spawn(Pool::Background, async move {
+            if node.config.has_standbys {
+                node.keep_working_set(&shard);
+            }
+            drop(shard);
+        });
         Some(())
     }
 
-    /// Returns the cached blocks of the active databases, by the hash of their layer's index.
-    fn list_hot_blocks(&self, shard: &Shard) -> Vec<(u64, Vec<u32>)> {
-        let page_store = &self.context.page_store;
-        (self.list_active_databases(shard).into_iter())
-            .flat_map(|(_, database)| page_store.list_cached_blocks(&database.version))
-            .filter(|(_, blocks)| !blocks.is_empty())
-            .map(|(layer, blocks)| (layer.index_hash, blocks))
-            .collect()
-    }
-
     /// Has `target` replay the records that are durable now. Returns `None` if it does not.
-    async fn prepare_target(
-        &self,
-        shard: &Shard,
-        target: Option<&Member>,
-        warming: Option<Warming>,
-    ) -> Option<()> {
+    async fn prepare_target(&self, shard: &Shard, target: Option<&Member>) -> Option<()> {
         let Some(target) = target else { return Some(()) };
-        let timeout = PREPARATION_TIMEOUT + warming.as_ref().map_or(Duration::ZERO, |w| w.timeout);
+        // The target waits for its turn, and then replays.
+        let timeout = 2 * PREPARATION_TIMEOUT;
         let log = shard.locate_records();
-        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, warming });
+        let request =
+            PeerRequest::PrepareShard(Preparation { shard: shard.id, log, reserved: None });
         let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let get_weight = || target.get_capacity().get_weight();

@@ -7,7 +7,6 @@ use std::time::Duration;
 use flotilla_format::{IncarnationId, InheritedLog, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -17,23 +16,18 @@ use crate::Node;
 const REPLICA_RETENTION: Duration = Duration::from_secs(15);
 /// Long, because a move that starts anew repeats its reads on a store that is already slow.
 pub(super) const PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
-/// For each shard. The layers of all shards of the giver may be in one slow part of the store.
-const MAX_CONCURRENT_WARMING_READS: usize = 4;
+/// More moves at once would fill the link with their records, and delay the commits of this node.
+pub(super) const MAX_CONCURRENT_PREPARATIONS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Preparation {
     pub shard: ShardId,
     pub log: InheritedLog,
-    pub warming: Option<Warming>,
+    pub reserved: Option<ReservedField>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Warming {
-    /// The blocks to fetch, by the hash of their layer's index.
-    pub blocks: Vec<(u64, Vec<u32>)>,
-    /// The fetches continue after this time, but the reply does not wait for them.
-    pub timeout: Duration,
-}
+/// Only release 0.2.0 sends one, and it is ignored.
+type ReservedField = (Vec<(u64, Vec<u32>)>, Duration);
 
 /// Locked while a task replays.
 type SharedReplica = Arc<tokio::sync::Mutex<Option<Replica>>>;
@@ -60,12 +54,19 @@ impl Replicas {
 impl Node {
     /// The receiving side of `prepare_target`. `None` is a refusal.
     pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
-        let Preparation { shard: id, log, warming } = preparation;
+        let Preparation { shard: id, log, .. } = preparation;
         if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored = shared.try_lock_owned().ok()?;
+        let _permit = match *stored {
+            None => {
+                let permit = self.ownership.preparation_permits.0.acquire();
+                Some(self.runtime.run_with_timeout(PREPARATION_TIMEOUT, permit).await?)
+            }
+            Some(_) => None,
+        };
         let context = self.context.clone();
         let preparation = async move {
             let replay = prepare_shard(&context, id, stored.take(), &log);
@@ -74,25 +75,7 @@ impl Node {
                 tracing::warn!(shard = %id, %error, "cannot prepare a shard");
                 metrics::counter!("flotilla_shard_preparation_errors_total").increment(1);
             };
-            let replica = stored.insert(result.inspect_err(log_error).ok()??);
-            let Some(Warming { blocks, timeout }) = warming else { return Some(()) };
-            let layers: BTreeMap<_, _> = replica.list_layers().map(|l| (l.index_hash, l)).collect();
-            drop(stored);
-            let blocks =
-                blocks.into_iter().filter_map(|(hash, blocks)| Some((*layers.get(&hash)?, blocks)));
-            let blocks: Vec<_> = blocks
-                .flat_map(|(layer, blocks)| {
-                    blocks.into_iter().map(move |block| (layer, vec![block]))
-                })
-                .collect();
-            let (runtime, page_store) = (&context.runtime, context.page_store.clone());
-            let warming = async move {
-                let warm_block = |block| page_store.warm_cache(id, vec![block]);
-                stream::iter(blocks)
-                    .for_each_concurrent(MAX_CONCURRENT_WARMING_READS, warm_block)
-                    .await;
-            };
-            runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, warming)).await;
+            *stored = Some(result.inspect_err(log_error).ok()??);
             Some(())
         };
         self.runtime.run_on(Pool::Background, preparation).await
@@ -100,8 +83,9 @@ impl Node {
 
     /// Starts to replay the shards that this node expects from `owner`, whose log is being sealed.
     pub(super) fn prepare_orphans(&self, owner: IncarnationId) {
-        let shards = self.cluster.get_view().predict_orphans(owner, self.incarnation);
-        for id in shards {
+        let mut successors = self.cluster.get_view().predict_successors(owner);
+        successors.retain(|_, successor| *successor == self.incarnation);
+        for id in successors.into_keys() {
             let shared =
                 self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
             let Ok(mut stored) = shared.try_lock_owned() else { continue };

@@ -9,11 +9,12 @@ use std::time::Duration;
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::MemoryAccount;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::activity::Activity;
 use crate::admission::{BacklogCounters, Permit, Queue};
 use crate::connection_pool::PoolKey;
+use crate::execution::MAX_DRY_RUNS_PER_DATABASE;
 use crate::stream_table::StreamTable;
 use crate::{EngineConfig, ErrorCode, SqlError, Volume, VolumeError};
 
@@ -63,6 +64,10 @@ pub(crate) struct Database {
     pub transaction_queue: Arc<Queue>,
     pub decoder_queue: Arc<Queue>,
     pub stream_permits: Arc<Semaphore>,
+    pub dry_run_permits: Arc<Semaphore>,
+    /// The jobs that wait for a page from the store, and a signal for each new one.
+    pub page_wait_count: Counter,
+    pub miss_signal: Notify,
 }
 
 impl Database {
@@ -86,6 +91,9 @@ impl Database {
             account,
             activity: Activity::default(),
             streams: Mutex::default(),
+            dry_run_permits: Arc::new(Semaphore::new(MAX_DRY_RUNS_PER_DATABASE)),
+            page_wait_count: Counter::default(),
+            miss_signal: Notify::new(),
             request_count: Counter::default(),
             transaction_count: Counter::default(),
         }

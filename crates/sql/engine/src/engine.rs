@@ -7,6 +7,7 @@ use std::time::Duration;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
 use parking_lot::RwLock;
+use tokio::sync::Semaphore;
 
 use crate::ErrorCode;
 use crate::admission::BacklogCounters;
@@ -36,6 +37,7 @@ pub struct Engine {
     pub(crate) databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
     next_pool_key: AtomicU64,
     pub(crate) backlog: Arc<BacklogCounters>,
+    pub(crate) dry_run_permits: Arc<Semaphore>,
 }
 
 impl Engine {
@@ -50,6 +52,7 @@ impl Engine {
             databases: RwLock::default(),
             next_pool_key: AtomicU64::new(0),
             backlog: Arc::default(),
+            dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine
@@ -67,6 +70,8 @@ impl Engine {
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
         let arrival_time = self.runtime.get_monotonic_time();
+        let small_body =
+            (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
         let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
         let baton = plan.pipeline.baton.as_ref();
         let baton =
@@ -85,8 +90,22 @@ impl Engine {
             return execution::run(self, &database, &job, stream, committer);
         }
         let deadline = arrival_time + self.config.queue_timeout;
-        let admission =
-            self.admit_request(&database, &job, &mut stream, &mut reservation, deadline);
+        let is_new_write =
+            stream.connection.is_none() && job.plan.contains_write(&stream.stored_sql);
+        let (dry_run_body, session) = (small_body.filter(|_| is_new_write), stream.session);
+        let dry_run = async {
+            // Boxed, so that the future of a request that does not wait is small.
+            Some(
+                Box::pin(self.start_dry_run_on_miss(&database, &job, dry_run_body?, session)).await,
+            )
+        };
+        let admission = async {
+            tokio::select! {
+                biased;
+                result = self.admit_request(&database, &job, &mut stream, &mut reservation, deadline) => result,
+                Some(never) = dry_run => match never {},
+            }
+        };
         // A transaction that began for a caller that has left would block writers until its timeout.
         let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
             Err(SqlError::refuse(ErrorCode::QueueTimeout, "the caller has stopped waiting"))

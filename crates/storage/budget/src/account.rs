@@ -50,7 +50,7 @@ impl Account {
 
     /// Counts `bytes` that cannot be refused, such as a replayed record, whatever the limit.
     pub fn force_charge(self: &Arc<Self>, kind: Kind, bytes: u64) -> Charge {
-        self.budget.used_bytes.fetch_add(bytes, SeqCst);
+        self.budget.get_counter(kind).fetch_add(bytes, SeqCst);
         self.create_charge(kind, bytes)
     }
 
@@ -73,6 +73,7 @@ impl Charge {
 
     /// Moves `bytes` to a new charge of `kind`. Any bytes that this charge lacks are forced.
     pub fn split_off(&mut self, kind: Kind, bytes: u64) -> Self {
+        assert_eq!(kind == Kind::Inherited, self.kind == Kind::Inherited, "their limits differ");
         let moved_bytes = bytes.min(self.bytes);
         let mut charge = match bytes - moved_bytes {
             0 => Self { account: self.account.clone(), kind, bytes: 0 },

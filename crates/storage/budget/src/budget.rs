@@ -10,8 +10,9 @@ use crate::{Account, Charge, Kind};
 
 /// Further writes are refused. They would time out, and a takeover would have to run them all first.
 pub(crate) const MAX_WAITER_COUNT: usize = 1024;
-/// Each holds a thread. Further commits are refused.
-pub(crate) const MAX_WAITING_COMMIT_COUNT: usize = 64;
+/// Each holds a thread. Further commits are refused. A burst can start a write on each of hundreds of
+/// databases before the first commit shows that the budget is short.
+pub(crate) const MAX_WAITING_COMMIT_COUNT: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Demand {
@@ -19,8 +20,8 @@ pub enum Demand {
     Write,
     /// A commit that retains at most this many bytes.
     Commit(u64),
-    /// The replay of a claimed shard. It is charged nothing: its records are forced.
-    Claim,
+    /// The replay of a claimed shard, which reserves this many inherited bytes until its records are charged.
+    Claim(u64),
 }
 
 pub enum Admission {
@@ -40,7 +41,9 @@ struct Waiter {
 
 pub struct WriteBudget {
     limits: Limits,
-    pub(crate) used_bytes: AtomicU64,
+    /// Without `inherited_bytes`.
+    used_bytes: AtomicU64,
+    inherited_bytes: AtomicU64,
     pub(crate) bytes_by_kind: [AtomicU64; Kind::ALL.len()],
     is_paused: AtomicBool,
     /// In order of arrival.
@@ -54,6 +57,7 @@ impl WriteBudget {
         Arc::new(Self {
             limits: Limits { max_bytes },
             used_bytes: AtomicU64::new(0),
+            inherited_bytes: AtomicU64::new(0),
             bytes_by_kind: Default::default(),
             is_paused: AtomicBool::new(false),
             waiters: Mutex::default(),
@@ -74,10 +78,17 @@ impl WriteBudget {
         self.used_bytes.load(SeqCst)
     }
 
+    /// Returns whether a planned move leaves half of the inherited bytes to takeovers, and its databases
+    /// could commit.
+    pub fn has_capacity_for_move(&self) -> bool {
+        self.inherited_bytes.load(SeqCst) < self.limits.get_max_inherited_bytes() / 2
+            && self.get_share_bytes() >= self.limits.get_margin_bytes()
+    }
+
     /// Returns the least usage at which an account's small writes can start to wait.
     pub fn get_share_bytes(&self) -> u64 {
         let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
-        self.get_limit_bytes().saturating_sub(self.get_used_bytes() + kept_bytes)
+        self.limits.max_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
     }
 
     /// Returns the least bytes that must be released before the first waiter is admitted. Those of its
@@ -85,9 +96,9 @@ impl WriteBudget {
     pub fn get_shortage_bytes(&self) -> u64 {
         let compute_shortage = |waiter: &Waiter| {
             let account = waiter.account.upgrade().filter(|_| !waiter.sender.is_closed())?;
-            let required_bytes = self.compute_requirement(&account, waiter.demand)?;
+            let used_bytes = self.get_counter(waiter.demand.get_kind()).load(SeqCst);
             let missing_bytes =
-                (self.get_used_bytes() + required_bytes).saturating_sub(self.get_limit_bytes());
+                used_bytes.saturating_add_signed(-self.compute_max_usage(&account, waiter.demand));
             Some(missing_bytes - account.get_used_bytes().min(missing_bytes / 2))
         };
         self.waiters.lock().iter().find_map(compute_shortage).unwrap_or(0)
@@ -116,14 +127,15 @@ impl WriteBudget {
             let bytes = self.bytes_by_kind[kind as usize].load(SeqCst);
             metrics::gauge!("flotilla_write_budget_bytes", "kind" => label).set(bytes as f64);
         }
-        metrics::gauge!("flotilla_backlog_bytes").set(self.get_used_bytes() as f64);
-        metrics::gauge!("flotilla_write_budget_limit_bytes").set(self.get_limit_bytes() as f64);
+        let backlog_bytes = self.get_used_bytes() + self.inherited_bytes.load(SeqCst);
+        metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
+        metrics::gauge!("flotilla_write_budget_limit_bytes").set(self.limits.max_bytes as f64);
         metrics::gauge!("flotilla_write_budget_waiters").set(self.waiter_count.load(SeqCst) as f64);
     }
 
     pub(crate) fn release_bytes(&self, kind: Kind, bytes: u64) {
         self.bytes_by_kind[kind as usize].fetch_sub(bytes, SeqCst);
-        self.used_bytes.fetch_sub(bytes, SeqCst);
+        self.get_counter(kind).fetch_sub(bytes, SeqCst);
         if self.waiter_count.load(SeqCst) > 0 {
             self.release_signal.notify_one();
         }
@@ -153,29 +165,34 @@ impl WriteBudget {
         self.waiter_count.store(waiters.len(), SeqCst);
     }
 
-    fn get_limit_bytes(&self) -> u64 {
-        self.limits.compute_limit_bytes(self.get_inherited_bytes())
+    /// Returns the usage of the limit that applies to `kind`.
+    pub(crate) fn get_counter(&self, kind: Kind) -> &AtomicU64 {
+        if kind == Kind::Inherited { &self.inherited_bytes } else { &self.used_bytes }
     }
 
-    fn get_inherited_bytes(&self) -> u64 {
-        self.bytes_by_kind[Kind::Inherited as usize].load(SeqCst)
-    }
-
-    /// Returns the bytes that must be free for `demand`, or `None` if it is a claim.
-    fn compute_requirement(&self, account: &Account, demand: Demand) -> Option<u64> {
-        let (account_bytes, inherited_bytes) =
-            (account.get_used_bytes(), self.get_inherited_bytes());
-        let compute =
-            |bytes| self.limits.compute_required_bytes(account_bytes, bytes, inherited_bytes);
-        match demand {
+    /// Returns the highest usage at which `demand` is admitted, which may be negative.
+    fn compute_max_usage(&self, account: &Account, demand: Demand) -> i64 {
+        let limits = self.limits;
+        let compute = |bytes| limits.compute_required_bytes(account.get_used_bytes(), bytes);
+        let (max_bytes, required_bytes) = match demand {
             Demand::Write => {
-                let bytes =
-                    self.limits.estimate_write_bytes(account.last_commit_bytes.load(SeqCst));
-                Some(compute(bytes) + self.limits.get_margin_bytes())
+                let bytes = limits.estimate_write_bytes(account.last_commit_bytes.load(SeqCst));
+                (limits.max_bytes, compute(bytes) + limits.get_margin_bytes())
             }
-            Demand::Commit(bytes) => Some(compute(bytes)),
-            Demand::Claim => None,
-        }
+            Demand::Commit(bytes) => (limits.max_bytes, compute(bytes)),
+            // A shard above the limit must be claimed too.
+            Demand::Claim(bytes) => {
+                let max_bytes = limits.get_max_inherited_bytes();
+                (max_bytes, bytes.min(max_bytes / 2))
+            }
+        };
+        max_bytes.min(i64::MAX as u64) as i64 - required_bytes as i64
+    }
+}
+
+impl Demand {
+    fn get_kind(self) -> Kind {
+        if matches!(self, Self::Claim(_)) { Kind::Inherited } else { Kind::Reserved }
     }
 }
 
@@ -193,19 +210,18 @@ impl Account {
     /// Checks the limit and charges `demand` in one step.
     pub fn try_admit(self: &Arc<Self>, demand: Demand) -> Option<Charge> {
         let budget = &self.budget;
-        let max_used_bytes = match budget.compute_requirement(self, demand) {
-            Some(_) if demand == Demand::Write && budget.is_paused.load(SeqCst) => return None,
-            Some(required_bytes) => budget.get_limit_bytes().checked_sub(required_bytes)?,
-            None => budget.limits.get_ceiling_bytes(),
-        };
-        let Demand::Commit(bytes) = demand else {
+        if demand == Demand::Write && budget.is_paused.load(SeqCst) {
+            return None;
+        }
+        let max_used_bytes = u64::try_from(budget.compute_max_usage(self, demand)).ok()?;
+        let (Demand::Commit(bytes) | Demand::Claim(bytes)) = demand else {
             let is_admitted = budget.get_used_bytes() <= max_used_bytes;
             return is_admitted.then(|| Charge::create_empty(self));
         };
         let add_bytes = |used_bytes| (used_bytes <= max_used_bytes).then_some(used_bytes + bytes);
-        budget.used_bytes.try_update(SeqCst, SeqCst, add_bytes).ok()?;
+        budget.get_counter(demand.get_kind()).try_update(SeqCst, SeqCst, add_bytes).ok()?;
         self.last_commit_bytes.store(bytes, SeqCst);
-        Some(self.create_charge(Kind::Reserved, bytes))
+        Some(self.create_charge(demand.get_kind(), bytes))
     }
 
     /// Admits `demand`, or else queues it. A demand does not wait behind those of larger accounts.

@@ -98,31 +98,23 @@ fn a_full_queue_displaces_the_writes_of_the_largest_account() {
 }
 
 #[test]
-fn a_node_at_its_limit_has_capacity_after_a_takeover_up_to_the_ceiling() {
+fn claims_and_commits_have_separate_limits() {
     let budget = WriteBudget::new(MAX_BYTES);
-    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
-    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
-    assert!(claimed.try_admit(Demand::Write).is_none());
-    assert!(inherited.try_admit(Demand::Claim).is_some());
-    let _first_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
-    assert!(claimed.try_admit(Demand::Write).is_some());
-    let _second_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
-    assert!(claimed.try_admit(Demand::Write).is_none());
-    assert!(inherited.try_admit(Demand::Claim).is_none());
-}
-
-#[test]
-fn a_busy_database_continues_after_a_takeover_by_a_node_at_its_limit() {
-    let budget = WriteBudget::new(MAX_BYTES);
-    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
-    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
-    let _inherited_charge = inherited.force_charge(Kind::Inherited, 400 * MIB);
-    let _claimed_charge = claimed.force_charge(Kind::Pages, 10 * MIB);
-    assert!(claimed.try_admit(Demand::Write).is_some());
-    assert!(claimed.try_admit(Demand::Commit(MIB)).is_none());
-    let _charges = fill_account(&claimed, 64 << 10);
-    assert_eq!(claimed.get_used_bytes(), 25 * MIB);
+    let [own, inherited] = [(); 2].map(|()| budget.create_account());
+    let own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
+    let mut claims: Vec<_> =
+        std::iter::from_fn(|| inherited.try_admit(Demand::Claim(64 * MIB))).collect();
+    assert_eq!(claims.len(), 8);
+    let mut receiver = queue_demand(&inherited, Demand::Claim(MIB));
+    claims.pop();
+    budget.admit_waiters();
+    assert_eq!(receiver.try_recv().map(|charge| charge.get_bytes()), Ok(MIB));
     assert!(own.try_admit(Demand::Write).is_none());
+    drop(own_charge);
+    assert_eq!(budget.get_share_bytes(), WriteBudget::new(MAX_BYTES).get_share_bytes());
+    assert!(!budget.has_capacity_for_move());
+    claims.truncate(3);
+    assert!(budget.has_capacity_for_move());
 }
 
 #[test]
@@ -132,7 +124,7 @@ fn a_pause_stops_writes_but_not_commits_or_claims() {
     budget.set_paused(true);
     let mut receiver = queue_demand(&account, Demand::Write);
     assert!(account.try_admit(Demand::Commit(1)).is_some());
-    assert!(account.try_admit(Demand::Claim).is_some());
+    assert!(account.try_admit(Demand::Claim(1)).is_some());
     budget.set_paused(false);
     budget.admit_waiters();
     assert!(receiver.try_recv().is_ok());
@@ -172,7 +164,7 @@ fn the_number_of_commits_that_wait_with_a_thread_is_limited() {
     let account = budget.create_account();
     let _charge = account.force_charge(Kind::Pages, MAX_BYTES);
     let mut receivers: Vec<_> =
-        (0..100).map(|_| queue_demand(&account, Demand::Commit(MIB))).collect();
+        (0..1000).map(|_| queue_demand(&account, Demand::Commit(MIB))).collect();
     receivers.retain_mut(|receiver| receiver.try_recv().err() == Some(TryRecvError::Empty));
     assert_eq!(receivers.len(), MAX_WAITING_COMMIT_COUNT);
 }

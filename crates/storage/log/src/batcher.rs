@@ -1,14 +1,16 @@
 //! Group commit as a state machine: which entries go into which slot and when, and what is durable.
 //!
-//! Batches overlap. An entry is repeated in the batch after its first one, and again whenever it is
-//! overdue, so a stalled upload costs one interval. `journal/group-commit.md` has the alternatives.
+//! Batches overlap. An entry whose upload is not among the fastest is repeated in the next batch, and again
+//! whenever it is overdue, so a stalled upload costs less than a round trip. Repeats are limited to a share of
+//! the new bytes, so they cannot fill a slow link. `journal/group-commit.md` has the alternatives.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use flotilla_format::{LogEntry, Lsn, Slot};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::LogConditions;
+use flotilla_store::Latencies;
 
 /// See `NodeRecord::slot_window`.
 pub const SLOT_WINDOW: u64 = 64;
@@ -18,13 +20,15 @@ pub const FULL_BATCH_BYTES: usize = 64 << 10;
 /// Entries that are not overdue are repeated only while the batch stays below this size.
 const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
 const MAX_BATCH_BYTES: usize = 512 << 10;
-/// The slot window while the link has a queue. Each upload is a TCP connection, and more of them would
-/// only lengthen the queue, in which heartbeats and manifests wait too.
-const CONGESTED_SLOT_WINDOW: u64 = 8;
-/// A queue can grow faster than completed uploads report. It does not prolong a single stall, because the
-/// next punctual upload shows that there is no queue.
-const MIN_CONGESTED_OVERDUE_DELAY: Duration = Duration::from_millis(250);
-const MAX_OVERDUE_DELAY: Duration = Duration::from_secs(2);
+/// On a slow store or link, the interval grows so that about this many batches are in flight. Each is a TCP
+/// connection and a request, and more of them would save little of the latency.
+const BATCHES_PER_ROUND_TRIP: u32 = 8;
+const QUEUE_LATENCY_FACTOR: u32 = 6;
+/// A new entry adds one part in this many of its size to `Batcher::repeatable_bytes`.
+const REPEAT_DIVISOR: usize = 2;
+const MAX_REPEATABLE_BYTES: usize = 4 * FULL_BATCH_BYTES;
+/// The bounds of the overdue delay of an entry that exceeds `Batcher::repeatable_bytes`.
+const STALL_DELAY_RANGE: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(2);
 const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(2);
 /// The number of batches over which `Batcher::delay` follows the load.
 const DELAY_AVERAGING_COUNT: u32 = 32;
@@ -39,13 +43,8 @@ struct PendingEntry {
     /// When it was first sent, or last repeated as overdue.
     timer_start_time: Duration,
     is_stored: bool,
-}
-
-impl PendingEntry {
-    /// It backs off, so that repeats do not add to the load of a store that is slow.
-    fn get_overdue_time(&self, overdue_delay: Duration) -> Duration {
-        self.timer_start_time + overdue_delay * (1 << self.overdue_count.saturating_sub(1).min(3))
-    }
+    /// Its latest upload has failed, so a repeat is no duplicate.
+    has_failed: bool,
 }
 
 pub struct Batch {
@@ -64,7 +63,9 @@ pub enum Step {
 pub struct Batcher {
     interval: Duration,
     eager_repeat_count: u32,
-    conditions: LogConditions,
+    latencies: Latencies,
+    /// The bytes that may still be sent twice on the mere suspicion of a stall.
+    repeatable_bytes: usize,
     durable_lsn: Lsn,
     /// The entries after `durable_lsn` that have been sent.
     sent: VecDeque<PendingEntry>,
@@ -86,7 +87,8 @@ impl Batcher {
         Self {
             interval,
             eager_repeat_count,
-            conditions: LogConditions::default(),
+            latencies: Latencies::default(),
+            repeatable_bytes: MAX_REPEATABLE_BYTES,
             durable_lsn: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
@@ -99,21 +101,37 @@ impl Batcher {
         }
     }
 
-    pub fn set_conditions(&mut self, conditions: LogConditions) {
-        self.conditions = conditions;
+    pub fn set_latencies(&mut self, latencies: Latencies) {
+        self.latencies = latencies;
     }
 
-    /// Returns the time after which an upload is considered stalled. Without spare capacity the cause may be a
-    /// queue, which repeats would lengthen.
+    /// Several late uploads in a row are no stall, and more uploads would only wait behind them.
+    fn has_queue(&self) -> bool {
+        self.latencies.recent > QUEUE_LATENCY_FACTOR * self.latencies.p25.max(self.interval)
+    }
+
+    /// Returns the time after which an upload is considered stalled.
     pub fn get_overdue_delay(&self) -> Duration {
-        let LogConditions { typical_latency, recent_latency, has_queue, has_spare_capacity } =
-            self.conditions;
-        let delay = match (has_queue, has_spare_capacity) {
-            (true, _) => (2 * recent_latency).clamp(MIN_CONGESTED_OVERDUE_DELAY, MAX_OVERDUE_DELAY),
-            (false, false) => typical_latency * 3 / 2,
-            (false, true) => typical_latency * 9 / 8,
-        };
-        delay.max(MIN_OVERDUE_DELAY)
+        self.compute_overdue_delay(!self.has_queue())
+    }
+
+    fn compute_overdue_delay(&self, is_repeat_cheap: bool) -> Duration {
+        let Latencies { p90, recent, .. } = self.latencies;
+        match is_repeat_cheap {
+            true => (p90 * 9 / 8).max(MIN_OVERDUE_DELAY),
+            false => (2 * recent.max(p90)).clamp(STALL_DELAY_RANGE.start, STALL_DELAY_RANGE.end),
+        }
+    }
+
+    /// It backs off, so that repeats do not add to the load of a store that is slow.
+    fn get_overdue_time(&self, pending: &PendingEntry) -> Duration {
+        let is_repeatable = pending.entry.get_size() <= self.repeatable_bytes && !self.has_queue();
+        let delay = self.compute_overdue_delay(pending.has_failed || is_repeatable);
+        pending.timer_start_time + delay * (1 << pending.overdue_count.saturating_sub(1).min(3))
+    }
+
+    fn get_interval(&self) -> Duration {
+        self.interval.max(self.latencies.recent.min(self.latencies.p25) / BATCHES_PER_ROUND_TRIP)
     }
 
     pub fn get_durable_lsn(&self) -> Lsn {
@@ -137,11 +155,11 @@ impl Batcher {
 
     /// Returns whether a successful upload can make the next step earlier.
     pub fn is_waiting_for_link(&self) -> bool {
-        self.conditions.has_queue || self.is_window_closed()
+        self.has_queue() || self.is_window_closed()
     }
 
     fn is_window_closed(&self) -> bool {
-        let window = if self.conditions.has_queue { CONGESTED_SLOT_WINDOW } else { SLOT_WINDOW };
+        let window = if self.has_queue() { BATCHES_PER_ROUND_TRIP.into() } else { SLOT_WINDOW };
         self.next_slot >= self.window_start + window
     }
 
@@ -162,12 +180,11 @@ impl Batcher {
         let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
             now
         } else if !self.unsent.is_empty() {
-            add_to_last_send(self.interval / 2).max(self.first_unsent_time + self.delay)
+            add_to_last_send(self.get_interval() / 2).max(self.first_unsent_time + self.delay)
         } else {
             let unstored = self.sent.iter().filter(|pending| !pending.is_stored);
-            let overdue_delay = self.get_overdue_delay();
-            match unstored.map(|pending| pending.get_overdue_time(overdue_delay)).min() {
-                Some(overdue_time) => overdue_time.max(add_to_last_send(self.interval)),
+            match unstored.map(|pending| self.get_overdue_time(pending)).min() {
+                Some(overdue_time) => overdue_time.max(add_to_last_send(self.get_interval())),
                 None => return Step::WaitForEntry,
             }
         };
@@ -181,20 +198,30 @@ impl Batcher {
     }
 
     fn build_batch(&mut self, now: Duration) -> Batch {
-        let overdue_delay = self.get_overdue_delay();
         let slot = self.next_slot;
         self.next_slot += 1;
         self.adjust_delay(now);
         let mut entries = Vec::new();
         let mut size = 0;
-        for (lsn, pending) in (self.durable_lsn + 1..).zip(&mut self.sent) {
-            let is_overdue =
-                pending.get_overdue_time(overdue_delay) <= now && size < MAX_BATCH_BYTES;
-            let is_eager = self.conditions.has_spare_capacity
-                && pending.send_count <= self.eager_repeat_count
-                && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
-            if pending.is_stored || !(is_overdue || is_eager) {
+        for (lsn, index) in (self.durable_lsn + 1..).zip(0..self.sent.len()) {
+            let pending = &self.sent[index];
+            if pending.is_stored {
                 continue;
+            }
+            let is_overdue = self.get_overdue_time(pending) <= now && size < MAX_BATCH_BYTES;
+            let is_eager = pending.send_count <= self.eager_repeat_count;
+            // Half of the repeatable bytes are kept for overdue entries.
+            let is_late = pending.send_count == 1
+                && pending.timer_start_time + self.latencies.p25 <= now
+                && self.repeatable_bytes > MAX_REPEATABLE_BYTES / 2;
+            let has_room = !self.has_queue() && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
+            if !(is_overdue || has_room && (is_eager || is_late)) {
+                continue;
+            }
+            let pending = &mut self.sent[index];
+            if !std::mem::take(&mut pending.has_failed) && !is_eager {
+                self.repeatable_bytes =
+                    self.repeatable_bytes.saturating_sub(pending.entry.get_size());
             }
             if is_overdue {
                 pending.timer_start_time = now;
@@ -212,6 +239,8 @@ impl Batcher {
         {
             size += entry.get_size();
             self.unsent_bytes -= entry.get_size();
+            self.repeatable_bytes =
+                MAX_REPEATABLE_BYTES.min(self.repeatable_bytes + entry.get_size() / REPEAT_DIVISOR);
             entries.push((self.durable_lsn + self.sent.len() as u64 + 1, entry.clone()));
             self.sent.push_back(PendingEntry {
                 entry,
@@ -221,6 +250,7 @@ impl Batcher {
                 overdue_count: 0,
                 timer_start_time: now,
                 is_stored: false,
+                has_failed: false,
             });
         }
         Batch { slot, entries }
@@ -228,10 +258,18 @@ impl Batcher {
 
     fn adjust_delay(&mut self, send_time: Duration) {
         let Some(last_send_time) = self.last_send_time.replace(send_time) else { return };
+        let interval = self.get_interval();
         // The limit keeps an idle period from paying for a later burst of batches.
-        let gap = send_time.saturating_sub(last_send_time).min(3 * self.interval);
-        let raised_delay = self.delay + self.interval / DELAY_AVERAGING_COUNT;
-        self.delay = raised_delay.saturating_sub(gap / DELAY_AVERAGING_COUNT).min(self.interval);
+        let gap = send_time.saturating_sub(last_send_time).min(3 * interval);
+        let raised_delay = self.delay + interval / DELAY_AVERAGING_COUNT;
+        self.delay = raised_delay.saturating_sub(gap / DELAY_AVERAGING_COUNT).min(interval);
+    }
+
+    /// Records that an upload of `lsns` has ended with an error.
+    pub fn record_failure(&mut self, lsns: &[Lsn]) {
+        for index in lsns.iter().filter_map(|lsn| lsn.checked_sub(self.durable_lsn + 1)) {
+            self.sent[index as usize].has_failed = true;
+        }
     }
 
     /// Records that `slot` holds `lsns`, and returns the entries that have become durable, in order.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::format_blob_keys;
-use flotilla_format::{BlobPart, BlobRef, DatabaseId, Payload, StoredFormat};
+use flotilla_format::{BlobPart, BlobRef, DatabaseId, LogEntry, Payload, StoredFormat};
 use flotilla_store::{ObjectError, Store, TrafficClass};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -67,6 +67,14 @@ impl Log {
     /// Leaves `blob` to the sweep for orphans.
     pub fn discard_blob(&self, blob: BlobRef) {
         self.state.lock().live_blob_ids.remove(&blob.id);
+    }
+}
+
+/// Returns an upper bound of the size of the record that `entry` holds or refers to.
+pub fn get_max_record_bytes(entry: &LogEntry) -> u64 {
+    match entry.payload {
+        Payload::Blob(blob) => u64::from(blob.part_count) * PART_BYTES as u64,
+        _ => entry.get_size() as u64,
     }
 }
 

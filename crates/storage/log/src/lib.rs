@@ -15,10 +15,10 @@ mod segments;
 mod sweep;
 mod uploads;
 
-pub use blobs::read_record_bytes;
+pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
 pub use log::{Log, LogConfig};
-pub use reader::{LogReader, LogReaders, REPLAY_FAIRNESS_KEY};
+pub use reader::{LogReader, LogReaders};
 pub use salvage::{SalvagedLog, salvage_log};
 pub use sealed::{delete_log_objects, read_log_tail, read_slots};
 pub use sealing::{FreezeOutcome, freeze_log, seal_log};

@@ -191,7 +191,7 @@ impl Log {
     pub fn get_latency(&self) -> Duration {
         let first_pending_time = self.state.lock().batcher.get_first_pending_time();
         let pending_age = first_pending_time.map(|time| self.runtime.get_elapsed_time(time));
-        self.log_store.get_log_conditions().recent_latency.max(pending_age.unwrap_or_default())
+        self.log_store.get_log_latencies().recent.max(pending_age.unwrap_or_default())
     }
 
     /// Returns how many more bytes may be appended before segments are too far behind.

@@ -14,8 +14,9 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-/// Ranges that are at most this far apart are read in one request.
-const MAX_GAP_BYTES: u64 = 128 << 10;
+/// Ranges that are at most this far apart are read in one request. The gap holds the records of other
+/// nodes' shards, so a larger one would multiply the bytes of a takeover.
+const MAX_GAP_BYTES: u64 = 4 << 10;
 const MAX_REQUEST_BYTES: u64 = 1 << 20;
 /// More would open connections and touch fresh memory, which costs more than the round trips it saves.
 const MAX_CONCURRENT_READS: usize = 96;
@@ -132,10 +133,10 @@ mod tests {
     fn request_takes_near_ranges_of_its_object_up_to_the_size_limit() {
         let ranges = [
             ("a", 300, 310),
-            ("b", 0, 10),
-            ("b", 200, 210),
+            ("b", 0, 195),
+            ("b", 200, 297),
             ("b", 300, 310),
-            ("b", 320, 1100),
+            ("b", 314, 1100),
             ("b", 1100, 1400),
         ]
         .map(|(key, start_kib, end_kib): (_, u64, u64)| {

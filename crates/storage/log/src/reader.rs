@@ -13,20 +13,18 @@ use flotilla_format::{
     BatchPart, FormatError, IncarnationId, InheritedLog, LogEntry, LostRecords, NodeRecord,
     NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId,
 };
-use flotilla_store::{ObjectError, Store, decode_object};
+use flotilla_store::{ObjectError, Store, TrafficClass, decode_object};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::ranges::RangeReader;
 
-/// Keeps the reads of a shard that does not serve yet from queueing behind the page fetches of others.
-pub const REPLAY_FAIRNESS_KEY: u64 = u64::MAX - 1;
 /// Later loads get a new reader, so that an error is not kept for long.
 const MAX_READER_AGE: Duration = Duration::from_secs(2);
 /// For each shard. All receivers of a node's shards read from the same keys, and so from the same part of
 /// the store, which may be the cause of the move.
-const MAX_CONCURRENT_READS: usize = 16;
+const MAX_CONCURRENT_READS: usize = 32;
 /// So few parts are read at once, since the last records of a stopped shard must not queue.
 const MAX_DIRECT_READS: usize = 32;
 
@@ -53,7 +51,7 @@ pub struct LogReader {
 
 impl LogReaders {
     pub fn new(store: Store) -> Self {
-        let store = store.with_fairness_key(REPLAY_FAIRNESS_KEY);
+        let store = store.with_class(TrafficClass::Recovery);
         let ranges = Arc::new(RangeReader::new(store.clone()));
         Self { store, ranges, readers: Mutex::default() }
     }

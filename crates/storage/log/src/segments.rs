@@ -96,9 +96,7 @@ impl Log {
     }
 
     pub(crate) async fn maintain_segments(self: Arc<Self>, mut record: Versioned<NodeRecord>) {
-        // Late segments lengthen a takeover and stop all writes, so they do not queue behind snapshots.
-        let store =
-            self.log_store.with_class(TrafficClass::Awaited).with_fairness_key(self.incarnation.0);
+        let store = self.log_store.with_class(TrafficClass::Segment);
         let (mut groups, mut deferred_count) = (Vec::new(), 0);
         let mut timer = self.runtime.sleep(self.config.segment_period);
         loop {

@@ -35,10 +35,10 @@ impl Log {
         let mut retry_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
-            let conditions = self.log_store.get_log_conditions();
+            let latencies = self.log_store.get_log_latencies();
             let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
-                batcher.set_conditions(conditions);
+                batcher.set_latencies(latencies);
                 (batcher.take_step(now), batcher.get_overdue_delay())
             };
             let wake_time = match step {
@@ -89,7 +89,11 @@ impl Log {
         match result {
             Ok(PutOutcome::Stored(_)) => {}
             Ok(PutOutcome::Superseded(_)) => return self.stop_as_fenced("a log slot is sealed"),
-            Err(error) => return tracing::debug!(key, %error, "a log upload failed"),
+            Err(error) => {
+                tracing::debug!(key, %error, "a log upload failed");
+                self.state.lock().batcher.record_failure(&upload.lsns);
+                return self.upload_signal.notify_one();
+            }
         }
         let overdue_delay = self.record_upload(&upload);
         let latency = self.runtime.get_elapsed_time(start_time);

@@ -2,21 +2,45 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerRef};
-use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, TrafficClass};
-use futures::future::try_join_all;
 
 use crate::cache::PackPosition;
 use crate::disk::split_range;
 use crate::{Layer, PageError, PageStore};
 
-/// The unit of fetching and caching. Its transfer takes about a third of a store round trip.
-pub(crate) const BLOCK_BYTES: usize = 256 << 10;
-const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The unit of fetching and caching. After a takeover each commit misses a few, and they share the link.
+pub(crate) const BLOCK_BYTES: usize = 32 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Block {
+    pub layer: Arc<Layer>,
+    pub index: usize,
+}
+
+impl Block {
+    pub fn get_position(&self) -> PackPosition {
+        get_block_position(&self.layer.reference, self.index)
+    }
+
+    pub fn get_length(&self) -> usize {
+        BLOCK_BYTES.min(self.layer.reference.length as usize - self.index * BLOCK_BYTES)
+    }
+
+    /// Returns its bytes within the pack.
+    pub fn get_range(&self) -> Range<u64> {
+        let start = u64::from(self.get_position().1);
+        start..start + self.get_length() as u64
+    }
+}
+
+pub(crate) fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = Block> {
+    layers.iter().flat_map(|layer| {
+        (0..get_block_count(&layer.reference)).map(|index| Block { layer: layer.clone(), index })
+    })
+}
 
 pub(crate) fn get_block_count(layer: &LayerRef) -> usize {
     (layer.length as usize).div_ceil(BLOCK_BYTES)
@@ -65,6 +89,7 @@ impl PageStore {
         self: &Arc<Self>,
         layer: &Arc<Layer>,
         range: Range<usize>,
+        class: TrafficClass,
         decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
         let report = |error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error);
@@ -74,20 +99,27 @@ impl PageStore {
             );
         }
         let blocks = || split_range(range.start, range.len(), BLOCK_BYTES);
-        let pieces = blocks().map(|(block, within_block, _)| {
-            let fetch = self.fetch_block(layer, block, TrafficClass::Awaited);
+        let find_recent =
+            |index| self.get_recent_block(get_block_position(&layer.reference, index));
+        let recent_blocks: Vec<_> = blocks().map(|(index, ..)| find_recent(index)).collect();
+        let missing_blocks = (blocks().zip(&recent_blocks).filter(|(_, bytes)| bytes.is_none()))
+            .map(|((index, ..), _)| Block { layer: layer.clone(), index });
+        let mut fetches = self.fetch_blocks(missing_blocks.collect(), class, None).into_iter();
+        let mut bytes = Vec::with_capacity(range.len());
+        for ((_, within_block, _), recent_block) in blocks().zip(recent_blocks) {
+            let block = match recent_block {
+                Some(block) => block,
+                None => {
+                    let fetch = fetches.next().expect("each missing block has a fetch");
+                    // The channel closes only when the runtime is cancelled, which ends this task too.
+                    let Ok(result) = fetch.await else { return std::future::pending().await };
+                    result?
+                }
+            };
             // A corrupt manifest can give two layers one offset, and so a shorter cached block.
-            async {
-                let bytes = fetch.await?;
-                let is_complete = within_block.end <= bytes.len();
-                Ok::<_, PageError>(if is_complete {
-                    bytes.slice(within_block)
-                } else {
-                    Bytes::new()
-                })
-            }
-        });
-        decode(try_join_all(pieces).await?.concat().into()).map_err(|error| {
+            bytes.extend_from_slice(block.get(within_block).unwrap_or_default());
+        }
+        decode(bytes.into()).map_err(|error| {
             // The bytes may have been damaged in transit, so the next read fetches them again.
             for (block, ..) in blocks() {
                 self.evict_block(get_block_position(&layer.reference, block));
@@ -96,68 +128,20 @@ impl PageStore {
         })
     }
 
-    fn get_recent_block(&self, position: PackPosition) -> Option<Bytes> {
+    pub(crate) fn get_recent_block(&self, position: PackPosition) -> Option<Bytes> {
         self.recent_blocks.lock().get(position).cloned()
     }
 
-    pub(crate) fn is_block_cached(&self, layer: &LayerRef, block: usize) -> bool {
-        let position = get_block_position(layer, block);
+    pub(crate) fn is_block_cached(&self, block: &Block) -> bool {
+        let position = block.get_position();
         self.disk_blocks.contains_key(&position) || self.get_recent_block(position).is_some()
     }
 
-    /// Starts the fetch at once. A speculative one includes the write to the disk, so that prefetching runs
-    /// at the disk's speed. Others are written later, or never if the disk is too far behind.
-    pub(crate) fn fetch_block(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        block: usize,
-        class: TrafficClass,
-    ) -> impl Future<Output = Result<Bytes, PageError>> + use<> {
-        let (page_store, layer) = (self.clone(), layer.clone());
-        self.store.get_runtime().run_on(Pool::Background, async move {
-            let runtime = page_store.store.get_runtime();
-            let position = get_block_position(&layer.reference, block);
-            let shared_block = page_store.recent_blocks.lock().begin_fetch(position);
-            let fetch =
-                shared_block.get_or_try_init(|| page_store.download_block(&layer, block, class));
-            let result = runtime.run_with_timeout(FETCH_TIMEOUT, fetch).await;
-            let is_new = page_store.recent_blocks.lock().end_fetch(position);
-            let bytes = result.ok_or(PageError::Timeout(FETCH_TIMEOUT))??.clone();
-            if is_new && class == TrafficClass::Speculation {
-                page_store.write_in_turn(position, Some(bytes.clone())).await;
-            } else if is_new {
-                let page_store = page_store.clone();
-                runtime.spawn(Pool::Background, async move {
-                    page_store.write_in_turn(position, None).await;
-                });
-            }
-            Ok(bytes)
-        })
-    }
-
-    async fn download_block(
+    pub(crate) fn remove_cached_blocks(
         &self,
-        layer: &Layer,
-        block: usize,
-        class: TrafficClass,
-    ) -> Result<Bytes, ObjectError> {
-        let start = u64::from(get_block_position(&layer.reference, block).1);
-        let length = BLOCK_BYTES.min(layer.reference.length as usize - block * BLOCK_BYTES);
-        metrics::counter!("flotilla_cache_fetches_total").increment(1);
-        let _permit = self.fetch_permits.acquire().await;
-        let store = self.store.with_class(class);
-        let bytes = store.read_range(layer.pack.get_key(), start..start + length as u64).await?;
-        // A small response may be a slice of the HTTP client's much larger buffer.
-        Ok(if length < BLOCK_BYTES / 4 { Bytes::copy_from_slice(&bytes) } else { bytes })
-    }
-
-    /// Without `bytes`, a block that has left memory before its turn is not written.
-    async fn write_in_turn(&self, position: PackPosition, bytes: Option<Bytes>) {
-        let _permit = self.disk_write_permits.acquire().await;
-        match bytes.or_else(|| self.get_recent_block(position)) {
-            Some(bytes) => self.write_to_disk(position, &bytes),
-            None => metrics::counter!("flotilla_cache_skipped_writes_total").increment(1),
-        }
+        blocks: impl IntoIterator<Item = Block>,
+    ) -> Vec<Block> {
+        blocks.into_iter().filter(|block| !self.is_block_cached(block)).collect()
     }
 
     /// Caches a layer that this node has just written.
@@ -167,7 +151,7 @@ impl PageStore {
         }
     }
 
-    fn write_to_disk(&self, position: PackPosition, bytes: &[u8]) {
+    pub(crate) fn write_to_disk(&self, position: PackPosition, bytes: &[u8]) {
         match self.disk.write_block(bytes) {
             Ok(Some(disk_block)) => self.disk_blocks.insert(position, Arc::new(disk_block)),
             Ok(None) => {}

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
+use crate::fetches::Fetch;
 use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
@@ -24,8 +26,6 @@ const ENTRY_OVERHEAD_BYTES: u64 = 96;
 const MISS_HISTORY_BYTES: u64 = 1 << 20;
 /// With less, prefetched blocks evict each other, and without a disk every page costs a fetch.
 const MIN_FETCHED_BYTES: u64 = 16 << 20;
-/// Leaves part of the store client's concurrency to blobs, segments and manifests.
-const MAX_CONCURRENT_FETCHES: usize = 256;
 /// The kernel serializes writes to one file, so more would only block more threads.
 const MAX_CONCURRENT_DISK_WRITES: usize = 1;
 
@@ -74,12 +74,16 @@ pub struct PageStore {
     pub(crate) recent_blocks: Mutex<RecentBlocks>,
     pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
     pub(crate) disk: Arc<Disk>,
-    pub(crate) fetch_permits: Semaphore,
+    /// The size of recently flushed layers, relative to that of their pages.
+    pub(crate) compression_ratio: Mutex<f64>,
+    pub(crate) fetches: Mutex<BTreeMap<PackPosition, Fetch>>,
+    /// The number of `Layer`s for each layer, such as those of a working set and of a replica.
+    pub(crate) open_layer_counts: Mutex<BTreeMap<PackPosition, usize>>,
     pub(crate) disk_write_permits: Semaphore,
     /// One for each byte of `SNAPSHOT_BUFFER_BYTES`.
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
     pub(crate) load_permits: Arc<Semaphore>,
-    pub(crate) prefetch_permits: Semaphore,
+    pub(crate) prefetch_permits: [Arc<Semaphore>; 2],
     /// For the databases that have missed last.
     pub(crate) miss_histories: Cache<DatabaseId, Arc<Mutex<MissHistory>>>,
 }
@@ -98,15 +102,18 @@ impl PageStore {
             recent_blocks: Mutex::new(RecentBlocks::new(fetched_bytes)),
             disk_blocks: create_cache(
                 config.disk_bytes.saturating_sub(reserve_bytes),
-                128 << 10,
+                BLOCK_BYTES as u64,
                 |block| block.get_size(),
             ),
             disk: Disk::new(device, config.disk_bytes),
-            fetch_permits: Semaphore::new(MAX_CONCURRENT_FETCHES),
+            compression_ratio: Mutex::new(1.0),
+            fetches: Mutex::default(),
+            open_layer_counts: Mutex::default(),
             disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
             snapshot_buffer_permits: Arc::new(Semaphore::new(SNAPSHOT_BUFFER_BYTES)),
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
-            prefetch_permits: Semaphore::new(MAX_CONCURRENT_PREFETCHES),
+            prefetch_permits: MAX_CONCURRENT_PREFETCHES
+                .map(|count| Arc::new(Semaphore::new(count))),
             miss_histories: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
         })
     }

@@ -1,6 +1,7 @@
 //! Layers and the packs that hold them. A pack is kept in the store while a `PackReference` exists.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::PageStore;
+use crate::cache::PackPosition;
 
 struct Pack {
     key: String,
@@ -54,6 +56,8 @@ pub struct Layer {
     pub(crate) pack: PackReference,
     /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
     pub(crate) initial_load: OnceCell<()>,
+    /// Held during the fetch of the index, so that concurrent reads share it.
+    pub(crate) index_lock: tokio::sync::Mutex<()>,
     page_store: Weak<PageStore>,
 }
 
@@ -67,10 +71,20 @@ pub(crate) fn get_region_layers(layers: &[Arc<Layer>], region: u32) -> &[Arc<Lay
 }
 
 impl Layer {
-    /// Opens a layer of another node's shard. Its blocks stay cached when the result is dropped.
-    pub(crate) fn open_unowned(shard: ShardId, reference: LayerRef) -> Arc<Self> {
-        let pack = PackReference::new(&Pack::new(shard, reference.pack, 0));
-        Arc::new(Self { reference, pack, initial_load: OnceCell::new(), page_store: Weak::new() })
+    #[cfg(test)]
+    pub(crate) fn open_detached(reference: LayerRef) -> Arc<Self> {
+        let pack = PackReference::new(&Pack::new(ShardId(0), reference.pack, 0));
+        Arc::new(Self {
+            reference,
+            pack,
+            initial_load: OnceCell::new(),
+            index_lock: ().into(),
+            page_store: Weak::new(),
+        })
+    }
+
+    pub(crate) fn get_position(&self) -> PackPosition {
+        (self.reference.pack, self.reference.offset)
     }
 
     pub fn get_pack_size(&self) -> u32 {
@@ -80,8 +94,15 @@ impl Layer {
 
 impl Drop for Layer {
     fn drop(&mut self) {
-        if let Some(page_store) = self.page_store.upgrade() {
-            page_store.evict_layer(&self.reference);
+        if let Some(page_store) = self.page_store.upgrade()
+            && let Entry::Occupied(mut count) =
+                page_store.open_layer_counts.lock().entry(self.get_position())
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+                page_store.evict_layer(&self.reference);
+            }
         }
     }
 }
@@ -120,12 +141,24 @@ impl PackSet {
         PackReference::new(&self.entries.lock().entry(id).or_insert_with(create_entry).pack)
     }
 
-    /// Call it once for each layer: dropping the result evicts the layer from the caches.
+    /// The layer is evicted from the caches when the last result for it is dropped.
     pub fn open_layer(&self, reference: LayerRef) -> Arc<Layer> {
         let size = reference.offset.saturating_add(reference.length);
         let pack = self.open_pack(reference.pack, size);
+        *self
+            .page_store
+            .open_layer_counts
+            .lock()
+            .entry((reference.pack, reference.offset))
+            .or_default() += 1;
         let page_store = Arc::downgrade(&self.page_store);
-        Arc::new(Layer { reference, pack, initial_load: OnceCell::new(), page_store })
+        Arc::new(Layer {
+            reference,
+            pack,
+            initial_load: OnceCell::new(),
+            index_lock: ().into(),
+            page_store,
+        })
     }
 
     /// Keeps the packs of `layers`, which record `sequence` refers to, until it is in a snapshot.

@@ -14,7 +14,7 @@ use crate::{Layer, PackSet, PageStore};
 /// A pack is uploaded once it has this size.
 const PACK_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
-/// The buffers of all snapshots of a node, from the reads of a merge to the end of the upload.
+/// The buffers of all snapshots of a node, from the compression of a layer to the end of the upload.
 pub(crate) const SNAPSHOT_BUFFER_BYTES: usize = 96 << 20;
 
 struct OpenPack {
@@ -32,11 +32,19 @@ pub struct PackWriter<'a> {
     store: Store,
     open_pack: Option<OpenPack>,
     uploads: VecDeque<BoxFuture<'static, ()>>,
+    written_bytes: u64,
 }
 
 impl<'a> PackWriter<'a> {
     pub fn new(packs: &'a PackSet, epoch: Epoch, store: &Store) -> Self {
-        Self { packs, epoch, store: store.clone(), open_pack: None, uploads: VecDeque::new() }
+        Self {
+            packs,
+            epoch,
+            store: store.clone(),
+            open_pack: None,
+            uploads: VecDeque::new(),
+            written_bytes: 0,
+        }
     }
 
     pub(crate) fn get_page_store(&self) -> &'a Arc<PageStore> {
@@ -94,18 +102,20 @@ impl<'a> PackWriter<'a> {
         layer
     }
 
-    /// Waits until all layers are in the store.
-    pub async fn finish(mut self) {
+    /// Waits until all layers are in the store, and returns their size.
+    pub async fn finish(mut self) -> u64 {
         self.start_upload();
         for upload in self.uploads {
             upload.await;
         }
+        self.written_bytes
     }
 
     fn start_upload(&mut self) {
         let Some(OpenPack { pack, bytes, memory_permits, .. }) = self.open_pack.take() else {
             return;
         };
+        self.written_bytes += bytes.len() as u64;
         pack.set_size(bytes.len() as u32);
         metrics::counter!("flotilla_layer_bytes_total").increment(bytes.len() as u64);
         let store = self.store.clone();

@@ -1,30 +1,36 @@
 //! Fetches blocks before a read needs them. `journal/page-cache.md` has the measurements.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::{LayerRef, ShardId};
 use flotilla_runtime::Pool;
-use flotilla_store::TrafficClass::{self, Awaited, Speculation};
-use futures::future::join_all;
+use flotilla_store::TrafficClass::{self, Awaited, Deferrable};
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::blocks::get_block_count;
+use crate::blocks::{BLOCK_BYTES, Block, get_block_count, list_blocks};
+use crate::cache::PackPosition;
+use crate::fetches::split_into_requests;
 use crate::layer::get_region_layers;
-use crate::{Layer, Layers, PageStore, Version, VersionSummary};
+use crate::{Layers, PageStore, Version, VersionSummary};
 
-/// A region whose layers are within this size is fetched whole, in one round trip.
-const WHOLE_FETCH_BYTES: u32 = 4 << 20;
+/// A database whose layers are within this size is fetched whole, in one round trip.
+const WHOLE_FETCH_BYTES: usize = 1536 << 10;
+/// The same while the link is busy with other reads. A request would miss about this much anyway.
+const MIN_WHOLE_FETCH_BYTES: usize = 4 * BLOCK_BYTES;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
-const READ_AHEAD_BLOCK_COUNT: usize = 8;
-/// The limit on fetches that no request waits for: up to 1 GB/s.
-pub(crate) const MAX_CONCURRENT_PREFETCHES: usize = 48;
+const MAX_READ_AHEAD_BLOCKS: usize = 64;
+/// The limits on the requests of prefetches that are deferrable, and that a scan awaits (up to 1 GB/s).
+pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 2] = [8, 48];
+/// The same for one caller. The layers of a shard may be in one slow part of the store.
+const MAX_PREFETCHES_PER_CALL: [usize; 2] = [4, 48];
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
-pub(crate) const MAX_LOADING_BLOCKS: usize = 160;
+pub(crate) const MAX_LOADING_BLOCKS: usize = 512;
 /// A slow request does not hold up other databases for longer.
 const LOAD_GUARD_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -33,21 +39,34 @@ pub struct LoadGuard {
     _sender: oneshot::Sender<()>,
 }
 
-/// Returns the blocks that a first query is likely to read.
-fn list_initial_blocks(layers: &Layers) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
-    let layers = get_region_layers(layers, 0);
-    let size: u32 = layers.iter().map(|layer| layer.reference.length).sum();
-    list_blocks(layers).filter(move |(_, block)| size <= WHOLE_FETCH_BYTES || *block == 0)
+/// The cache misses of one transaction. Unlike those of a database, they tell a scan from many point queries.
+#[derive(Default)]
+pub struct ReadHistory(Mutex<Misses>);
+
+#[derive(Default)]
+struct Misses {
+    count: usize,
+    /// For each layer, the block of the last miss and the number of blocks that were fetched with it.
+    windows: BTreeMap<PackPosition, (usize, usize)>,
 }
 
-pub(crate) fn list_blocks(layers: &[Arc<Layer>]) -> impl Iterator<Item = (&Arc<Layer>, usize)> {
-    layers
-        .iter()
-        .flat_map(|layer| (0..get_block_count(&layer.reference)).map(move |block| (layer, block)))
+impl Misses {
+    /// Returns the indexes of the blocks to fetch. A miss next to the layer's last ones widens the range.
+    fn record_miss(&mut self, layer: PackPosition, index: usize) -> std::ops::Range<usize> {
+        self.count += 1;
+        let previous = self.windows.get(&layer).copied();
+        let previous = previous.filter(|(last_index, count)| last_index.abs_diff(index) <= *count);
+        let count = previous.map_or(1, |(_, count)| MAX_READ_AHEAD_BLOCKS.min(4 * count));
+        self.windows.insert(layer, (index, count));
+        match previous.is_some_and(|(last_index, _)| index < last_index) {
+            true => (index + 1).saturating_sub(count)..index + 1,
+            false => index..index + count,
+        }
+    }
 }
 
 impl PageStore {
-    /// Waits for the one-time fetch of a small database, or of the first blocks of a large one. Drop the
+    /// Waits for the one-time fetch of a small database, or of the first pages of a large one. Drop the
     /// result once the request has run.
     ///
     /// A request waits here as a task. Inside SQLite it would block a thread, and the first requests
@@ -63,17 +82,20 @@ impl PageStore {
     }
 
     async fn fetch_initial_blocks(self: &Arc<Self>, layers: &Layers) -> Option<LoadGuard> {
-        let blocks = list_initial_blocks(layers);
-        let missing_count =
-            blocks.filter(|(layer, block)| !self.is_block_cached(&layer.reference, *block)).count();
-        if missing_count == 0 {
+        let layers = get_region_layers(layers, 0);
+        let mut blocks = self.remove_cached_blocks(list_blocks(layers));
+        let max_bytes =
+            if self.store.has_transfer_burst() { MIN_WHOLE_FETCH_BYTES } else { WHOLE_FETCH_BYTES };
+        if blocks.is_empty() {
             return None;
+        } else if blocks.iter().map(Block::get_length).sum::<usize>() > max_bytes {
+            blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
         }
-        let permit_count = missing_count.clamp(2, MAX_LOADING_BLOCKS) as u32;
+        let permit_count = blocks.len().clamp(4, MAX_LOADING_BLOCKS) as u32;
         let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
-        let fetches = list_initial_blocks(layers)
-            .map(|(layer, block)| self.start_fetches(layer, block..block + 1, Awaited));
-        join_all(fetches.collect::<Vec<_>>()).await;
+        // A read of the page reports any error.
+        let fetches = self.fetch_blocks(blocks, Awaited, None);
+        join(join_all(fetches), join_all(self.fetch_indexes(layers))).await;
         let (sender, receiver) = oneshot::channel();
         let runtime = self.store.get_runtime().clone();
         self.store.get_runtime().spawn(Pool::Foreground, async move {
@@ -83,88 +105,56 @@ impl PageStore {
         Some(LoadGuard { _sender: sender })
     }
 
-    /// Fetches the blocks of `load_initial_blocks` at a low priority. Call it on `Pool::Background`.
-    pub async fn prefetch_database(self: &Arc<Self>, version: &Version) {
-        let blocks =
-            list_initial_blocks(&version.layers).map(|(layer, block)| (layer.clone(), block));
-        self.prefetch_blocks(blocks.collect()).await;
-    }
-
-    /// Returns the cached blocks of `version`, for the `warm_cache` of the shard's next owner.
-    pub fn list_cached_blocks(&self, version: &VersionSummary) -> Vec<(LayerRef, Vec<u32>)> {
-        let list_layer_blocks = |layer: &Arc<Layer>| {
-            let blocks = (0..get_block_count(&layer.reference))
-                .filter(|&block| self.is_block_cached(&layer.reference, block));
-            (layer.reference, blocks.map(|block| block as u32).collect())
-        };
-        version.layers.iter().map(list_layer_blocks).collect()
-    }
-
-    /// Fetches blocks of a shard that this node is about to claim. Call it on `Pool::Background`.
-    pub async fn warm_cache(self: &Arc<Self>, shard: ShardId, layers: Vec<(LayerRef, Vec<u32>)>) {
-        let blocks = layers.into_iter().flat_map(|(reference, mut blocks)| {
-            blocks.retain(|&block| (block as usize) < get_block_count(&reference));
-            let layer = Layer::open_unowned(shard, reference);
-            blocks.into_iter().map(move |block| (layer.clone(), block as usize))
-        });
-        self.prefetch_blocks(blocks.collect()).await;
-    }
-
-    /// Starts the fetches that go with a miss of `block` in `layer`: the indexes of its region, and the
-    /// next blocks of a scan in either direction.
+    /// Starts the fetches that go with a miss of `block`: the next blocks of a scan in either direction.
     pub(crate) fn read_ahead(
         self: &Arc<Self>,
         version: &Version,
-        layer: &Arc<Layer>,
-        block: usize,
+        block: Block,
+        history: &ReadHistory,
     ) {
-        for layer in get_region_layers(&version.layers, layer.reference.region) {
-            drop(self.start_fetches(layer, 0..1, Awaited));
+        let (layer, mut misses) = (&block.layer, history.0.lock());
+        let indexes = misses.record_miss(layer.get_position(), block.index);
+        if indexes.len() > 1 {
+            let indexes = indexes.take_while(|index| *index < get_block_count(&layer.reference));
+            let blocks = indexes.map(|index| Block { layer: layer.clone(), index });
+            self.fetch_blocks(self.remove_cached_blocks(blocks), Awaited, None);
         }
-        let is_cached = |block| self.is_block_cached(&layer.reference, block);
-        if block > 0 && is_cached(block - 1) {
-            drop(self.start_fetches(layer, block + 1..block + 1 + READ_AHEAD_BLOCK_COUNT, Awaited));
-        } else if block + 1 < get_block_count(&layer.reference) && is_cached(block + 1) {
-            let blocks = block.saturating_sub(READ_AHEAD_BLOCK_COUNT)..block;
-            drop(self.start_fetches(layer, blocks, Awaited));
-        }
-        self.record_miss(version, layer.reference.region);
+        self.record_miss(version, layer.reference.region, misses.count);
     }
 
-    /// Starts to fetch the blocks of `layer` that are not cached, and returns their completion.
-    pub(crate) fn fetch_layer(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        class: TrafficClass,
-    ) -> impl Future<Output = ()> + use<> {
-        self.start_fetches(layer, 0..usize::MAX, class)
-    }
-
-    /// Starts to fetch those of `blocks` that are not cached, and returns their completion.
-    fn start_fetches(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        blocks: Range<usize>,
-        class: TrafficClass,
-    ) -> impl Future<Output = ()> + use<> {
-        let fetches: Vec<_> = (blocks.start..blocks.end.min(get_block_count(&layer.reference)))
-            .filter(|&block| !self.is_block_cached(&layer.reference, block))
-            .map(|block| self.fetch_block(layer, block, class))
-            .collect();
-        async {
-            for fetch in fetches {
-                // A read of the block reports the error.
-                drop(fetch.await);
+    /// Fetches those of `blocks` that are not cached by their turn. A fetch starts only once it has a
+    /// permit and is due, so a read never waits in these queues.
+    pub(crate) async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<Block>, class: TrafficClass) {
+        let queue_index = usize::from(class != Deferrable);
+        let prefetch = |blocks: Vec<Block>| async move {
+            let permit = self.prefetch_permits[queue_index].clone().acquire_owned().await.ok();
+            let blocks = self.remove_cached_blocks(blocks);
+            if class == Deferrable && !blocks.is_empty() {
+                let size: usize = blocks.iter().map(Block::get_length).sum();
+                self.store.pace_download(size as u64).await;
             }
-        }
-    }
-
-    /// A block's fetch starts only once it has a permit, so a read never waits in this queue.
-    pub(crate) async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<(Arc<Layer>, usize)>) {
-        let prefetch = |(layer, block): (Arc<Layer>, usize)| async move {
-            let _permit = self.prefetch_permits.acquire().await;
-            self.start_fetches(&layer, block..block + 1, Speculation).await;
+            join_all(self.fetch_blocks(self.remove_cached_blocks(blocks), class, permit)).await;
         };
-        stream::iter(blocks).for_each_concurrent(MAX_CONCURRENT_PREFETCHES, prefetch).await;
+        stream::iter(split_into_requests(self.remove_cached_blocks(blocks), |block| block))
+            .for_each_concurrent(MAX_PREFETCHES_PER_CALL[queue_index], prefetch)
+            .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_format::PackId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_scan_reads_ahead_and_in_its_direction() {
+        let list_ranges = |indexes: [usize; 4]| {
+            let mut misses = Misses::default();
+            indexes.map(|index| misses.record_miss((PackId { epoch: 1, id: 1 }, 0), index))
+        };
+        assert_eq!(list_ranges([0, 1, 5, 21]), [0..1, 1..5, 5..21, 21..85]);
+        assert_eq!(list_ranges([30, 29, 25, 9]), [30..31, 26..30, 10..26, 0..10]);
+        assert_eq!(list_ranges([30, 7, 90, 3]), [30..31, 7..8, 90..91, 3..4]);
     }
 }

@@ -1,21 +1,23 @@
 //! Finds the pages of a version.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{FormatError, LayerIndex, PageDiff};
+use flotilla_format::{FormatError, LayerIndex, LayerPage, PageDiff};
+use flotilla_runtime::Pool;
+use flotilla_store::ObjectError;
+use flotilla_store::TrafficClass::Awaited;
 use futures::FutureExt;
 
-use crate::blocks::BLOCK_BYTES;
+use crate::blocks::{BLOCK_BYTES, Block, get_block_count};
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
-use crate::{Layer, Page, PageError, PageStore, Version};
+use crate::{Layer, Page, PageError, PageStore, ReadHistory, Version};
 
-#[derive(Clone, Copy, PartialEq)]
-enum OnMiss {
+#[derive(Clone, Copy)]
+enum OnMiss<'a> {
     Fail,
-    Fetch,
+    Fetch(&'a ReadHistory),
 }
 
 impl PageStore {
@@ -29,15 +31,16 @@ impl PageStore {
         self: &Arc<Self>,
         version: &Version,
         page_number: u32,
+        history: &ReadHistory,
     ) -> Result<Page, PageError> {
-        self.find_page(version, page_number, OnMiss::Fetch).await
+        self.find_page(version, page_number, OnMiss::Fetch(history)).await
     }
 
     async fn find_page(
         self: &Arc<Self>,
         version: &Version,
         page_number: u32,
-        on_miss: OnMiss,
+        on_miss: OnMiss<'_>,
     ) -> Result<Page, PageError> {
         if !(1..=version.page_count).contains(&page_number) {
             return Err(PageError::Missing(page_number));
@@ -56,12 +59,19 @@ impl PageStore {
             if let Some(page) = find_result(&diffs) {
                 return Ok(page);
             }
-            let index = self.read_index(version, layer, on_miss).await?;
+            let index = match (self.read_cached_index(layer), on_miss) {
+                (Some(index), _) => index,
+                (None, OnMiss::Fail) => return Err(PageError::NotCached),
+                (None, OnMiss::Fetch(_)) => {
+                    drop(self.fetch_indexes(layers));
+                    // Boxed, so that the future of a cache hit is small.
+                    Box::pin(self.fetch_index(layer)).await?
+                }
+            };
             let Some(entry) = index.find_page(page_number) else { continue };
-            let range = entry.get_range(&layer.reference);
             if entry.is_diff() {
                 let decode = |bytes: Bytes| entry.decode_diff(&bytes);
-                diffs.push(self.read_bytes(version, layer, range, on_miss, decode).await?);
+                diffs.push(self.read_bytes(version, layer, entry, on_miss, decode).await?);
                 continue;
             }
             let mut page = match self.pages.get(&create_key(entry.hash)) {
@@ -70,7 +80,7 @@ impl PageStore {
                 None => {
                     let decode =
                         |bytes: Bytes| entry.decode(&bytes, version.page_size).map(Page::new);
-                    self.read_bytes(version, layer, range, on_miss, decode).await?
+                    self.read_bytes(version, layer, entry, on_miss, decode).await?
                 }
             };
             for diff in diffs.iter().rev() {
@@ -83,20 +93,57 @@ impl PageStore {
         Err(PageError::Missing(page_number))
     }
 
-    async fn read_index(
+    fn read_cached_index(&self, layer: &Layer) -> Option<Arc<LayerIndex>> {
+        self.indexes.get(&layer.get_position()).or_else(|| {
+            let reference = &layer.reference;
+            let decode = |bytes: Bytes| reference.decode_index(&bytes).map(Arc::new);
+            let index =
+                self.read_from_cache(reference, 0..reference.index_length as usize, decode)?;
+            self.indexes.insert(layer.get_position(), index.clone());
+            Some(index)
+        })
+    }
+
+    /// Starts to fetch the indexes of `layers` that are not cached, and returns their completions.
+    pub(crate) fn fetch_indexes(
         self: &Arc<Self>,
-        version: &Version,
+        layers: &[Arc<Layer>],
+    ) -> Vec<impl Future<Output = ()> + use<>> {
+        let is_missing = |layer: &&Arc<Layer>| {
+            !self.indexes.contains_key(&layer.get_position())
+                && !self.is_block_cached(&Block { layer: (*layer).clone(), index: 0 })
+        };
+        let start_fetch = |layer: &Arc<Layer>| {
+            let (page_store, layer) = (self.clone(), layer.clone());
+            let fetch = async move { drop(page_store.fetch_index(&layer).await) };
+            self.store.get_runtime().run_on(Pool::Background, fetch)
+        };
+        layers.iter().filter(is_missing).map(start_fetch).collect()
+    }
+
+    /// A read needs the indexes of all newer layers but a page of only one, so an index is read without
+    /// the rest of its block, unless that is being fetched or is the whole layer.
+    async fn fetch_index(
+        self: &Arc<Self>,
         layer: &Arc<Layer>,
-        on_miss: OnMiss,
     ) -> Result<Arc<LayerIndex>, PageError> {
-        let reference = &layer.reference;
-        if let Some(index) = self.indexes.get(&(reference.pack, reference.offset)) {
+        let _guard = layer.index_lock.lock().await;
+        if let Some(index) = self.read_cached_index(layer) {
             return Ok(index);
         }
-        let range = 0..reference.index_length as usize;
+        let (reference, position) = (&layer.reference, layer.get_position());
         let decode = |bytes: Bytes| reference.decode_index(&bytes).map(Arc::new);
-        let index = self.read_bytes(version, layer, range, on_miss, decode).await?;
-        self.indexes.insert((reference.pack, reference.offset), index.clone());
+        let index = if get_block_count(reference) <= 1
+            || self.fetches.lock().contains_key(&position)
+        {
+            self.read_from_store(layer, 0..reference.index_length as usize, Awaited, decode).await?
+        } else {
+            let start = u64::from(reference.offset);
+            let range = start..start + u64::from(reference.index_length.clamp(1, reference.length));
+            decode(self.download_range(layer, range, Awaited).await?)
+                .map_err(|error| ObjectError::Unreadable(layer.pack.get_key().to_owned(), error))?
+        };
+        self.indexes.insert(position, index.clone());
         Ok(index)
     }
 
@@ -104,18 +151,20 @@ impl PageStore {
         self: &Arc<Self>,
         version: &Version,
         layer: &Arc<Layer>,
-        range: Range<usize>,
-        on_miss: OnMiss,
+        entry: LayerPage,
+        on_miss: OnMiss<'_>,
         decode: impl Fn(Bytes) -> Result<T, FormatError>,
     ) -> Result<T, PageError> {
+        let range = entry.get_range(&layer.reference);
         if let Some(value) = self.read_from_cache(&layer.reference, range.clone(), &decode) {
             return Ok(value);
         }
-        if on_miss == OnMiss::Fail {
-            return Err(PageError::NotCached);
-        }
-        self.read_ahead(version, layer, range.start / BLOCK_BYTES);
-        // Boxed, so that the future of a cache hit is small.
-        Box::pin(self.read_from_store(layer, range, decode)).await
+        let OnMiss::Fetch(history) = on_miss else { return Err(PageError::NotCached) };
+        self.read_ahead(
+            version,
+            Block { layer: layer.clone(), index: range.start / BLOCK_BYTES },
+            history,
+        );
+        Box::pin(self.read_from_store(layer, range, Awaited, decode)).await
     }
 }

@@ -1,18 +1,23 @@
-//! Gathers the newest copy of each page of one region, for a merge or an export.
+//! Gathers the newest copy of each page of one region, for a flush, a merge or an export.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{FormatError, LayerPage};
+use flotilla_format::{FormatError, LayerBuilder, LayerPage};
 use flotilla_store::TrafficClass;
 
+use crate::blocks::list_blocks;
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
 use crate::{Layer, PageError, PageStore, Version};
 
-pub(crate) enum RegionPage {
+/// The number of pages that take about 0.5 ms to compress.
+const PAGES_PER_YIELD: usize = 128;
+const LAYERS_PER_FETCH: usize = 8;
+
+enum RegionPage {
     /// An image as a layer stores it, verified.
     Encoded(LayerPage, Bytes),
     Decoded(PageContent),
@@ -63,8 +68,23 @@ impl<'a> RegionPages<'a> {
             && !self.pages.values().any(RegionPage::is_diff)
     }
 
-    pub fn into_pages(self) -> impl Iterator<Item = (u32, RegionPage)> + use<> {
-        self.pages.into_iter()
+    pub async fn encode(self) -> LayerBuilder {
+        let mut builder = LayerBuilder::with_capacity(self.get_page_count(), self.get_size());
+        for (index, (page_number, page)) in self.pages.into_iter().enumerate() {
+            if (index + 1).is_multiple_of(PAGES_PER_YIELD) {
+                tokio::task::yield_now().await;
+            }
+            match page {
+                RegionPage::Encoded(entry, bytes) => {
+                    builder.add_encoded_page(page_number, entry.hash, &bytes)
+                }
+                RegionPage::Decoded(PageContent::Image(page)) => {
+                    builder.add_page(page_number, &page)
+                }
+                RegionPage::Decoded(PageContent::Diff(diff)) => builder.add_diff(&diff),
+            }
+        }
+        builder
     }
 
     /// Starts with the pages that changed after `transaction_id`. A replayed page stays a diff unless
@@ -93,16 +113,18 @@ impl<'a> RegionPages<'a> {
         if self.is_complete() {
             return Ok(());
         }
-        let fetches: Vec<_> =
-            layers.iter().map(|layer| page_store.fetch_layer(layer, class)).collect();
-        for (layer, fetch) in layers.iter().zip(fetches) {
-            fetch.await;
+        for (index, layer) in layers.iter().enumerate() {
+            // Without a cache disk, more blocks would evict each other from memory.
+            if index.is_multiple_of(LAYERS_PER_FETCH) {
+                let next_layers = &layers[index..layers.len().min(index + LAYERS_PER_FETCH)];
+                page_store.prefetch_blocks(list_blocks(next_layers).collect(), class).await;
+            }
             let range = 0..layer.reference.length as usize;
             let decode = |bytes| self.decode_needed_pages(layer, bytes);
             let old_pages =
                 match page_store.read_from_cache(&layer.reference, range.clone(), decode) {
                     Some(pages) => pages,
-                    None => page_store.read_from_store(layer, range, decode).await?,
+                    None => page_store.read_from_store(layer, range, class, decode).await?,
                 };
             for (page_number, mut page) in old_pages {
                 if let Some(RegionPage::Decoded(PageContent::Diff(diff))) =

@@ -1,42 +1,57 @@
-//! The charges of a shard's records that are in no snapshot.
+//! What a snapshot of a shard would free: the charges of its records, and its changed pages.
 
 use std::collections::VecDeque;
 
 use flotilla_budget::Charge;
 use flotilla_format::Sequence;
 
-struct Entry {
-    sequence: Sequence,
-    /// The bytes of `_charge`, and of the pages that the record has added to its version.
-    bytes: u64,
-    _charge: Charge,
-}
+use crate::database::Database;
+
+pub(crate) type RecordCharges = VecDeque<(Sequence, Charge)>;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    entries: VecDeque<Entry>,
-    bytes: u64,
+    records: RecordCharges,
+    record_bytes: u64,
+    /// The sum of every `Database::counted_page_bytes`.
+    page_bytes: u64,
 }
 
 impl Backlog {
     /// Returns the bytes that a snapshot would free, unless readers hold the pages.
     pub fn get_bytes(&self) -> u64 {
-        self.bytes
+        self.record_bytes + self.page_bytes
     }
 
-    pub fn add_record(&mut self, sequence: Sequence, charge: Charge, page_bytes: u64) {
-        let bytes = charge.get_bytes() + page_bytes;
-        self.bytes += bytes;
-        self.entries.push_back(Entry { sequence, bytes, _charge: charge });
+    /// Returns the bytes that a successor would download.
+    pub fn get_record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    pub fn add_record(&mut self, sequence: Sequence, charge: Charge) {
+        self.record_bytes += charge.get_bytes();
+        self.records.push_back((sequence, charge));
+    }
+
+    /// Call it after each change of the latest version of `database`. Returns the growth.
+    pub fn count_pages(&mut self, database: &mut Database) -> u64 {
+        let page_bytes = database.get_latest_version().get_changed_bytes();
+        let previous_bytes = std::mem::replace(&mut database.counted_page_bytes, page_bytes);
+        self.page_bytes = self.page_bytes + page_bytes - previous_bytes;
+        page_bytes.saturating_sub(previous_bytes)
+    }
+
+    pub fn remove_database(&mut self, database: &Database) {
+        self.page_bytes -= database.counted_page_bytes;
     }
 
     /// Returns the records up to `checkpoint`, so that the caller can drop them without its lock.
-    pub fn remove_records(&mut self, checkpoint: Sequence) -> Self {
-        let removed_count = self.entries.partition_point(|entry| entry.sequence <= checkpoint);
-        let later_entries = self.entries.split_off(removed_count);
-        let bytes = later_entries.iter().map(|entry| entry.bytes).sum();
-        let mut removed = std::mem::replace(self, Self { entries: later_entries, bytes });
-        removed.bytes -= bytes;
-        removed
+    pub fn remove_records(&mut self, checkpoint: Sequence) -> RecordCharges {
+        let removed_count = self.records.partition_point(|(sequence, _)| *sequence <= checkpoint);
+        let later_records = self.records.split_off(removed_count);
+        let removed_records = std::mem::replace(&mut self.records, later_records);
+        self.record_bytes -=
+            removed_records.iter().map(|(_, charge)| charge.get_bytes()).sum::<u64>();
+        removed_records
     }
 }

@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
+use flotilla_budget::Demand;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
-use flotilla_log::LogReader;
+use flotilla_log::{LogReader, get_max_record_bytes};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
@@ -14,7 +15,8 @@ use futures::future::{join, try_join};
 use crate::snapshot::StoredSnapshot;
 use crate::{Grant, Replica, Shard, ShardContext};
 
-const MIN_FREE_BUDGET_DIVISOR: u64 = 16;
+/// A replay reserves this multiple of its compressed records, for them and for their pages.
+const REPLAY_SIZE_FACTOR: u64 = 4;
 
 pub enum ClaimOutcome {
     Claimed(Arc<Shard>),
@@ -26,16 +28,15 @@ pub enum ClaimOutcome {
 }
 
 /// Replays the shard up to the end of `log` while another incarnation owns it, which leaves little
-/// for `claim_shard`. Returns `None` if `log` is not of its owner, or if this node's write budget is nearly
-/// full, so that the shard's records would block its commits. Call it on `Pool::Background`.
+/// for `claim_shard`. Returns `None` if `log` is not of its owner, or if the shard would take
+/// the part of the write budget that is kept for takeovers. Call it on `Pool::Background`.
 pub async fn prepare_shard(
     context: &ShardContext,
     id: ShardId,
     mut replica: Option<Replica>,
     log: &InheritedLog,
 ) -> Result<Option<Replica>, PageError> {
-    let min_free_bytes = context.config.max_backlog_bytes / MIN_FREE_BUDGET_DIVISOR;
-    if replica.is_none() && context.budget.get_share_bytes() < min_free_bytes {
+    if replica.is_none() && !context.budget.has_capacity_for_move() {
         return Ok(None);
     }
     let key = format_manifest_key(id);
@@ -119,6 +120,12 @@ pub async fn claim_shard(
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
+        let is_prepared =
+            replica.as_ref().is_some_and(|replica| replica.is_based_on(&current.value));
+        if !is_prepared && !manifest.inherited.is_empty() {
+            // After the swap, no other node could claim the shard during this wait.
+            context.wait_for_admission(Demand::Claim(0)).await;
+        }
         let swap = store.swap_value(&key, Some(&current.version), manifest);
         let load = load_replica(context, id, current.clone(), replica.take(), log.as_ref());
         let (outcome, loaded) = if current.value.owner.is_some() {
@@ -200,9 +207,12 @@ async fn load_replica(
     };
     let (entries, result) = replica.read_entries(&context.log_readers, log).await;
     result?;
-    if is_new {
-        context.wait_for_claim_capacity().await;
-    }
+    let record_bytes: u64 = entries.iter().map(get_max_record_bytes).sum();
+    // The last records of a prepared replica never wait, since its shard has stopped.
+    let _reservation = match is_new && record_bytes > 0 {
+        true => context.wait_for_admission(Demand::Claim(REPLAY_SIZE_FACTOR * record_bytes)).await,
+        false => None,
+    };
     replica.replay_entries(entries).await?;
     Ok(replica)
 }

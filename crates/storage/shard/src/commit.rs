@@ -60,7 +60,6 @@ impl Shard {
         let bytes = record.encode();
         let mut version = Version::clone(&base);
         version.apply_pages(page_count, pages, &mut reservation);
-        let page_bytes = version.get_changed_bytes().saturating_sub(base.get_changed_bytes());
         let charge = reservation.split_off(Kind::Records, bytes.len() as u64 + receipt_bytes);
         drop(reservation);
 
@@ -75,7 +74,7 @@ impl Shard {
         let latest = database.get_latest_version();
         if !Arc::ptr_eq(latest, &base) {
             // A snapshot has finished in the meantime.
-            version = version.rebase(database.layers_transaction_id, latest.layers.clone());
+            version = version.rebase(database.stored.transaction_id, latest.layers.clone());
         }
         let payload = self.context.log.create_payload(&bytes);
         let (lsn_sender, lsn_receiver) = oneshot::channel();
@@ -87,7 +86,6 @@ impl Shard {
             unix_time_ms,
             record_bytes: bytes.len() as u64,
             charge,
-            page_bytes,
             lsn_sender,
         });
         self.log_ready_commits(&mut state, name);
@@ -164,11 +162,13 @@ impl Shard {
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
             contents.sequence += 1;
             let lsn = self.append_entry(positions, contents.sequence, commit.payload);
-            contents.backlog.add_record(contents.sequence, commit.charge, commit.page_bytes);
+            contents.backlog.add_record(contents.sequence, commit.charge);
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
             database.metadata.last_commit_at_ms = commit.unix_time_ms;
             database.metadata.written_bytes += commit.record_bytes;
             database.add_logged_version(lsn, commit.version);
+            let page_bytes = contents.backlog.count_pages(database);
+            self.context.new_page_bytes.fetch_add(page_bytes, Ordering::Relaxed);
             if let Some(receipt) = commit.receipt {
                 if let ReceiptKey::Forwarded { sender, .. } = receipt.key {
                     let first_open_id = self.context.senders.get_first_open_id(sender);

@@ -83,7 +83,6 @@ impl ShardContents {
         self.sequence += 1;
         let receipt_bytes = receipt.as_ref().map_or(0, |receipt| receipt.response.len());
         let charge = self.account.force_charge(kind, (record_bytes + receipt_bytes) as u64);
-        let mut page_bytes = 0;
         if let Some(receipt) = receipt {
             self.receipts.insert(receipt);
         }
@@ -110,17 +109,18 @@ impl ShardContents {
                 database.metadata.settings = settings;
             }
             (Change::Unchanged, Some(_)) => {}
-            (Change::Delete, Some(_)) => drop(self.databases.remove(&name)),
+            (Change::Delete, Some(database)) => {
+                self.backlog.remove_database(database);
+                self.databases.remove(&name);
+            }
             (Change::Commit { page_count, diffs, .. }, Some(database)) => {
-                let version = database.get_version_for_replay();
-                let previous_bytes = version.get_changed_bytes();
-                version.apply_diffs(page_count, diffs, &self.account)?;
-                page_bytes = version.get_changed_bytes().saturating_sub(previous_bytes);
+                database.get_version_for_replay().apply_diffs(page_count, diffs, &self.account)?;
+                self.backlog.count_pages(database);
                 database.metadata.last_commit_at_ms = unix_time_ms;
                 database.metadata.written_bytes += record_bytes as u64;
             }
         }
-        self.backlog.add_record(sequence, charge, page_bytes);
+        self.backlog.add_record(sequence, charge);
         Ok(())
     }
 }

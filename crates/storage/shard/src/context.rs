@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use flotilla_budget::{Admission, Demand, WriteBudget};
+use flotilla_budget::{Admission, Charge, Demand, WriteBudget};
 use flotilla_format::IncarnationId;
 use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
@@ -10,11 +10,10 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
 use tokio::sync::Semaphore;
 
+use crate::compaction::MAX_CONCURRENT_COMPACTIONS;
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
-/// Differs from the key of segments, so that they do not queue behind packs: late segments stop all writes.
-const SNAPSHOT_FAIRNESS_KEY: u64 = 1;
 const MAX_CONCURRENT_SWEEPS: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +41,10 @@ pub struct ShardContext {
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
+    /// The same for the pages that commits have added to the backlog.
+    pub(crate) new_page_bytes: AtomicU64,
     pub(crate) sweep_permits: Arc<Semaphore>,
+    pub(crate) compaction_permits: Semaphore,
 }
 
 impl ShardContext {
@@ -62,9 +64,7 @@ impl ShardContext {
             retention_clock: RetentionClock::start(store.get_runtime(), log.clone()),
             log,
             page_store,
-            checkpoint_store: store
-                .with_class(TrafficClass::Checkpoint)
-                .with_fairness_key(SNAPSHOT_FAIRNESS_KEY),
+            checkpoint_store: store.with_class(TrafficClass::Checkpoint),
             log_readers: LogReaders::new(store.clone()),
             store,
             senders: SenderProgress::default(),
@@ -72,7 +72,9 @@ impl ShardContext {
             config,
             budget,
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),
+            compaction_permits: Semaphore::new(MAX_CONCURRENT_COMPACTIONS),
             new_record_bytes: AtomicU64::new(0),
+            new_page_bytes: AtomicU64::new(0),
         })
     }
 
@@ -85,15 +87,12 @@ impl ShardContext {
         self.wait_for_admission(Demand::Write).await;
     }
 
-    /// Waits while the node holds too much to replay another shard.
-    pub async fn wait_for_claim_capacity(&self) {
-        self.wait_for_admission(Demand::Claim).await;
-    }
-
-    async fn wait_for_admission(&self, demand: Demand) {
+    /// Returns `None` if the demand is displaced from a full queue.
+    pub(crate) async fn wait_for_admission(&self, demand: Demand) -> Option<Charge> {
         let account = self.budget.create_account();
-        if let Admission::Queued(receiver) = account.request_admission(demand) {
-            drop(receiver.await);
+        match account.request_admission(demand) {
+            Admission::Granted(charge) => Some(charge),
+            Admission::Queued(receiver) => receiver.await.ok(),
         }
     }
 }

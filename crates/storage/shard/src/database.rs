@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge};
 use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
-use flotilla_pages::{Layers, Version, VersionSummary};
+use flotilla_pages::{Version, VersionSummary};
 use tokio::sync::oneshot;
 
 /// A database as of its last logged record, which may not be durable yet.
@@ -25,8 +25,6 @@ pub(crate) struct UnloggedCommit {
     pub record_bytes: u64,
     /// For the record and the receipt.
     pub charge: Charge,
-    /// The growth of the version's changed pages.
-    pub page_bytes: u64,
     pub lsn_sender: oneshot::Sender<Lsn>,
 }
 
@@ -39,9 +37,10 @@ pub(crate) struct Database {
     pub unlogged: VecDeque<UnloggedCommit>,
     /// The record that created or last configured the database.
     pub metadata_lsn: Lsn,
-    /// The layers of the stored snapshot, and the last transaction in them.
-    pub layers: Layers,
-    pub layers_transaction_id: u64,
+    /// The state in the stored snapshot, or at its creation. It has no changed pages.
+    pub stored: Version,
+    /// Its part of the shard's `Backlog`.
+    pub counted_page_bytes: u64,
     /// Is charged for this owner's commits, but not for replayed ones: a busy database must be able to
     /// commit after a takeover.
     pub account: Arc<Account>,
@@ -51,8 +50,8 @@ impl Database {
     pub fn new(metadata: DatabaseMetadata, version: Version, account: Arc<Account>) -> Self {
         Self {
             metadata,
-            layers_transaction_id: version.transaction_id,
-            layers: version.layers.clone(),
+            stored: version.clone(),
+            counted_page_bytes: 0,
             durable: Arc::new(version),
             logged: VecDeque::new(),
             unlogged: VecDeque::new(),
@@ -109,17 +108,17 @@ impl Database {
         }
     }
 
-    /// Moves the latest version onto `layers` and returns its predecessor. Older versions keep their
+    /// Moves the latest version onto the layers of `stored` and returns its predecessor. Older versions keep their
     /// layers until they are freed, which happens within a store round trip.
-    pub fn rebase(&mut self, transaction_id: u64, layers: Layers) -> Arc<Version> {
-        self.layers = layers.clone();
-        self.layers_transaction_id = transaction_id;
+    pub fn rebase(&mut self, stored: Version) -> Arc<Version> {
+        self.stored = stored;
         let latest = match (self.unlogged.back_mut(), self.logged.back_mut()) {
             (Some(commit), _) => &mut commit.version,
             (None, Some((_, version))) => version,
             (None, None) => &mut self.durable,
         };
-        let rebased = Arc::new(latest.rebase(transaction_id, layers));
+        let rebased =
+            Arc::new(latest.rebase(self.stored.transaction_id, self.stored.layers.clone()));
         std::mem::replace(latest, rebased)
     }
 }

@@ -6,6 +6,7 @@ mod capacity;
 mod claim;
 mod collection;
 mod commit;
+mod compaction;
 mod contents;
 mod context;
 mod database;

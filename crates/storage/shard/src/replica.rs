@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use flotilla_budget::{Kind, WriteBudget};
 use flotilla_format::{
-    DatabaseName, FormatError, InheritedLog, LayerRef, LogEntry, Manifest, Payload, Record,
-    Sequence, ShardId,
+    DatabaseName, FormatError, InheritedLog, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
 };
-use flotilla_log::{LogReader, LogReaders, REPLAY_FAIRNESS_KEY, read_record_bytes};
+use flotilla_log::{LogReader, LogReaders, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{Store, Versioned};
+use flotilla_store::{Store, TrafficClass, Versioned};
 use futures::{StreamExt, stream};
 
 use crate::contents::ShardContents;
@@ -61,11 +60,6 @@ impl Replica {
         self.contents.sequence
     }
 
-    pub fn list_layers(&self) -> impl Iterator<Item = LayerRef> {
-        let databases = self.contents.databases.values();
-        databases.flat_map(|database| database.layers.iter()).map(|layer| layer.reference)
-    }
-
     /// Returns whether `manifest` has the snapshot and the history that this replica began with.
     pub(crate) fn is_based_on(&self, manifest: &Manifest) -> bool {
         let base = &self.manifest.value;
@@ -101,7 +95,7 @@ impl Replica {
 
     /// Applies `entries`, which must be the next records in order.
     pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
-        let store = &self.store.with_fairness_key(REPLAY_FAIRNESS_KEY);
+        let store = &self.store.with_class(TrafficClass::Recovery);
         let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
             .filter(|payload| !matches!(payload, Payload::Inline(_)))
             .cloned()

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use flotilla_format::ShardId;
 use flotilla_runtime::{MemoryPressure, Pool, get_memory_pressure};
+use flotilla_store::Backlog;
 use parking_lot::{Mutex, RwLock};
 
 use crate::pins::revoke_largest_pins;
@@ -19,6 +20,8 @@ const MAX_RUNNING_COUNT: usize = 48;
 /// Running snapshots hold at most one part in this many of the backlog limit. On a slow link, further
 /// ones would only fix their content earlier.
 const RUNNING_BYTES_DIVISOR: u64 = 4;
+/// Below one part in this many of the backlog limit, the share no longer covers the busiest databases.
+const LOW_SHARE_DIVISOR: u64 = 12;
 /// The search for pins to revoke visits every shard.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -96,6 +99,7 @@ impl OwnedShards {
                 shortage_bytes: budget.get_shortage_bytes(),
             };
             let record_bytes = self.context.new_record_bytes.swap(0, Ordering::Relaxed);
+            self.record_upload_demand(&shards, budget_status, record_bytes);
             let mut schedule = self.schedule.lock();
             for shard in &mut shards {
                 shard.is_running = schedule.running.contains_key(&shard.id);
@@ -121,6 +125,26 @@ impl OwnedShards {
         }
     }
 
+    /// Records are uploaded again in segments, and their pages in snapshots.
+    fn record_upload_demand(
+        &self,
+        shards: &[ShardStatus],
+        budget: BudgetStatus,
+        record_bytes: u64,
+    ) {
+        let ShardContext { store, page_store, config, new_page_bytes, .. } = &*self.context;
+        let layer_bytes =
+            page_store.estimate_layer_bytes(new_page_bytes.swap(0, Ordering::Relaxed));
+        let backlog_bytes: u64 = shards.iter().map(|shard| shard.backlog_bytes).sum();
+        let backlog = Backlog {
+            min_rate: backlog_bytes as f64
+                / (config.snapshot_period * 3 / 4).max(TICK).as_secs_f64(),
+            is_awaited: budget.shortage_bytes > 0
+                || budget.share_bytes < config.max_backlog_bytes / LOW_SHARE_DIVISOR,
+        };
+        store.record_upload_demand(record_bytes + layer_bytes, backlog);
+    }
+
     /// Also tells the log which records are in snapshots.
     fn inspect_shards(&self) -> Vec<ShardStatus> {
         // Read first: a record that is appended during the scan has a higher LSN.
@@ -133,7 +157,13 @@ impl OwnedShards {
             }
             receipt_count += state.contents.receipts.get_stored_count();
             let backlog_bytes = state.contents.backlog.get_bytes();
-            ShardStatus { id: shard.id, backlog_bytes, age: Duration::ZERO, is_running: false }
+            ShardStatus {
+                id: shard.id,
+                backlog_bytes,
+                record_bytes: state.contents.backlog.get_record_bytes(),
+                age: Duration::ZERO,
+                is_running: false,
+            }
         };
         let shards = self.shards.read().values().map(inspect_shard).collect();
         self.context.log.set_checkpointed_lsn(checkpointed_lsn);

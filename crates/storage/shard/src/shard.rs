@@ -15,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::compaction::Compaction;
 use crate::contents::ShardContents;
 use crate::database::Database;
 use crate::pins::Pins;
@@ -88,6 +89,8 @@ pub struct Shard {
     pub(crate) unlogged_signal: Notify,
     /// Cancelled when the shard stops serving.
     pub(crate) stopped: CancellationToken,
+    pub(crate) compaction: Mutex<Compaction>,
+    pub(crate) snapshot_count: AtomicU64,
     request_count: AtomicU64,
 }
 
@@ -128,6 +131,8 @@ impl Shard {
             stored: stored.into(),
             unlogged_signal: Notify::new(),
             stopped: CancellationToken::new(),
+            compaction: Mutex::default(),
+            snapshot_count: AtomicU64::new(0),
             request_count: AtomicU64::new(0),
         })
     }
@@ -138,6 +143,11 @@ impl Shard {
 
     pub fn is_serving(&self) -> bool {
         self.state.lock().is_serving
+    }
+
+    /// Returns how many snapshots this owner has written.
+    pub fn get_snapshot_count(&self) -> u64 {
+        self.snapshot_count.load(Ordering::Relaxed)
     }
 
     pub fn count_request(&self) {

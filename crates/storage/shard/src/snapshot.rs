@@ -2,23 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
     DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Sequence,
 };
-use flotilla_pages::{LayerUpdate, Layers, PackWriter, PageError, Version};
+use flotilla_pages::{Layers, PackWriter, PageError, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
 use futures::future::join;
 
-use crate::backlog::Backlog;
+use crate::backlog::RecordCharges;
+use crate::compaction::Replacements;
 use crate::receipts::ReceiptCut;
 use crate::{Shard, ShardError};
 
-/// A pack of which less than one part in this many is live is rewritten.
-const SPARSE_PACK_FACTOR: u32 = 2;
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
 
@@ -51,6 +51,7 @@ struct Cut {
     last_lsn: Lsn,
     databases: Vec<DatabaseCut>,
     receipts: ReceiptCut,
+    replacements: Replacements,
 }
 
 struct DatabaseCut {
@@ -96,7 +97,7 @@ impl Shard {
 
     /// For work under the shard's lock. A background thread can be descheduled for milliseconds, and
     /// the shard's commits would wait for it.
-    async fn run_in_foreground<T: Send + 'static>(
+    pub(crate) async fn run_in_foreground<T: Send + 'static>(
         self: &Arc<Self>,
         function: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
@@ -112,8 +113,9 @@ impl Shard {
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint));
         let Some(mut cut) = cut.await else { return Ok(()) };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
-        let layers = write_layers(&cut, &mut writer).await?;
-        join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
+        let layers = write_layers(&cut, &mut writer).await;
+        let (flushed_bytes, _) =
+            join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
         let mut manifest = Manifest {
@@ -143,14 +145,18 @@ impl Shard {
         }
         // The replaced pages and layers are freed here, in the background.
         drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
+        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
+        self.start_compaction(flushed_bytes);
         metrics::counter!("flotilla_snapshots_total").increment(1);
         Ok(())
     }
 
     /// Returns `None` if nothing has changed since `checkpoint`.
     fn take_cut(&self, checkpoint: Sequence) -> Option<Cut> {
+        let replacements = std::mem::take(&mut self.compaction.lock().replacements);
         let mut state = self.state.lock();
         if state.contents.sequence == checkpoint
+            && replacements.is_empty()
             && !state.contents.receipts.needs_snapshot(&self.context)
         {
             return None;
@@ -161,30 +167,37 @@ impl Shard {
             name: name.clone(),
             metadata: database.metadata,
             version: database.get_logged_version().clone(),
-            layers: database.layers.clone(),
-            layers_transaction_id: database.layers_transaction_id,
+            layers: database.stored.layers.clone(),
+            layers_transaction_id: database.stored.transaction_id,
         });
         Some(Cut {
             databases: databases.collect(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
+            replacements,
             last_lsn: state.positions.last_lsn,
         })
     }
 
     /// Returns what the snapshot replaces.
-    fn apply_snapshot(&self, cut: &Cut, layers: Vec<Layers>) -> (Vec<Arc<Version>>, Backlog) {
+    fn apply_snapshot(&self, cut: &Cut, layers: Vec<Layers>) -> (Vec<Arc<Version>>, RecordCharges) {
         let mut previous_versions = Vec::new();
         let durable_lsn = self.context.log.get_durable_lsn();
         for (database_cut, layers) in cut.databases.iter().zip(layers) {
             if Arc::ptr_eq(&layers, &database_cut.layers) {
                 continue;
             }
-            let mut state = self.state.lock();
-            if let Ok(database) = state.get_database(&database_cut.name, database_cut.metadata.id) {
+            let Version { database_id, transaction_id, page_size, page_count, .. } =
+                *database_cut.version;
+            let contents = &mut self.state.lock().contents;
+            let database = contents.databases.get_mut(&database_cut.name);
+            if let Some(database) = database.filter(|database| database.metadata.id == database_id)
+            {
                 database.get_durable_version(durable_lsn);
-                previous_versions
-                    .push(database.rebase(database_cut.version.transaction_id, layers));
+                let stored =
+                    Version::new(database_id, transaction_id, page_size, page_count, layers);
+                previous_versions.push(database.rebase(stored));
+                contents.backlog.count_pages(database);
             }
         }
         let mut state = self.state.lock();
@@ -204,44 +217,19 @@ impl Shard {
 }
 
 /// Returns the layers of each database of `cut`. Those of an unchanged one are the same allocation.
-async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Result<Vec<Layers>, PageError> {
-    let sparse_packs = find_sparse_packs(cut);
+async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Vec<Layers> {
     let mut all_layers = Vec::with_capacity(cut.databases.len());
-    for database in &cut.databases {
-        let DatabaseCut { version, layers, layers_transaction_id, .. } = database;
-        if version.transaction_id == *layers_transaction_id
-            && !layers.iter().any(|layer| sparse_packs.contains(&layer.reference.pack))
-        {
-            all_layers.push(layers.clone());
-            continue;
+    for DatabaseCut { version, layers, layers_transaction_id, .. } in &cut.databases {
+        let mut layers = layers.clone();
+        for replacement in cut.replacements.get(&version.database_id).into_iter().flatten() {
+            replacement.apply(&mut layers);
         }
-        let update = LayerUpdate {
-            version,
-            layers,
-            layers_transaction_id: *layers_transaction_id,
-            allows_merging: true,
-            sparse_packs: &sparse_packs,
-        };
-        all_layers.push(match update.write(writer).await {
-            // One unreadable layer must not keep the shard's other databases out of snapshots.
-            Err(error) => {
-                tracing::error!(database = %database.name, %error, "cannot merge layers");
-                LayerUpdate { allows_merging: false, ..update }.write(writer).await?
-            }
-            Ok(layers) => layers,
-        });
+        if version.transaction_id != *layers_transaction_id {
+            layers = writer.flush_version(version, &layers, *layers_transaction_id).await;
+        }
+        all_layers.push(layers);
     }
-    Ok(all_layers)
-}
-
-fn find_sparse_packs(cut: &Cut) -> BTreeSet<PackId> {
-    let mut usage: BTreeMap<PackId, (u32, u32)> = BTreeMap::new();
-    for layer in cut.databases.iter().flat_map(|database| database.layers.iter()) {
-        usage.entry(layer.reference.pack).or_insert((0, layer.get_pack_size())).0 +=
-            layer.reference.length;
-    }
-    usage.retain(|_, (live_bytes, size)| *live_bytes * SPARSE_PACK_FACTOR < *size);
-    usage.into_keys().collect()
+    all_layers
 }
 
 /// Returns a manifest of `cut` without its ownership fields.

@@ -1,4 +1,4 @@
-//! Chooses the shards to snapshot, without I/O or clocks. `journal/checkpoints.md` explains the rules.
+//! Chooses the shards to snapshot, without I/O or clocks. `journal/write-budget.md` explains the rules.
 
 use std::time::Duration;
 
@@ -10,12 +10,17 @@ use crate::ShardConfig;
 const BACKLOG_PER_SHARE: u64 = 2;
 /// Snapshots free nothing below one part in this many of the limit: they would hold single commits.
 const MIN_BACKLOG_DIVISOR: u64 = 16;
+/// A shard with records of one part in this many of the limit gets a snapshot at once, since they must
+/// pass the link of a single successor.
+const MAX_SHARD_RECORDS_DIVISOR: u64 = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) struct ShardStatus {
     pub id: ShardId,
     /// What a snapshot would free.
     pub backlog_bytes: u64,
+    /// The part of it that a successor would download.
+    pub record_bytes: u64,
     /// The time since the start of the last snapshot.
     pub age: Duration,
     pub is_running: bool,
@@ -71,8 +76,12 @@ impl SnapshotPolicy {
         budget: BudgetStatus,
     ) -> Vec<(ShardId, Reason)> {
         let idle_shards = || shards.iter().filter(|shard| !shard.is_running);
+        let max_record_bytes =
+            (self.config.max_backlog_bytes / MAX_SHARD_RECORDS_DIVISOR).max(1 << 20);
         // A database waits once it uses more than the share, so its shard cannot wait for its order.
-        let is_urgent = |shard: &ShardStatus| shard.backlog_bytes > budget.share_bytes / 2;
+        let is_urgent = |shard: &ShardStatus| {
+            shard.backlog_bytes > budget.share_bytes / 2 || shard.record_bytes > max_record_bytes
+        };
         let mut plan: Vec<_> = idle_shards().filter(|shard| is_urgent(shard)).collect();
         plan.sort_by_key(|shard| std::cmp::Reverse(shard.backlog_bytes));
         let mut plan: Vec<_> = plan.iter().map(|shard| (shard.id, Reason::Budget)).collect();
@@ -131,6 +140,7 @@ mod tests {
         let create_status = |(index, &(backlog_bytes, age_seconds))| ShardStatus {
             id: ShardId(index),
             backlog_bytes,
+            record_bytes: 0,
             age: Duration::from_secs(age_seconds),
             is_running: false,
         };

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 
 use self::limits::{Method, RequestLimits};
 use crate::deletion::DeletionQueue;
-use crate::link::Link;
+use crate::link::{Backlog, Link};
 use crate::{
-    LatencyTracker, LinkStatus, LogConditions, ObjectEntry, ObjectVersion, PutCondition,
-    StoreBackend, StoreBackends, StoreError, StoredObject, TrafficClass,
+    Latencies, LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
+    StoreBackends, StoreError, StoredObject, TrafficClass,
 };
 
 /// A transfer up to this size does not wait for the link scheduler, and measures the store's latency.
@@ -96,17 +96,33 @@ impl Store {
         &self.shared.latencies[usize::from(self.class.get_pool() == Pool::Log)][method as usize]
     }
 
-    /// Returns whether a transfer of `size` bytes waits for the link scheduler.
-    fn is_scheduled(&self, size: u64) -> bool {
-        size > MAX_SMALL_BYTES && self.class > TrafficClass::Log
+    /// Sets the pace of segments and snapshots. Commits have added `new_bytes` to them since the last call.
+    pub fn record_upload_demand(&self, new_bytes: u64, backlog: Backlog) {
+        self.shared.link.record_demand(new_bytes, backlog);
     }
 
-    pub fn get_link_status(&self) -> LinkStatus {
-        self.shared.link.get_status()
+    /// Returns the recent bytes per second of `record_upload_demand`.
+    pub fn get_upload_demand(&self) -> u64 {
+        self.shared.link.get_demand()
     }
 
-    pub fn get_log_conditions(&self) -> LogConditions {
-        self.shared.link.get_log_conditions()
+    /// Stops all paced transfers for `duration`, which shows whether they are what delays the log.
+    pub fn suspend_paced_transfers(&self, duration: Duration) {
+        self.shared.link.suspend_transfers(duration);
+    }
+
+    /// Returns whether a large import, a scan or a recovery may be filling the link.
+    pub fn has_transfer_burst(&self) -> bool {
+        self.shared.link.has_burst()
+    }
+
+    pub fn export_gauges(&self) {
+        self.shared.link.export_gauges();
+    }
+
+    /// Returns those of the PUTs on `Pool::Log`, which are mostly log uploads and heartbeats.
+    pub fn get_log_latencies(&self) -> Latencies {
+        self.shared.latencies[1][Method::Put as usize].lock().get_latencies()
     }
 
     /// Returns a time that 90% of the small GETs on this client's pool stay within.
@@ -114,22 +130,15 @@ impl Store {
         self.get_latency_tracker(Method::Get).lock().get_p90()
     }
 
-    /// Returns how many bytes may be downloaded at once.
-    pub fn get_download_window(&self) -> usize {
-        self.shared.link.get_download_window() as usize
-    }
-
     /// Returns a time that 90% of log uploads and heartbeats stay within.
     pub fn get_typical_latency(&self) -> Duration {
-        self.get_log_conditions().typical_latency
+        self.get_log_latencies().p90
     }
 
-    /// Sends one PUT at once, without repeats. Its latency is the signal of the link scheduler, so use it
-    /// only for small objects. Call it on `Pool::Log`.
+    /// Sends one PUT of a small object at once, without repeats. Call it on `Pool::Log`.
     pub async fn try_put(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
-        let size = bytes.len() as u64;
-        let put = self.get_backend().put(key, bytes, PutCondition::None);
-        self.run_sampled_write(size, put).await
+        self.record_latency(Method::Put, self.get_backend().put(key, bytes, PutCondition::None))
+            .await
     }
 
     /// Like `try_put`, with a condition. After an error the outcome is unknown.
@@ -139,16 +148,8 @@ impl Store {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<PutOutcome, StoreError> {
-        let size = bytes.len() as u64;
-        self.run_sampled_write(size, try_put_if(&**self.get_backend(), key, bytes, condition)).await
-    }
-
-    async fn run_sampled_write<T>(
-        &self,
-        size: u64,
-        write: impl Future<Output = Result<T, StoreError>>,
-    ) -> Result<T, StoreError> {
-        self.record_latency(Method::Put, self.shared.link.run_sampled_write(size, write)).await
+        let put = try_put_if(&**self.get_backend(), key, bytes, condition);
+        self.record_latency(Method::Put, put).await
     }
 
     /// Sends one GET at once, without repeats. Call it on the pool of this client's class.
@@ -181,38 +182,46 @@ impl Store {
         range: Option<Range<u64>>,
         size: u64,
     ) -> Option<StoredObject> {
-        let download = self.run_hedged(Method::Get, key, size, |_| {
+        let link = &self.shared.link;
+        if self.class != TrafficClass::Deferrable && size > 0 {
+            link.charge_download(self.class, size);
+        }
+        let _permit = match size > MAX_SMALL_BYTES && self.class > TrafficClass::Log {
+            true => Some(link.admit_download(self.class, self.fairness_key, size).await),
+            false => None,
+        };
+        self.run_hedged(Method::Get, key, size, |_| {
             let (backend, key, range) = (self.get_backend().clone(), key.to_owned(), range.clone());
             async move { get_if_present(&*backend, &key, range).await }
-        });
-        if !self.is_scheduled(size) {
-            return download.await;
-        }
-        self.shared
-            .link
-            .run_download((self.class, self.fairness_key), size, Box::pin(download))
-            .await
+        })
+        .await
+    }
+
+    /// Call it before a download of `TrafficClass::Deferrable`. It is a step of its own, so that a
+    /// client's read can share that download without sharing this wait.
+    pub async fn pace_download(&self, size: u64) {
+        self.shared.link.pace_download(size).await;
     }
 
     /// Writes an object whose key is unique to the caller.
     pub async fn put(&self, key: &str, bytes: Bytes) {
         let (link, size) = (&self.shared.link, bytes.len() as u64);
-        if !self.is_scheduled(size) {
+        if size <= MAX_SMALL_BYTES || self.class < TrafficClass::Awaited {
             self.put_if(key, bytes, PutCondition::None).await;
             return;
         }
-        let upload = self.run_hedged(Method::Put, key, size, |end_signal| {
+        let _permit = link.admit_upload(self.class, self.fairness_key, size).await;
+        self.run_hedged(Method::Put, key, size, |progress| {
             let (backend, key, bytes) = (self.get_backend().clone(), key.to_owned(), bytes.clone());
-            let chunks = link.pace_body(self.class, bytes.clone(), end_signal);
+            let chunks = link.pace_body(self.class, bytes.clone(), progress);
             async move { backend.put_paced(&key, bytes, chunks).await }
-        });
-        link.run_upload((self.class, self.fairness_key), size, Box::pin(upload)).await;
+        })
+        .await;
     }
 
     /// Is sent at once in every class, because other nodes or a client can wait for its outcome.
     pub async fn put_if(&self, key: &str, bytes: Bytes, condition: PutCondition) -> PutOutcome {
         self.run_hedged(Method::Put, key, bytes.len() as u64, |_| {
-            self.shared.link.charge_bytes(bytes.len() as u64);
             let (backend, key) = (self.get_backend().clone(), key.to_owned());
             let (bytes, condition) = (bytes.clone(), condition.clone());
             async move { try_put_if(&*backend, &key, bytes, condition).await }

@@ -9,6 +9,14 @@ const INITIAL_PERCENTILE: Duration = Duration::from_millis(50);
 /// The percentiles stay at `INITIAL_PERCENTILE` until this many samples exist.
 const MIN_SAMPLE_COUNT: usize = 4;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Latencies {
+    pub p25: Duration,
+    pub p90: Duration,
+    /// The median of the latest three.
+    pub recent: Duration,
+}
+
 /// Percentiles of the recent latencies of one kind of request. Timeouts derive from them, so that they
 /// need no tuning for a faster or slower store.
 #[derive(Clone)]
@@ -16,14 +24,14 @@ pub(crate) struct LatencyTracker {
     /// The newest is the first.
     samples: VecDeque<Duration>,
     recorded_count: usize,
-    p75: Duration,
+    p25: Duration,
     p90: Duration,
 }
 
 impl Default for LatencyTracker {
     fn default() -> Self {
-        let (p75, p90) = (INITIAL_PERCENTILE, INITIAL_PERCENTILE);
-        Self { samples: VecDeque::new(), recorded_count: 0, p75, p90 }
+        let (p25, p90) = (INITIAL_PERCENTILE, INITIAL_PERCENTILE);
+        Self { samples: VecDeque::new(), recorded_count: 0, p25, p90 }
     }
 }
 
@@ -39,24 +47,18 @@ impl LatencyTracker {
         }
     }
 
-    /// Call it when the latency has changed for good.
-    pub fn discard_old_samples(&mut self) {
-        self.samples.truncate(MIN_SAMPLE_COUNT);
-        self.update_percentiles();
-    }
-
     fn update_percentiles(&mut self) {
         // After an outage many slow requests end at once. This bound discards them 16 samples later.
         let newest_samples = self.samples.iter().take(SAMPLES_PER_UPDATE);
         let limit = 2 * newest_samples.max().copied().unwrap_or_default();
         let mut samples = Vec::from(self.samples.clone());
         let count = samples.len();
-        self.p75 = limit.min(*samples.select_nth_unstable(count * 3 / 4).1);
+        self.p25 = limit.min(*samples.select_nth_unstable(count / 4).1);
         self.p90 = limit.min(MAX_P90).min(*samples.select_nth_unstable(count * 9 / 10).1);
     }
 
-    pub fn get_p75(&self) -> Duration {
-        self.p75
+    pub fn get_latencies(&self) -> Latencies {
+        Latencies { p25: self.p25, p90: self.p90, recent: self.get_recent_median() }
     }
 
     pub fn get_p90(&self) -> Duration {
@@ -64,7 +66,7 @@ impl LatencyTracker {
     }
 
     /// Returns the median of the newest three samples, which a single stall does not raise.
-    pub fn get_recent_median(&self) -> Duration {
+    fn get_recent_median(&self) -> Duration {
         let mut samples = [0, 1, 2].map(|index| self.samples.get(index).copied());
         samples.sort();
         samples[1].unwrap_or_default()

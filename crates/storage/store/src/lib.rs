@@ -14,8 +14,10 @@ pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
 pub use client::{PutOutcome, Store, try_put_if};
+pub use latency::Latencies;
 use latency::LatencyTracker;
+pub use link::Backlog;
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
-pub use traffic::{LinkStatus, LogConditions, TrafficClass};
+pub use traffic::TrafficClass;

@@ -67,12 +67,12 @@ fn uploads_in_flight_and_their_hedges_are_bounded() {
             );
         }
     }
-    while backend.count_keys("large", 2) < 8 || backend.count_keys("small", 2) < 32 {
+    while backend.count_keys("large", 2) < 2 || backend.count_keys("small", 2) < 32 {
         std::thread::sleep(Duration::from_millis(10));
     }
     // Only completions admit further uploads. The window is 200 ms at the rate limit.
     std::thread::sleep(Duration::from_millis(1500));
-    assert_eq!(backend.count_keys("large", 2), 8);
+    assert_eq!(backend.count_keys("large", 2), 2);
     assert_eq!(backend.count_keys("small", 2), 32);
     let started_count = backend.count_keys("large", 1);
     assert!(started_count < 64, "{started_count} uploads were started, and none has ended");

@@ -185,8 +185,9 @@ async fn drain_and_restart_machine(cluster: &Rc<Cluster>) -> Result<(), Failure>
 }
 
 /// Three nodes drain into the fourth, whose fetches do not complete for a while. It must limit the
-/// fetches of each preparation, and no write may fail.
+/// number of preparations and the fetches of each, and no write may fail.
 pub async fn run_concurrent_drains() -> Result<(), Failure> {
+    const MAX_CONCURRENT_MOVES: usize = 4;
     const MAX_FETCHES_PER_SHARD: usize = 4;
     let mut config = ClusterConfig::new(4, 12, 192);
     config.node.snapshot_period = Duration::from_secs(2);
@@ -209,11 +210,15 @@ pub async fn run_concurrent_drains() -> Result<(), Failure> {
         let drains = join_all(cluster.machines[1..].iter().map(|machine| machine.shut_down()));
         let write_during_drains = async {
             sleep(Duration::from_secs(1)).await;
+            let move_count = fetches.lock().len();
             let fetch_count = fetches.lock().values().map(BTreeSet::len).max().unwrap_or(0);
             let load = cluster.run_burst(Target::Only(0), 200, Duration::from_secs(2));
             sleep(Duration::from_secs(1)).await;
             drop(held_fetches);
             require_success("an operation during the drains", load.await)?;
+            require((1..=MAX_CONCURRENT_MOVES).contains(&move_count), || {
+                format!("{move_count} shards moved at once, expected 1 to {MAX_CONCURRENT_MOVES}")
+            })?;
             require((1..=MAX_FETCHES_PER_SHARD).contains(&fetch_count), || {
                 format!("a shard had {fetch_count} fetches, expected 1 to {MAX_FETCHES_PER_SHARD}")
             })

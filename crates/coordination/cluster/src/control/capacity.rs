@@ -11,27 +11,23 @@ use serde::{Deserialize, Serialize};
 
 use super::delays::{DelayWindow, Delays, Resource, WINDOW_DURATION};
 
-/// A resource is slow if the samples above the limit stand for this much of `WINDOW_DURATION`. That is
-/// twice the share above a peer's reported delay, so the reports rise first if the store slows down.
+/// A resource is slow if the samples above the limit stand for this time, and for a third of the latest ones.
+/// Peers report their 95th percentile, so the reports rise first if the store slows down.
 const SLOW_DURATION: Duration = Duration::from_millis(800);
-/// The same for `Resource::Link`. A busy processor can look like a slow link for seconds, and
-/// checkpoints can wait that long.
-const SLOW_LINK_DURATION: Duration = Duration::from_secs(6);
+/// The same for `Resource::Store`, without a fast sample in between. It covers the time in which the socket
+/// buffers drain once the node has suspended its own bulk transfers.
+pub(crate) const SLOW_STORE_DURATION: Duration = Duration::from_millis(1200);
+pub(crate) const SUSPICION_DURATION: Duration = Duration::from_millis(200);
 const MIN_MARGIN: Duration = Duration::from_millis(1);
 /// Peers with a longer processor delay have no room for more load, so the rest of it widens the margin
 /// by the factor.
 const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
 const BUSY_PEER_FACTOR: u32 = 20;
-/// A node is unfit if it exceeds the peers by this many margins for this much of `WINDOW_DURATION`.
-const UNFIT_MARGIN_COUNT: u32 = 10;
-const UNFIT_DURATION: Duration = Duration::from_secs(2);
 /// The weights by level.
 const WEIGHTS: [f64; 6] = [0.0, 1.0 / 32.0, 1.0 / 8.0, 1.0 / 4.0, 1.0 / 2.0, 1.0];
 const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
 /// The time between two probes, and at each level.
 const STEP_INTERVAL: Duration = Duration::from_secs(5);
-/// A probe that fails on the link has saturated it, and has delayed any requests that share it.
-const SLOW_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 /// The consecutive probes that a node must pass.
 const PROBE_COUNT: u32 = 5;
 /// The time before a step to a level at which the node has been slow. Each relapse multiplies it by 4.
@@ -39,8 +35,8 @@ const RETRIAL_INTERVAL: Duration = Duration::from_secs(40);
 const MAX_RELAPSE_COUNT: u8 = 3;
 /// A node that is slow again within this time of its last step has a relapse.
 const RELAPSE_TIME: Duration = Duration::from_secs(600);
-/// A link is probed at this multiple of the peers' upload rate.
-const PROBE_RATE_FACTOR: f64 = 1.25;
+/// A link is probed at this multiple of the peers' `upload_rate`, which includes their log.
+const PROBE_RATE_FACTOR: f64 = 2.0;
 
 /// What a member tells the others, who also keep it for the next incarnation at its address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +44,8 @@ pub struct Capacity {
     level: u8,
     /// The node also delays the requests that it only forwards.
     pub is_slow_entry: bool,
-    /// The node is so slow that the floor on the weights does not apply to it.
-    pub is_unfit: bool,
+    /// Always false. Peers of release 0.2.0 expect a flag here.
+    _reserved: bool,
     relapse_count: u8,
     /// The level at which the node was last slow.
     slow_level: u8,
@@ -60,7 +56,7 @@ impl Default for Capacity {
         Self {
             level: FULL_LEVEL,
             is_slow_entry: false,
-            is_unfit: false,
+            _reserved: false,
             relapse_count: 0,
             slow_level: FULL_LEVEL,
         }
@@ -73,10 +69,6 @@ impl Capacity {
         WEIGHTS[usize::from(self.level.min(FULL_LEVEL))]
     }
 
-    pub(crate) fn get_weight_above(&self, floor: f64) -> f64 {
-        if self.is_unfit { self.get_weight() } else { self.get_weight().max(floor) }
-    }
-
     pub fn is_limited(&self) -> bool {
         self.level < FULL_LEVEL
     }
@@ -86,6 +78,7 @@ impl Capacity {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PeerReport {
     pub delays: Delays,
+    /// The bytes per second of its segments and snapshots.
     pub upload_rate: u64,
 }
 
@@ -113,39 +106,24 @@ impl PeerReport {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Slowness {
-    pub resource: Resource,
-    pub excess_delay: Duration,
-    pub is_unfit: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum ProbeResult {
-    Passed,
-    NoReport,
-    SlowDelays,
-    SlowLink,
-}
-
 /// Returns the delay of `resource` above which a sample is slow. The margin grows with the network's
 /// and the processors' delays, since those of all resources vary more on such machines.
 pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
-    let [store, link, processor, network] = reference.0;
+    let [store, processor, network] = reference.0;
     let busy_delay = BUSY_PEER_FACTOR * processor.saturating_sub(IDLE_PROCESSOR_DELAY);
-    let margin = (store + link) / 3 + 2 * (processor + network) + busy_delay + MIN_MARGIN;
+    let margin = store / 3 + 2 * (processor + network) + busy_delay + MIN_MARGIN;
     reference.get_delay(resource) + margin
 }
 
 /// Returns how many samples of `resource` must be slow.
 fn get_slow_count(resource: Resource) -> usize {
-    let duration = if resource == Resource::Link { SLOW_LINK_DURATION } else { SLOW_DURATION };
+    let duration = if resource == Resource::Store { SLOW_STORE_DURATION } else { SLOW_DURATION };
     duration.div_duration_f64(resource.get_sample_interval()).round() as usize
 }
 
 #[derive(Default)]
 pub(crate) struct CapacityController {
-    windows: [DelayWindow; 4],
+    windows: [DelayWindow; 3],
     capacity: Capacity,
     /// Earlier samples say nothing about this node.
     first_sample_time: Duration,
@@ -205,50 +183,49 @@ impl CapacityController {
     }
 
     /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
-    pub fn find_slowness(
-        &self,
-        reference: &Delays,
-        may_be_unfit: bool,
-        now: Duration,
-    ) -> Option<Slowness> {
+    pub fn find_slowness(&self, reference: &Delays, now: Duration) -> Option<Resource> {
         // The entry's resources come first, since they delay the log too.
-        Resource::ALL.into_iter().rev().find_map(|resource| {
-            let (limit, peer_delay) =
-                (compute_limit(reference, resource), reference.get_delay(resource));
-            self.list_delays(resource, now).next().filter(|delay| *delay > limit)?;
-            let list_above =
-                |limit| self.list_delays(resource, now).filter(move |delay| *delay > limit);
-            let slow_count = list_above(limit).count();
-            let excess_delay = list_above(limit).sum::<Duration>() / slow_count as u32 - peer_delay;
-            let unfit_count =
-                list_above(peer_delay + (limit - peer_delay) * UNFIT_MARGIN_COUNT).count();
-            let is_unfit = may_be_unfit
-                && resource.get_sample_interval() * unfit_count as u32 >= UNFIT_DURATION;
-            let is_change = self.capacity.level > 0
-                || resource.is_entry() && !self.capacity.is_slow_entry
-                || is_unfit && !self.capacity.is_unfit;
-            (is_change && slow_count >= get_slow_count(resource)).then_some(Slowness {
-                resource,
-                excess_delay,
-                is_unfit,
-            })
+        Resource::ALL.into_iter().rev().find(|&resource| {
+            let (limit, min_count) = (compute_limit(reference, resource), get_slow_count(resource));
+            let count_slow_samples = |count| {
+                self.list_delays(resource, now).take(count).filter(|delay| *delay > limit).count()
+            };
+            let is_change =
+                self.capacity.level > 0 || resource.is_entry() && !self.capacity.is_slow_entry;
+            let is_slow = match resource {
+                // A link that carries the log but not the checkpoints is fast during each suspension.
+                Resource::Store => {
+                    let mut delays = self.list_delays(resource, now);
+                    let (newest, earlier) = (delays.next(), delays.nth(min_count / 4));
+                    let is_growing =
+                        newest > earlier.map(|delay| delay.max(limit) + SUSPICION_DURATION / 4);
+                    let count = if is_growing { min_count / 2 } else { min_count };
+                    count_slow_samples(count) == count
+                        || count_slow_samples(3 * min_count) >= 2 * min_count
+                }
+                _ => count_slow_samples(3 * min_count) >= min_count,
+            };
+            is_change && count_slow_samples(1) == 1 && is_slow
         })
     }
 
     /// Returns whether the newest samples of a resource are all slow. Such a node takes no shards, since
     /// it may be about to shed them, as when several nodes slow down together.
     pub fn is_slowing_down(&self, reference: &Delays, now: Duration) -> bool {
-        Resource::ALL.into_iter().any(|resource| {
-            let limit = compute_limit(reference, resource);
-            let slow_count =
-                self.list_delays(resource, now).take_while(|delay| *delay > limit).count();
-            slow_count >= get_slow_count(resource) / 4
-        })
+        (Resource::ALL.into_iter())
+            .any(|resource| self.get_slow_time(reference, resource, now) >= SUSPICION_DURATION)
     }
 
-    pub fn record_slowness(&mut self, slowness: Slowness, weight_floor: f64, now: Duration) {
+    /// Returns the time for which all of the newest samples of `resource` have been slow.
+    pub fn get_slow_time(&self, reference: &Delays, resource: Resource, now: Duration) -> Duration {
+        let limit = compute_limit(reference, resource);
+        let slow_count = self.list_delays(resource, now).take_while(|delay| *delay > limit).count();
+        resource.get_sample_interval() * slow_count as u32
+    }
+
+    pub fn record_slowness(&mut self, resource: Resource, weight_floor: f64, now: Duration) {
         let capacity = &mut self.capacity;
-        let weight = capacity.get_weight_above(weight_floor);
+        let weight = capacity.get_weight().max(weight_floor);
         // A load that the floor has imposed is no failed step of a return.
         if capacity.level > 0 && weight == capacity.get_weight() {
             let is_relapse = capacity.is_limited()
@@ -261,8 +238,7 @@ impl CapacityController {
                 WEIGHTS.partition_point(|level_weight| *level_weight < weight) as u8;
         }
         capacity.level = 0;
-        capacity.is_slow_entry |= slowness.resource.is_entry();
-        capacity.is_unfit |= slowness.is_unfit;
+        capacity.is_slow_entry |= resource.is_entry();
         (self.passed_probe_count, self.next_step_time) = (0, now + WINDOW_DURATION);
     }
 
@@ -286,15 +262,9 @@ impl CapacityController {
         })
     }
 
-    pub fn record_probe(&mut self, result: ProbeResult, now: Duration) {
-        self.passed_probe_count =
-            if result == ProbeResult::Passed { self.passed_probe_count + 1 } else { 0 };
-        self.next_step_time = now
-            + if result == ProbeResult::SlowLink {
-                SLOW_LINK_PROBE_INTERVAL
-            } else {
-                STEP_INTERVAL
-            };
+    pub fn record_probe(&mut self, is_fast: bool, now: Duration) {
+        self.passed_probe_count = if is_fast { self.passed_probe_count + 1 } else { 0 };
+        self.next_step_time = now + STEP_INTERVAL;
         if self.get_remaining_probe_count() == 0 {
             self.raise_level(now);
         }
@@ -305,7 +275,6 @@ impl CapacityController {
         capacity.level += 1;
         // A load balancer sends a node its whole share or nothing, so the entry returns last.
         capacity.is_slow_entry &= capacity.is_limited();
-        capacity.is_unfit &= capacity.is_limited();
         let interval = if capacity.level + 1 >= capacity.slow_level {
             RETRIAL_INTERVAL * 4_u32.pow(capacity.relapse_count.min(MAX_RELAPSE_COUNT).into())
         } else {
@@ -321,8 +290,7 @@ mod tests {
 
     const FAST: Duration = Duration::from_millis(10);
     const SLOW: Duration = Duration::from_millis(45);
-    const REFERENCE: Delays =
-        Delays([FAST, Duration::ZERO, Duration::from_millis(1), Duration::from_millis(1)]);
+    const REFERENCE: Delays = Delays([FAST, Duration::from_millis(1), Duration::from_millis(1)]);
 
     #[test]
     fn late_replies_are_slowness_only_if_they_do_not_arrive_together() {
@@ -333,14 +301,14 @@ mod tests {
                 now = Duration::from_millis(get_reply_time_ms(send_time_ms));
                 controller.record_round_trip(now - Duration::from_millis(send_time_ms), now);
             }
-            controller.find_slowness(&REFERENCE, false, now).map(|slowness| slowness.resource)
+            controller.find_slowness(&REFERENCE, now)
         };
         assert_eq!(find_slowness(|send_time_ms| 1500 + send_time_ms / 100), None);
         assert_eq!(find_slowness(|send_time_ms| send_time_ms + 300), Some(Resource::Network));
     }
 
-    /// Returns the time in ms and the capacity after each change within `seconds`. `is_slow` and
-    /// `passes_probe` get the time in ms, and `is_slow` also the weight.
+    /// Returns the time in ms and the capacity after each change within `seconds`. `is_slow` gets the
+    /// time in ms and the weight.
     fn list_changes(
         resource: Resource,
         seconds: u64,
@@ -354,15 +322,13 @@ mod tests {
             let delay = if is_slow { SLOW } else { REFERENCE.get_delay(resource) };
             controller.record_delay(resource, delay, now);
             controller.update(now);
-            if let Some(slowness) = controller.find_slowness(&REFERENCE, true, now) {
+            if let Some(slowness) = controller.find_slowness(&REFERENCE, now) {
                 controller.record_slowness(slowness, 0.0, now);
             } else if controller.is_probe_due(now) {
-                let result = match controller.is_fast(&REFERENCE, now) {
-                    true if passes_probe(time_ms) => ProbeResult::Passed,
-                    true => ProbeResult::SlowLink,
-                    false => ProbeResult::SlowDelays,
-                };
-                controller.record_probe(result, now);
+                controller.record_probe(
+                    controller.is_fast(&REFERENCE, now) && passes_probe(time_ms),
+                    now,
+                );
             }
             let capacity = controller.get_capacity();
             (capacity != previous).then(|| (time_ms, capacity.get_weight(), capacity.is_slow_entry))
@@ -380,10 +346,7 @@ mod tests {
     fn lasting_delay_removes_all_load_for_good() {
         let changes =
             Resource::ALL.map(|resource| list_changes(resource, 600, |_, _| true, |_| true));
-        assert_eq!(
-            changes,
-            [[(750, 0.0, false)], [(5950, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]
-        );
+        assert_eq!(changes, [[(1150, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]);
     }
 
     #[test]
@@ -392,24 +355,6 @@ mod tests {
         assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(18_333_333));
         reference.0[Resource::Processor as usize] = Duration::from_millis(7);
         assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(120_333_333));
-    }
-
-    #[test]
-    fn only_a_very_slow_node_falls_below_the_floor() {
-        let get_weight = |delay_ms, may_be_unfit| {
-            let mut controller = CapacityController::default();
-            for now in (0..40).map(|index| Duration::from_millis(50 * index)) {
-                controller.record_delay(Resource::Store, Duration::from_millis(delay_ms), now);
-                if let Some(slowness) = controller.find_slowness(&REFERENCE, may_be_unfit, now) {
-                    controller.record_slowness(slowness, 0.5, now);
-                }
-            }
-            controller.get_capacity().get_weight_above(0.5)
-        };
-        assert_eq!(
-            [get_weight(80, true), get_weight(300, true), get_weight(300, false)],
-            [0.5, 0.0, 0.5]
-        );
     }
 
     #[test]
@@ -426,14 +371,14 @@ mod tests {
         let is_limited = |time| time % 20_000 < 10_000;
         let is_slow = |time, weight| is_limited(time) && weight > 0.0;
         let changes = list_changes(Resource::Store, 3600, is_slow, |time| !is_limited(time));
-        assert_eq!(changes, [(750, 0.0, false)]);
+        assert_eq!(changes, [(1150, 0.0, false)]);
     }
 
     #[test]
     fn node_stays_at_the_share_that_it_can_carry_and_its_trials_become_rare() {
         let changes = list_changes(Resource::Store, 3600, |_, weight| weight == 1.0, |_| true);
         let trials = changes.iter().filter(|change| change.1 == 1.0).map(|change| change.0 / 1000);
-        assert_eq!(trials.collect::<Vec<_>>(), [83, 287, 971, 3575]);
+        assert_eq!(trials.collect::<Vec<_>>(), [84, 288, 972, 3576]);
         let time_at_half =
             changes.windows(2).filter(|pair| pair[0].1 == 0.5).map(|pair| pair[1].0 - pair[0].0);
         assert_eq!(time_at_half.sum::<u64>(), 3_400_000);

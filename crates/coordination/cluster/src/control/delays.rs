@@ -11,8 +11,6 @@ pub(crate) const WINDOW_DURATION: Duration = Duration::from_secs(8);
 pub(crate) enum Resource {
     /// The latency of the log, or of heartbeats on a node without commits.
     Store,
-    /// See `compute_link_delay`. The log of a slow link can stay fast while its checkpoints fall behind.
-    Link,
     /// The time for which a task of `Pool::Foreground` waits to run.
     Processor,
     /// The round trip to the first watched peer that answers a round of pings.
@@ -20,10 +18,10 @@ pub(crate) enum Resource {
 }
 
 impl Resource {
-    pub const ALL: [Self; 4] = [Self::Store, Self::Link, Self::Processor, Self::Network];
+    pub const ALL: [Self; 3] = [Self::Store, Self::Processor, Self::Network];
 
     pub fn get_name(self) -> &'static str {
-        ["store", "link", "processor", "network"][self as usize]
+        ["store", "processor", "network"][self as usize]
     }
 
     /// Returns whether the resource also delays the requests that the node only forwards.
@@ -37,17 +35,25 @@ impl Resource {
     }
 }
 
-/// Returns the uploads that a link of `capacity` leaves waiting after `LINK_PERIOD` of `demand`, as the
-/// time in which they arose. Both rates are in bytes per second.
-pub(crate) fn compute_link_delay(capacity: Option<u64>, demand: f64) -> Duration {
-    const LINK_PERIOD: Duration = Duration::from_millis(200);
-    let shortfall = capacity.map_or(0.0, |capacity| 1.0 - capacity as f64 / demand.max(1.0));
-    LINK_PERIOD.mul_f64(shortfall.max(0.0))
-}
-
 /// One value for each `Resource`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Delays(pub [Duration; 4]);
+#[serde(from = "EncodedDelays", into = "EncodedDelays")]
+pub(crate) struct Delays(pub [Duration; 3]);
+
+/// The layout in peer messages. Only release 0.2.0 uses the second delay.
+type EncodedDelays = [Duration; 4];
+
+impl From<EncodedDelays> for Delays {
+    fn from([store, _, processor, network]: EncodedDelays) -> Self {
+        Self([store, processor, network])
+    }
+}
+
+impl From<Delays> for EncodedDelays {
+    fn from(Delays([store, processor, network]): Delays) -> Self {
+        [store, Duration::ZERO, processor, network]
+    }
+}
 
 impl Delays {
     pub fn from_fn(get_delay: impl FnMut(Resource) -> Duration) -> Self {
@@ -87,14 +93,6 @@ impl DelayWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn link_has_a_delay_only_below_the_demand() {
-        let delays = [None, Some(120), Some(75), Some(0)]
-            .map(|capacity| compute_link_delay(capacity, 100.0));
-        assert_eq!(delays, [0, 0, 50, 200].map(Duration::from_millis));
-        assert_eq!(compute_link_delay(Some(1), 0.0), Duration::ZERO);
-    }
 
     #[test]
     fn high_delay_ignores_rare_and_expired_samples() {

@@ -7,12 +7,14 @@ mod health;
 mod placement;
 
 pub use capacity::Capacity;
-pub(crate) use capacity::{CapacityController, PeerReport, ProbeResult, compute_limit};
-pub(crate) use delays::{Delays, Resource, WINDOW_DURATION, compute_link_delay};
+pub(crate) use capacity::{
+    CapacityController, PeerReport, SLOW_STORE_DURATION, SUSPICION_DURATION, compute_limit,
+};
+pub(crate) use delays::{Delays, Resource, WINDOW_DURATION};
 pub(crate) use detector::{
     CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Symptom, Votes,
 };
 pub use health::Impairment;
 pub(crate) use health::{Activity, HEALTH_INTERVAL, Health};
-pub(crate) use placement::compute_weight_floor;
 pub use placement::{Placement, ShardLoad, ShardRequest, Usage};
+pub(crate) use placement::{compute_weight_floor, count_spare_members};

@@ -23,19 +23,17 @@ const MAX_REQUESTS_PER_ROUND: usize = 16;
 /// A shard and its requests per second.
 pub type ShardLoad = (ShardId, f64);
 
-/// Returns the weight that each slow member keeps, so that the others are not overloaded. Slow and lost
-/// members together give up a fifth of the weight of `expected_count` members, or up to 3 as a minority.
-/// `weights` are those of the members that the floor applies to, and `unfit_weights` the others'.
-pub(crate) fn compute_weight_floor(
-    mut weights: Vec<f64>,
-    unfit_weights: &[f64],
-    expected_count: usize,
-) -> f64 {
-    let member_count = expected_count.max(weights.len() + unfit_weights.len());
-    let spare_count = (member_count.saturating_sub(1) / 2).min(3).max(member_count / 5);
+/// Returns how many members may give up their load: a tenth, or up to 3 as a minority.
+pub(crate) fn count_spare_members(member_count: usize) -> usize {
+    (member_count.saturating_sub(1) / 2).min(3).max(member_count / 10)
+}
+
+/// Returns the weight that each slow member keeps, so that together they give up no more than that of
+/// `count_spare_members`.
+pub(crate) fn compute_weight_floor(mut weights: Vec<f64>) -> f64 {
     weights.sort_by(f64::total_cmp);
     let mut missing_weight =
-        (member_count - spare_count) as f64 - weights.iter().chain(unfit_weights).sum::<f64>();
+        (weights.len() - count_spare_members(weights.len())) as f64 - weights.iter().sum::<f64>();
     if missing_weight <= 0.0 {
         return 0.0;
     }
@@ -241,9 +239,11 @@ impl Placement {
         let ShardRequest { mut receiver, mut max_cost, mut max_load } = *request;
         let get_count =
             |usage: &Usage, change| (f64::from(usage.shard_count) + change) / usage.weight;
-        // A receiver that lacks shards gets an even sample. Any other gets its load in the fewest moves.
+        // A receiver that lacks shards gets an even sample, mostly of those whose standby it is.
+        // Any other gets its load in the fewest moves.
         if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
-            shards.sort_by_key(|(shard, _)| compute_score(receiver.member, shard.0.into()));
+            shards
+                .sort_by_key(|(shard, _)| Reverse(compute_score(receiver.member, shard.0.into())));
         } else {
             shards.sort_by(|left, right| right.1.total_cmp(&left.1));
         }

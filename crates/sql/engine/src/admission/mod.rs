@@ -26,8 +26,7 @@ pub(crate) struct Admission {
 
 /// A job's wait for a page from the store. The requests behind it are not refused for that time.
 pub struct PageWait {
-    /// The volume's waiting and running requests outside transactions.
-    pub request_count: usize,
+    _guard: CounterGuard,
     _pauses: [ClockPause; 2],
 }
 
@@ -35,8 +34,10 @@ impl Engine {
     /// Returns `None` if the volume is closed.
     pub fn begin_page_wait(&self, id: VolumeId) -> Option<PageWait> {
         let database = self.databases.read().get(&id).cloned()?;
+        let guard = database.page_wait_count.increment();
+        database.miss_signal.notify_waiters();
         Some(PageWait {
-            request_count: database.request_count.get_value(),
+            _guard: guard,
             _pauses: [&database.writer_queue, &database.reader_queue].map(Queue::pause_clock),
         })
     }

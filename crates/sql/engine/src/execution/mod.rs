@@ -2,6 +2,7 @@
 
 mod alter_column;
 mod arguments;
+mod dry_run;
 mod failure;
 mod output;
 mod replay;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 use flotilla_sqlite::Snapshot;
 
+pub(crate) use self::dry_run::{MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};

@@ -9,16 +9,15 @@ use super::*;
 
 const INTERVAL: Duration = Duration::from_millis(3);
 /// An upload is overdue after 10.8 ms.
-const CONDITIONS: LogConditions = LogConditions {
-    typical_latency: Duration::from_micros(9600),
-    recent_latency: Duration::from_millis(8),
-    has_queue: false,
-    has_spare_capacity: true,
+const LATENCIES: Latencies = Latencies {
+    p25: Duration::from_millis(7),
+    p90: Duration::from_micros(9600),
+    recent: Duration::from_millis(8),
 };
 
 fn create_batcher(interval: Duration, eager_repeat_count: u32) -> Batcher {
     let mut batcher = Batcher::new(interval, eager_repeat_count);
-    batcher.set_conditions(CONDITIONS);
+    batcher.set_latencies(LATENCIES);
     batcher
 }
 
@@ -70,24 +69,31 @@ fn window_closes_without_a_successful_upload() {
 }
 
 #[test]
-fn queue_on_the_link_limits_the_uploads_in_flight_and_stops_repeats() {
-    let mut batcher = create_batcher(INTERVAL, 1);
-    let recent_latency = Duration::from_millis(160);
-    batcher.set_conditions(LogConditions {
-        recent_latency,
-        has_queue: true,
-        has_spare_capacity: false,
-        ..CONDITIONS
+fn entry_is_repeated_in_a_new_batch_once_it_is_slower_than_the_lower_quartile() {
+    let mut batcher = create_batcher(INTERVAL, 0);
+    let batches = [0, 4, 8].map(|now_ms| {
+        append_entry(&mut batcher, 100, now_ms);
+        take_batch(&mut batcher, now_ms).unwrap().1
     });
-    let run_step = |now_ms| {
-        append_entry(&mut batcher, 100_000, now_ms);
-        take_batch(&mut batcher, now_ms)
-    };
-    let batches: Vec<_> = (0..50).filter_map(run_step).collect();
-    assert_eq!(batches, (0..8).map(|slot| (slot, vec![slot + 1])).collect::<Vec<_>>());
-    batcher.record_upload(0, &[1]);
-    assert_eq!(take_batch(&mut batcher, 160), Some((8, (9..15).collect())));
-    assert_eq!(take_batch(&mut batcher, 160), None);
+    assert_eq!(batches, [vec![1], vec![2], vec![1, 3]]);
+}
+
+#[test]
+fn queue_on_the_link_causes_a_bounded_share_of_repeats() {
+    let (mut batcher, mut uploads, mut sent_count) =
+        (create_batcher(INTERVAL, 0), VecDeque::new(), 0);
+    for now_ms in 0..9000 {
+        append_entry(&mut batcher, 10_000, now_ms);
+        let batch = take_batch(&mut batcher, now_ms).inspect(|(_, lsns)| sent_count += lsns.len());
+        uploads.push_back(batch);
+        if uploads.len() > 100
+            && let Some(Some((slot, lsns))) = uploads.pop_front()
+        {
+            batcher.record_upload(slot, &lsns);
+        }
+    }
+    assert!(batcher.get_durable_lsn() > 8800);
+    assert!(sent_count <= 13_500 + MAX_REPEATABLE_BYTES / 10_000, "{sent_count} entries were sent");
 }
 
 /// Returns the number of batches and the longest wait in the second half of 6 s of `gap_ms` gaps.

@@ -8,31 +8,29 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
-use tokio::sync::oneshot;
+use tokio::sync::watch;
 
-use super::limits::Method;
+use super::limits::{Method, OperationLimits};
 use super::{MAX_SMALL_BYTES, Store};
-use crate::link::compute_transfer_time;
 use crate::{StoreError, TrafficClass};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// For the classes that nobody waits for.
-const MIN_BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
-const MAX_UPLOAD_HEDGE_DELAY: Duration = Duration::from_secs(8);
-/// A hedge waits this multiple of the downloads' queueing delay longer, since it would join that queue.
-const HEDGE_QUEUEING_FACTOR: u32 = 4;
+/// A transfer without progress for this time has stalled. Only one that a client awaits is repeated sooner.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The store itself takes up to this long for each byte, apart from the link.
+const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 
 impl Store {
-    /// Starts attempts at growing intervals until one succeeds. An attempt drops the argument of
-    /// `create_attempt` once its body is sent, which starts its hedge timer.
+    /// Starts attempts at growing intervals until one succeeds. An attempt signals the argument of
+    /// `create_attempt` while it sends its body, and then drops it, which starts its hedge timer.
     pub(super) async fn run_hedged<T, F>(
         &self,
         method: Method,
         key: &str,
         size: u64,
-        create_attempt: impl Fn(oneshot::Sender<()>) -> F,
+        create_attempt: impl Fn(watch::Sender<()>) -> F,
     ) -> T
     where
         T: Send + 'static,
@@ -42,7 +40,7 @@ impl Store {
         let _permit = limits.acquire_operation_permit().await;
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
-        let min_delay = if is_awaited { MIN_RETRY_DELAY } else { MIN_BACKGROUND_HEDGE_DELAY };
+        let min_delay = if is_awaited { MIN_RETRY_DELAY } else { STALL_TIMEOUT };
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
         let mut hedge_permit = None;
@@ -51,21 +49,20 @@ impl Store {
                 // The oldest attempt stays, because a slow store may be about to complete it.
                 attempts.remove(1);
             }
-            let (body_sender, body_receiver) = oneshot::channel();
+            let (body_sender, body_receiver) = watch::channel(());
             attempts.push_back(self.run_attempt(method, size, create_attempt(body_sender)).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
-            let mut hedge_delay = backoff.max(min_delay) + compute_transfer_time(size);
-            // If a large upload is slow for lack of bandwidth, each hedge makes it slower still.
-            if method == Method::Put && size > MAX_SMALL_BYTES {
-                let extended_delay = hedge_delay * (1 << hedge_count.min(8));
-                hedge_delay = hedge_delay.max(extended_delay.min(MAX_UPLOAD_HEDGE_DELAY));
+            let mut hedge_delay = backoff.max(min_delay) + STORE_TIME_PER_BYTE * size as u32;
+            // If a large transfer is slow for lack of bandwidth, each hedge makes it slower still.
+            if size > MAX_SMALL_BYTES {
+                hedge_delay = (hedge_delay * (1 << hedge_count.min(8))).min(4 * STALL_TIMEOUT);
             }
             attempt_count += 1;
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
                 let hedge = pin!(async {
                     self.wait_until_sent(body_receiver).await;
-                    self.wait_until_overdue(method, size, hedge_delay).await;
+                    self.wait_until_overdue(limits, size, hedge_delay).await;
                     if hedge_permit.is_none() {
                         hedge_permit = limits.acquire_hedge_permit(size).await;
                     }
@@ -80,6 +77,9 @@ impl Store {
                 Some((index, Ok(output))) => {
                     if index > 0 {
                         limits.refund_hedge_tokens();
+                    }
+                    if size > MAX_SMALL_BYTES {
+                        limits.record_bulk_completion();
                     }
                     return output;
                 }
@@ -98,33 +98,26 @@ impl Store {
         }
     }
 
-    /// Also returns if the pacer is not the cause of the delay: a dead connection never takes the last chunk.
-    async fn wait_until_sent(&self, mut body_receiver: oneshot::Receiver<()>) {
-        while self
-            .runtime
-            .run_with_timeout(MIN_BACKGROUND_HEDGE_DELAY, &mut body_receiver)
-            .await
-            .is_none()
-            && !self.get_log_conditions().has_spare_capacity
+    /// Also returns if the body stalls: a dead connection never takes the last chunk.
+    async fn wait_until_sent(&self, mut progress: watch::Receiver<()>) {
+        while let Some(Ok(())) =
+            self.runtime.run_with_timeout(STALL_TIMEOUT, progress.changed()).await
         {}
     }
 
-    /// Waits for `delay`, and longer while the link has a queue that the hedge would join.
-    async fn wait_until_overdue(&self, method: Method, size: u64, delay: Duration) {
-        let link = &self.shared.link;
-        let start_time = self.runtime.get_monotonic_time();
-        self.runtime.sleep(delay).await;
+    /// Waits for `delay`. A bulk transfer waits longer while others of its kind complete, since it then
+    /// shares a busy link with them, and socket buffers hide its own progress.
+    async fn wait_until_overdue(&self, limits: &OperationLimits, size: u64, delay: Duration) {
+        let deadline = self.runtime.get_monotonic_time() + delay + STALL_TIMEOUT;
         loop {
-            let conditions = link.get_log_conditions();
-            let queueing_delay = match method {
-                Method::Get if size > MAX_SMALL_BYTES => link.get_download_delay(),
-                _ if conditions.has_queue => conditions.recent_latency.min(MAX_RETRY_DELAY) / 2,
-                _ => Duration::ZERO,
-            };
-            if self.runtime.get_elapsed_time(start_time) >= HEDGE_QUEUEING_FACTOR * queueing_delay {
+            let completion_count = limits.get_bulk_completion_count();
+            self.runtime.sleep(delay).await;
+            if size <= MAX_SMALL_BYTES
+                || completion_count == limits.get_bulk_completion_count()
+                || self.runtime.get_monotonic_time() >= deadline
+            {
                 return;
             }
-            self.runtime.sleep(delay).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! Bounds the requests in flight, each of which needs a connection, and the rate of hedges.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -13,10 +14,8 @@ use crate::TrafficClass;
 /// hang block only their own kind.
 const MAX_AWAITED_OPERATIONS: [usize; 3] = [160, 112, 16];
 const MAX_OTHER_OPERATIONS: [usize; 3] = [48, 48, 8];
-/// The limit on the operations of one class, method and size that are being hedged.
-const MAX_HEDGED_BYTES: u32 = 8 << 20;
-/// So at most 32 small operations are hedged.
-const MIN_HEDGE_COST: u32 = MAX_HEDGED_BYTES / 32;
+/// The limits on the small and on the large operations of one class and method that are being hedged.
+const MAX_HEDGED_OPERATIONS: [usize; 2] = [32, 2];
 /// Hedges that lose are limited to one in this time, after a burst of `HEDGE_BURST_COUNT`. On an overloaded
 /// store nearly all lose, and each closes a connection. After a stall or a cut they win.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(40);
@@ -33,7 +32,8 @@ pub(super) enum Method {
 pub(super) struct OperationLimits {
     operations: Semaphore,
     /// For small and for large requests.
-    hedged_bytes: [Semaphore; 2],
+    hedged_operations: [Semaphore; 2],
+    bulk_completion_count: AtomicU64,
     /// When the token bucket of hedges will be full again.
     refill_time: Mutex<Duration>,
 }
@@ -44,11 +44,14 @@ impl Default for RequestLimits {
     fn default() -> Self {
         let create_limits = |operation_count| OperationLimits {
             operations: Semaphore::new(operation_count),
-            hedged_bytes: [(); 2].map(|()| Semaphore::new(MAX_HEDGED_BYTES as usize)),
+            hedged_operations: MAX_HEDGED_OPERATIONS.map(Semaphore::new),
+            bulk_completion_count: AtomicU64::new(0),
             refill_time: Mutex::default(),
         };
         Self(TrafficClass::ALL.map(|class| match class {
-            TrafficClass::Awaited => MAX_AWAITED_OPERATIONS.map(create_limits),
+            TrafficClass::Recovery | TrafficClass::Awaited => {
+                MAX_AWAITED_OPERATIONS.map(create_limits)
+            }
             _ => MAX_OTHER_OPERATIONS.map(create_limits),
         }))
     }
@@ -66,8 +69,15 @@ impl OperationLimits {
     }
 
     pub async fn acquire_hedge_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
-        let cost = size.clamp(MIN_HEDGE_COST.into(), MAX_HEDGED_BYTES.into()) as u32;
-        self.hedged_bytes[usize::from(size > MAX_SMALL_BYTES)].acquire_many(cost).await.ok()
+        self.hedged_operations[usize::from(size > MAX_SMALL_BYTES)].acquire().await.ok()
+    }
+
+    pub fn record_bulk_completion(&self) {
+        self.bulk_completion_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_bulk_completion_count(&self) -> u64 {
+        self.bulk_completion_count.load(Ordering::Relaxed)
     }
 
     pub async fn take_hedge_token(&self, runtime: &Runtime) {

@@ -103,7 +103,7 @@ mod tests {
     use futures::{FutureExt, StreamExt};
 
     use super::*;
-    use crate::TrafficClass::{Awaited, Speculation};
+    use crate::TrafficClass::{Awaited, Deferrable};
 
     /// Queues `flows` in order, and returns the fairness keys in the order of admission.
     fn list_admissions(flows: &[(TrafficClass, u64)]) -> Vec<u64> {
@@ -125,9 +125,9 @@ mod tests {
     }
 
     #[test]
-    fn speculation_yields_and_does_not_starve() {
-        let keys = list_admissions(&[[(Speculation, 0); 10], [(Awaited, 1); 10]].concat());
-        assert_eq!(keys[..11], [0, 1, 1, 1, 1, 1, 1, 1, 1, 0, 1]);
+    fn deferrable_transfer_yields_and_does_not_starve() {
+        let keys = list_admissions(&[[(Deferrable, 0); 40], [(Awaited, 1); 40]].concat());
+        assert_eq!(keys[..35], [&[0][..], &[1; 32], &[0, 1]].concat());
     }
 
     #[test]

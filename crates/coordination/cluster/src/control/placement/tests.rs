@@ -144,23 +144,16 @@ fn slow_member_gives_its_busiest_shards_until_it_has_its_share() {
 }
 
 #[test]
-fn slow_members_keep_load_once_they_and_the_lost_ones_are_too_many() {
-    let get_floor = |healthy_count, slow_weights: &[f64], expected_count| {
-        compute_weight_floor(
-            [&vec![1.0; healthy_count], slow_weights].concat(),
-            &[],
-            expected_count,
-        )
+fn slow_members_keep_load_once_they_are_too_many() {
+    let get_floor = |healthy_count, slow_weights: &[f64]| {
+        compute_weight_floor([&vec![1.0; healthy_count], slow_weights].concat())
     };
-    assert_eq!(get_floor(4, &[0.0; 3], 0), 0.0);
-    assert_eq!(get_floor(3, &[0.0; 4], 0), 0.25);
-    assert_eq!(get_floor(1, &[0.0], 0), 1.0);
-    assert_eq!(get_floor(32, &[0.0; 8], 40), 0.0);
-    assert_eq!(get_floor(30, &[0.0; 10], 40), 0.2);
-    assert_eq!(get_floor(30, &[0.0, 0.5, 0.0, 0.5, 0.5, 0.0, 0.0, 0.0, 0.0, 0.0], 40), 0.5 / 7.0);
-    assert_eq!(get_floor(22, &[0.0; 5], 27), 0.0);
-    assert_eq!(get_floor(22, &[0.0; 5], 40), 1.0);
-    assert_eq!(compute_weight_floor([[1.0; 4], [0.0; 4]].concat(), &[0.0; 2], 10), 0.75);
+    assert_eq!(get_floor(4, &[0.0; 3]), 0.0);
+    assert_eq!(get_floor(3, &[0.0; 4]), 0.25);
+    assert_eq!(get_floor(1, &[0.0]), 1.0);
+    assert_eq!(get_floor(36, &[0.0; 4]), 0.0);
+    assert_eq!(get_floor(30, &[0.0; 10]), 0.6);
+    assert_eq!(get_floor(34, &[0.0, 0.5, 0.0, 0.5, 0.0, 0.0]), 0.25);
 }
 
 #[test]

@@ -1,0 +1,158 @@
+//! Downloads blocks. Adjacent ones share a request, and concurrent fetches of a block share its download.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_runtime::Pool;
+use flotilla_store::TrafficClass;
+use futures::FutureExt;
+use futures::future::Shared;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::blocks::{BLOCK_BYTES, Block};
+use crate::{Layer, PageError, PageStore};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// The transfer of a request for this many blocks takes about a third of a store round trip.
+const MAX_BLOCKS_PER_REQUEST: usize = 8;
+
+/// The result for one block. The channel closes only when the runtime is cancelled.
+pub(crate) type Fetch = Shared<oneshot::Receiver<Result<Bytes, PageError>>>;
+
+/// Splits `items` into those whose blocks one request can read.
+pub(crate) fn split_into_requests<T>(
+    items: impl IntoIterator<Item = T>,
+    get_block: impl Fn(&T) -> &Block,
+) -> Vec<Vec<T>> {
+    let mut requests: Vec<Vec<T>> = Vec::new();
+    for item in items {
+        let block = get_block(&item);
+        let is_next = |request: &&mut Vec<T>| {
+            let (first, last) = (get_block(&request[0]), get_block(&request[request.len() - 1]));
+            (last.get_position().0, last.get_range().end)
+                == (block.get_position().0, block.get_range().start)
+                && block.get_range().end - first.get_range().start
+                    <= (MAX_BLOCKS_PER_REQUEST * BLOCK_BYTES) as u64
+        };
+        match requests.last_mut().filter(is_next) {
+            Some(request) => request.push(item),
+            None => requests.push(vec![item]),
+        }
+    }
+    requests
+}
+
+impl PageStore {
+    /// Starts to fetch those of `blocks` that are not being fetched, and returns a result for each block.
+    ///
+    /// A `permit` is held until the disk has the blocks, so that prefetching runs at the disk's speed.
+    /// Without one they are written later, or never if the disk is too far behind.
+    pub(crate) fn fetch_blocks(
+        self: &Arc<Self>,
+        blocks: Vec<Block>,
+        class: TrafficClass,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Vec<Fetch> {
+        let (mut new_blocks, permit) = (Vec::new(), permit.map(Arc::new));
+        let mut fetches = self.fetches.lock();
+        let open_fetch = |block: Block| {
+            let fetch = fetches.entry(block.get_position()).or_insert_with(|| {
+                let (sender, receiver) = oneshot::channel();
+                new_blocks.push((block, sender));
+                receiver.shared()
+            });
+            fetch.clone()
+        };
+        let results = blocks.into_iter().map(open_fetch).collect();
+        drop(fetches);
+        for request in split_into_requests(new_blocks, |(block, _)| block) {
+            let download = self.clone().download_blocks(request, class, permit.clone());
+            self.store.get_runtime().spawn(Pool::Background, download);
+        }
+        results
+    }
+
+    async fn download_blocks(
+        self: Arc<Self>,
+        blocks: Vec<(Block, oneshot::Sender<Result<Bytes, PageError>>)>,
+        class: TrafficClass,
+        permit: Option<Arc<OwnedSemaphorePermit>>,
+    ) {
+        let (first, last) = (&blocks[0].0, &blocks[blocks.len() - 1].0);
+        let range = first.get_range().start..last.get_range().end;
+        let mut response = self.download_range(&first.layer, range, class).await;
+        let mut writes = Vec::new();
+        for (block, sender) in blocks {
+            let result = match &mut response {
+                // A response may be a slice of the HTTP client's much larger buffer.
+                Ok(bytes) => Ok(Bytes::copy_from_slice(&bytes.split_to(block.get_length()))),
+                Err(error) => Err(error.clone()),
+            };
+            if let Ok(bytes) = &result {
+                self.recent_blocks.lock().insert(block.get_position(), bytes.clone());
+                writes.push((block.clone(), permit.as_ref().map(|_| bytes.clone())));
+            }
+            self.fetches.lock().remove(&block.get_position());
+            drop(sender.send(result));
+        }
+        drop(response);
+        let _write_permit = self.disk_write_permits.acquire().await;
+        for (block, bytes) in writes {
+            match bytes.or_else(|| self.get_recent_block(block.get_position())) {
+                Some(bytes) => self.write_to_disk(block.get_position(), &bytes),
+                None => metrics::counter!("flotilla_cache_skipped_writes_total").increment(1),
+            }
+        }
+    }
+
+    /// Reads `range` of the pack of `layer`.
+    pub(crate) async fn download_range(
+        &self,
+        layer: &Layer,
+        range: Range<u64>,
+        class: TrafficClass,
+    ) -> Result<Bytes, PageError> {
+        match class {
+            TrafficClass::Deferrable => {
+                metrics::counter!("flotilla_cache_prefetches_total").increment(1)
+            }
+            _ => metrics::counter!("flotilla_cache_fetches_total").increment(1),
+        }
+        let store = self.store.with_class(class);
+        let read = store.read_range(layer.pack.get_key(), range);
+        let result = store.get_runtime().run_with_timeout(FETCH_TIMEOUT, read).await;
+        Ok(result.ok_or(PageError::Timeout(FETCH_TIMEOUT))??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_format::{LayerRef, PackId};
+
+    use super::*;
+    use crate::blocks::list_blocks;
+
+    #[test]
+    fn adjacent_blocks_of_a_pack_share_a_request_up_to_its_limit() {
+        let layers =
+            [(1, 0, 10), (1, 10, 300), (1, 311, 40), (2, 351, 1)].map(|(id, start, size)| {
+                let (pack, offset, length) = (PackId { epoch: 1, id }, start << 10, size << 10);
+                let (region, index_length, index_hash, page_count) = Default::default();
+                Layer::open_detached(LayerRef {
+                    region,
+                    pack,
+                    offset,
+                    length,
+                    index_length,
+                    index_hash,
+                    page_count,
+                })
+            });
+        let requests = split_into_requests(list_blocks(&layers), |block| block);
+        let get_kib =
+            |blocks: &Vec<Block>| blocks.iter().map(Block::get_length).sum::<usize>() >> 10;
+        assert_eq!(requests.iter().map(get_kib).collect::<Vec<_>>(), [234, 76, 40, 1]);
+    }
+}

@@ -1,0 +1,52 @@
+//! Writes a version's changed pages as new layers. It reads nothing from the store and cannot fail, so
+//! freeing memory depends only on uploads.
+
+use crate::layer::get_region_layers;
+use crate::region::RegionPages;
+use crate::{Layers, PackWriter, PageStore, Version};
+
+/// `PageStore::compression_ratio` is an average over about this many bytes of pages.
+const AVERAGING_BYTES: f64 = 64e6;
+
+impl PageStore {
+    /// Returns the expected size of `page_bytes` of changed pages in layers.
+    pub fn estimate_layer_bytes(&self, page_bytes: u64) -> u64 {
+        (page_bytes as f64 * *self.compression_ratio.lock()) as u64
+    }
+
+    fn record_flush(&self, page_bytes: usize, layer_bytes: u32) {
+        let mut ratio = self.compression_ratio.lock();
+        *ratio = (*ratio * AVERAGING_BYTES + f64::from(layer_bytes))
+            / (AVERAGING_BYTES + page_bytes as f64);
+    }
+}
+
+impl PackWriter<'_> {
+    /// Returns the layers of `version`, which are in the store after `finish`. `layers` are the current
+    /// ones, which `version` may predate, and `layers_transaction_id` is the last transaction in them.
+    pub async fn flush_version(
+        &mut self,
+        version: &Version,
+        layers: &Layers,
+        layers_transaction_id: u64,
+    ) -> Layers {
+        let mut new_layers = Vec::with_capacity(layers.len() + 1);
+        for region in 0..version.get_region_count() {
+            let mut pages = RegionPages::new(version, region);
+            pages.add_changed_pages(self.get_page_store(), layers_transaction_id);
+            let kept_layers =
+                if pages.is_complete() { &[] } else { get_region_layers(layers, region) };
+            if pages.get_page_count() > 0 {
+                // The layer, and its copy in the pack.
+                let page_bytes = pages.get_size();
+                let permit = self.reserve_memory(2 * page_bytes).await;
+                let builder = pages.encode().await;
+                let layer = self.add_reserved_layer(region, builder, Some(permit)).await;
+                self.get_page_store().record_flush(page_bytes, layer.reference.length);
+                new_layers.push(layer);
+            }
+            new_layers.extend_from_slice(kept_layers);
+        }
+        new_layers.into()
+    }
+}

@@ -1,0 +1,88 @@
+//! The blocks that a shard's owner has cached, which the next owner fetches in advance.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_format::{LayerRef, ShardId};
+use flotilla_store::TrafficClass;
+
+use crate::blocks::{Block, get_block_count, list_blocks};
+use crate::{Layer, PackSet, PageStore};
+
+/// Layers, each with ranges of its blocks.
+pub type BlockList = Vec<(LayerRef, Vec<Range<usize>>)>;
+
+/// While it exists, its blocks are evicted only for lack of space.
+#[derive(Clone, Default)]
+pub struct WorkingSet {
+    blocks: Arc<[Block]>,
+    size: u64,
+}
+
+impl WorkingSet {
+    /// Takes the first of `blocks`, up to `max_bytes`.
+    fn new(blocks: impl Iterator<Item = Block>, max_bytes: u64) -> Self {
+        let mut size = 0;
+        let blocks = blocks.take_while(|block| {
+            size += block.get_length() as u64;
+            size <= max_bytes
+        });
+        Self { blocks: blocks.collect(), size: size.min(max_bytes) }
+    }
+
+    pub fn from_layers(layers: &[Arc<Layer>], max_bytes: u64) -> Self {
+        Self::new(list_blocks(layers), max_bytes)
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+}
+
+impl PageStore {
+    pub fn list_cached_blocks(&self, layers: &[Arc<Layer>]) -> BlockList {
+        let list_layer_blocks = |layer: &Arc<Layer>| {
+            let mut ranges: Vec<Range<usize>> = Vec::new();
+            let blocks = list_blocks(std::slice::from_ref(layer));
+            for Block { index, .. } in blocks.filter(|block| self.is_block_cached(block)) {
+                match ranges.last_mut().filter(|range| range.end == index) {
+                    Some(range) => range.end += 1,
+                    None => ranges.push(index..index + 1),
+                }
+            }
+            (!ranges.is_empty()).then_some((layer.reference, ranges))
+        };
+        layers.iter().filter_map(list_layer_blocks).collect()
+    }
+
+    /// Opens the first `max_bytes` of `list`, which is of another node's shard.
+    pub fn open_working_set(
+        self: &Arc<Self>,
+        shard: ShardId,
+        list: BlockList,
+        max_bytes: u64,
+    ) -> WorkingSet {
+        let packs = PackSet::new(shard, self.clone());
+        let blocks = list.into_iter().flat_map(|(reference, ranges)| {
+            let layer = packs.open_layer(reference);
+            let indexes = ranges.into_iter().flatten();
+            (indexes.take_while(move |index| *index < get_block_count(&reference)))
+                .map(move |index| Block { layer: layer.clone(), index })
+        });
+        WorkingSet::new(blocks, max_bytes)
+    }
+
+    pub fn has_working_set(&self, working_set: &WorkingSet) -> bool {
+        working_set.blocks.iter().all(|block| self.is_block_cached(block))
+    }
+
+    /// Call it on `Pool::Background`. If it is cancelled, the blocks so far stay cached.
+    pub async fn fetch_working_set(self: &Arc<Self>, working_set: &WorkingSet) {
+        self.prefetch_blocks(working_set.blocks.to_vec(), TrafficClass::Deferrable).await;
+    }
+
+    /// Returns the size above which a prefetch would evict its own blocks, or those in use.
+    pub fn get_max_prefetch_bytes(&self) -> u64 {
+        self.disk_blocks.capacity() / 2
+    }
+}

@@ -1,0 +1,137 @@
+//! Spreads bulk transfers evenly over time, without I/O or clocks.
+//!
+//! The rates follow the work that the node has accepted. No latency and no estimate of the link is an
+//! input, so a slow link or store cannot lower them. `journal/pacing.md` has the measurements.
+
+use std::time::Duration;
+
+/// The upload rate of an idle node, in bytes per second.
+const BASE_UPLOAD_RATE: f64 = 1e6;
+/// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
+const DEMAND_FACTOR: f64 = 1.25;
+/// The rate of all paced uploads while a client awaits one, at first. Deferrable downloads wait while all
+/// downloads together exceed it.
+pub(super) const BURST_RATE: f64 = 32e6;
+/// Unused time accumulates up to this, which covers a late wake-up.
+const MAX_BURST_TIME: Duration = Duration::from_millis(2);
+/// Downloads that are not paced delay a deferrable one by at most this time.
+const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
+
+/// An exponentially weighted average in bytes per second.
+#[derive(Default)]
+pub(super) struct AverageRate<const SECONDS: u32> {
+    rate: f64,
+    update_time: Duration,
+}
+
+impl<const SECONDS: u32> AverageRate<SECONDS> {
+    pub fn get_rate(&self, now: Duration) -> f64 {
+        self.rate * (-now.saturating_sub(self.update_time).as_secs_f64() / f64::from(SECONDS)).exp()
+    }
+
+    pub fn add_bytes(&mut self, byte_count: u64, now: Duration) {
+        let rate = self.get_rate(now) + byte_count as f64 / f64::from(SECONDS);
+        *self = Self { rate, update_time: now };
+    }
+}
+
+/// What segments and snapshots have yet to upload.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// The rate that meets the snapshot period. It covers bytes of no recent commit, such as inherited ones.
+    pub min_rate: f64,
+    /// Whether writes wait for it, or are about to.
+    pub is_awaited: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// The bytes that accepted commits will need in segments and snapshots.
+    pub demand: AverageRate<4>,
+    pub backlog: Backlog,
+    /// Until these times, no chunk is sent and no deferrable download starts.
+    pub upload_resume_time: Duration,
+    pub download_resume_time: Duration,
+    pub awaited_uploads: AverageRate<1>,
+    pub awaited_downloads: AverageRate<1>,
+    /// When the transfers so far will have ended at the paced rate.
+    upload_end_time: Duration,
+    download_end_time: Duration,
+}
+
+/// Returns the delay until the bytes may be transferred.
+fn reserve_time(end_time: &mut Duration, byte_count: u64, rate: f64, now: Duration) -> Duration {
+    let start_time = now.saturating_sub(MAX_BURST_TIME).max(*end_time);
+    *end_time = start_time + Duration::from_secs_f64(byte_count as f64 / rate);
+    start_time.saturating_sub(now)
+}
+
+impl Pacer {
+    /// Returns the bytes per second of all paced uploads. The awaited rate grows while it is used, so
+    /// that a 10 MB import stays well below the link's rate, and a 1 GB import reaches it.
+    pub fn get_upload_rate(&self, has_awaited_upload: bool, now: Duration) -> f64 {
+        let awaited_rate = BURST_RATE.max(4.0 * self.awaited_uploads.get_rate(now));
+        let rate =
+            BASE_UPLOAD_RATE + self.backlog.min_rate.max(DEMAND_FACTOR * self.demand.get_rate(now));
+        if has_awaited_upload || self.backlog.is_awaited { rate.max(awaited_rate) } else { rate }
+    }
+
+    /// Returns the delay until the chunk may be sent.
+    pub fn reserve_upload(&mut self, byte_count: u64, rate: f64, now: Duration) -> Duration {
+        reserve_time(&mut self.upload_end_time, byte_count, rate, now)
+    }
+
+    /// Returns the delay until a deferrable download may start.
+    pub fn reserve_download(&mut self, byte_count: u64, now: Duration) -> Duration {
+        reserve_time(&mut self.download_end_time, byte_count, BURST_RATE, now)
+    }
+
+    /// Counts a download that starts at once.
+    pub fn charge_download(&mut self, byte_count: u64, now: Duration) {
+        let max_end_time = self.download_end_time.max(now + MAX_DEBT_TIME);
+        self.reserve_download(byte_count, now);
+        self.download_end_time = self.download_end_time.min(max_end_time);
+        self.awaited_downloads.add_bytes(byte_count, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends for 60 s as fast as the pacer allows. `get_demand` gets the bytes of the last millisecond.
+    /// Returns the MB of the last second.
+    fn measure_upload_rate(get_demand: impl Fn(u64) -> u64) -> u64 {
+        let (mut pacer, mut sizes) = (Pacer::default(), vec![0]);
+        for now in (0..60_000).map(Duration::from_millis) {
+            pacer.demand.add_bytes(get_demand(sizes[sizes.len() - 1]), now);
+            let (rate, mut size) = (pacer.get_upload_rate(false, now), 0);
+            while pacer.upload_end_time <= now {
+                pacer.reserve_upload(10_000, rate, now);
+                size += 10_000;
+            }
+            sizes.push(size);
+        }
+        (sizes.iter().rev().take(1000).sum::<u64>() + 500_000) / 1_000_000
+    }
+
+    #[test]
+    fn upload_rate_follows_the_demand() {
+        assert_eq!([0, 20_000, 200_000].map(|size| measure_upload_rate(|_| size)), [1, 26, 251]);
+    }
+
+    #[test]
+    fn writes_that_wait_for_uploads_raise_the_rate() {
+        let rate = measure_upload_rate(|uploaded_bytes| uploaded_bytes);
+        assert!(rate > 50, "{rate} MB/s");
+    }
+
+    #[test]
+    fn deferrable_downloads_yield_to_others_for_a_bounded_time() {
+        let (mut pacer, now) = (Pacer::default(), Duration::ZERO);
+        let delays = [(); 2].map(|()| pacer.reserve_download(320_000, now).as_millis());
+        assert_eq!(delays, [0, 10]);
+        pacer.charge_download(1 << 30, now);
+        assert_eq!(pacer.reserve_download(1, now), MAX_DEBT_TIME);
+    }
+}
