@@ -19,6 +19,8 @@ use super::http::CONNECT_TIMEOUT;
 pub(super) struct CachingResolver {
     /// `None` selects `getaddrinfo`, which also works without a valid `/etc/resolv.conf`.
     client: Option<TokioResolver>,
+    /// For a host's first lookup. `getaddrinfo` answers from `/etc/hosts` without waiting for a name server.
+    initial_client: Option<TokioResolver>,
     answers: Arc<Mutex<BTreeMap<String, Vec<IpAddr>>>>,
     refresh_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -35,12 +37,12 @@ impl CachingResolver {
 
     async fn get_addresses(self, host: String) -> Result<Vec<IpAddr>, DnsError> {
         if !self.answers.lock().contains_key(&host) {
-            let result = self.update_answer(&host).await;
+            let result = self.update_answer(&self.initial_client, &host).await;
             result.map_err(|error| format!("the lookup of {host} failed: {error}"))?;
         } else if let Ok(guard) = self.refresh_lock.clone().try_lock_owned() {
             let (resolver, host) = (self.clone(), host.clone());
             tokio::spawn(async move {
-                if let Err(error) = resolver.update_answer(&host).await {
+                if let Err(error) = resolver.update_answer(&resolver.client, &host).await {
                     tracing::warn!(host, %error, "a DNS lookup failed; keeping the last answer");
                     tokio::time::sleep(CONNECT_TIMEOUT).await;
                 }
@@ -54,8 +56,12 @@ impl CachingResolver {
         Ok(addresses)
     }
 
-    async fn update_answer(&self, host: &str) -> Result<(), DnsError> {
-        let addresses = match &self.client {
+    async fn update_answer(
+        &self,
+        client: &Option<TokioResolver>,
+        host: &str,
+    ) -> Result<(), DnsError> {
+        let addresses = match client {
             Some(client) => client.lookup_ip(host).await?.iter().collect(),
             None => tokio::net::lookup_host((host, 0)).await?.map(|address| address.ip()).collect(),
         };

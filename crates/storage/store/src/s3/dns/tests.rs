@@ -43,7 +43,8 @@ impl NameServer {
         let reply = Mutex::new(Reply::Address(Ipv4Addr::LOCALHOST));
         let server = Arc::new(Self { socket, reply, query_count: 0.into() });
         tokio::spawn(server.clone().serve_queries());
-        (server, CachingResolver { client: Some(client.unwrap()), ..Default::default() })
+        let client = Some(client.unwrap());
+        (server, CachingResolver { initial_client: client.clone(), client, ..Default::default() })
     }
 
     async fn serve_queries(self: Arc<Self>) {
