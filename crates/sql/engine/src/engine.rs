@@ -38,6 +38,7 @@ pub struct Engine {
     next_pool_key: AtomicU64,
     pub(crate) backlog: Arc<BacklogCounters>,
     pub(crate) dry_run_permits: Arc<Semaphore>,
+    pub(crate) dry_run_budget: Arc<MemoryBudget>,
 }
 
 impl Engine {
@@ -53,6 +54,7 @@ impl Engine {
             next_pool_key: AtomicU64::new(0),
             backlog: Arc::default(),
             dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
+            dry_run_budget: MemoryBudget::new(execution::DRY_RUN_MEMORY_LIMITS),
         });
         runtime.spawn(Pool::Background, run_expiry(runtime.clone(), Arc::downgrade(&engine)));
         engine
@@ -148,7 +150,7 @@ impl Engine {
 
     /// Returns the memory of connections, requests, uncommitted pages and large responses.
     pub fn get_memory_bytes(&self) -> usize {
-        self.budget.get_used_bytes()
+        self.budget.get_used_bytes() + self.dry_run_budget.get_used_bytes()
     }
 
     /// Returns the number of databases for which the engine holds any state.
@@ -160,12 +162,14 @@ impl Engine {
         if let Some(database) = self.databases.read().get(&id) {
             return database.clone();
         }
-        let create_database = || {
-            let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
-            let (runtime, account) = (self.runtime.create_child(), self.budget.create_account());
-            Arc::new(Database::new(runtime, pool_key, account, &self.backlog, &self.config))
-        };
+        let create_database =
+            || Arc::new(self.create_database(self.runtime.create_child(), &self.budget));
         self.databases.write().entry(id).or_insert_with(create_database).clone()
+    }
+
+    pub(crate) fn create_database(&self, runtime: Runtime, budget: &Arc<MemoryBudget>) -> Database {
+        let pool_key = self.next_pool_key.fetch_add(1, Relaxed);
+        Database::new(runtime, pool_key, budget.create_account(), &self.backlog, &self.config)
     }
 
     async fn decode(

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_runtime::Pool;
-use flotilla_sqlite::Session;
+use flotilla_runtime::Runtime;
+use flotilla_sqlite::{MemoryLimits, Session};
 
 use super::Execution;
 use crate::Engine;
@@ -18,13 +18,28 @@ use crate::stream::Stream;
 /// Each holds a thread and a connection.
 pub(crate) const MAX_DRY_RUNS_PER_DATABASE: usize = 32;
 pub(crate) const MAX_DRY_RUNS: usize = 128;
+/// Of all dry runs, each of which counts as a database. One that needs more is a scan, which reads ahead.
+pub(crate) const DRY_RUN_MEMORY_LIMITS: MemoryLimits = MemoryLimits {
+    max_bytes_per_database: 16 << 20,
+    base_bytes_per_database: 512 << 10,
+    base_pool_bytes: MAX_DRY_RUNS * (512 << 10),
+    burst_pool_bytes: 64 << 20,
+};
+
+struct CancelOnDrop(Runtime);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
 
 impl Engine {
     /// Starts a dry run of `job`, which has `body`, once the database has a cache miss. Drop the future when
-    /// the job is admitted.
+    /// the job is admitted or refused, which stops the dry run.
     pub(crate) async fn start_dry_run_on_miss(
         self: &Arc<Self>,
-        database: &Arc<Database>,
+        database: &Database,
         job: &Job,
         body: Bytes,
         session: Session,
@@ -35,16 +50,19 @@ impl Engine {
         }
         let database_permit = database.dry_run_permits.clone().acquire_owned().await;
         let permits = (database_permit, self.dry_run_permits.clone().acquire_owned().await);
+        // A `Database` of its own keeps its memory, its violations of limits, its transaction and its
+        // statements from counting as those of the real one.
+        let runtime = CancelOnDrop(database.runtime.create_child());
+        let database = self.create_database(runtime.0.clone(), &self.dry_run_budget);
         if let Ok(plan) = Plan::decode(job.endpoint, &body) {
-            let job = Job { volume: job.volume.clone(), plan, ..*job };
-            let (engine, database) = (self.clone(), database.clone());
-            self.runtime.spawn(Pool::Foreground, async move {
-                let runtime = engine.runtime.clone();
-                runtime
-                    .run_blocking(move || run_and_discard(&engine, &database, &job, session))
-                    .await;
+            let (engine, job) = (self.clone(), Job { volume: job.volume.clone(), plan, ..*job });
+            self.runtime.spawn_blocking(Box::new(move || {
+                if !database.runtime.is_cancelled() {
+                    run_and_discard(&engine, &database, &job, session);
+                    drop(engine.pool.remove_database(database.pool_key));
+                }
                 drop(permits);
-            });
+            }));
         }
         std::future::pending().await
     }

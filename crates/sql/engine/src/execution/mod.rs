@@ -16,7 +16,7 @@ use std::time::Duration;
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 use flotilla_sqlite::Snapshot;
 
-pub(crate) use self::dry_run::{MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
+pub(crate) use self::dry_run::{DRY_RUN_MEMORY_LIMITS, MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};

@@ -4,6 +4,7 @@ mod connection_reuse;
 mod deferred_keys;
 mod dependencies;
 mod differential;
+mod dry_runs;
 mod interruption;
 mod isolation;
 mod libsql_functions;
