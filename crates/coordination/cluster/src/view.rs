@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -77,6 +77,8 @@ pub struct Member {
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
     pub(crate) link: Mutex<Link>,
+    /// During a rolling upgrade, an older member refuses every request of a new kind.
+    pub(crate) version_warning: Once,
     pub(crate) sealed: CancellationToken,
 }
 
@@ -317,6 +319,7 @@ impl View {
             state: Mutex::default(),
             contact_times: Mutex::default(),
             link: Mutex::default(),
+            version_warning: Once::new(),
             sealed: CancellationToken::new(),
         };
         (!self.is_sealed(incarnation)).then(|| {

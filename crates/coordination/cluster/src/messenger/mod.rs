@@ -101,7 +101,10 @@ impl Messenger {
                 Err(CallError::Unknown)
             }
             Ok(ReplyHeader::Malformed) | Err(_) => {
-                tracing::error!(address = target.address, "a peer speaks another protocol version");
+                let address = &target.address;
+                target.version_warning.call_once(|| {
+                    tracing::warn!(address, "a peer speaks another protocol version");
+                });
                 Err(CallError::Unknown)
             }
         }
