@@ -25,9 +25,11 @@ fn guarantees_hold_under_random_faults() {
         "fault.seal_from_outside",
         "fault.store_landing_after_death",
         "flotilla_fenced_total",
+        "flotilla_merged_bytes_total",
         "flotilla_repeated_requests_total",
         "flotilla_shard_moves_total",
         "flotilla_snapshots_total",
+        "flotilla_sql_dry_runs_total",
         "store.delete.layers",
         "store.delete.segments",
         "store.put.blobs",
@@ -316,6 +318,25 @@ fn busy_sealer_leaves_the_next_log_to_another_watcher() {
 #[test]
 fn pages_overwritten_during_a_snapshot_do_not_block_a_large_update() {
     assert_seeds_pass(Scenario::UpdateDuringSnapshot, 2);
+}
+
+#[test]
+fn merges_keep_every_page_through_truncations_and_faults() {
+    let summary = assert_seeds_pass(Scenario::MergesUnderFaults, 30);
+    for event in ["compaction.delete", "compaction.vacuum", "flotilla_merged_bytes_total"] {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 15, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn layers_above_a_lost_one_are_merged() {
+    assert_seeds_pass(Scenario::MergesAboveDamage, 2);
+}
+
+#[test]
+fn corrupt_layer_references_affect_only_their_database() {
+    assert_seeds_pass(Scenario::CorruptLayerReferences, 40);
 }
 
 #[test]

@@ -26,12 +26,18 @@ pub struct Replacement {
     old_layers: Vec<Arc<Layer>>,
     /// `None` if a truncation has removed all of their pages.
     new_layer: Option<Arc<Layer>>,
+    /// Why it replaces only the newer of the planned layers.
+    pub read_error: Option<PageError>,
 }
 
 impl Merge {
     /// Returns the merge that `region` of `version` would gain from, if any.
     pub fn plan(version: &Version, region: u32) -> Option<Self> {
         let layers = get_region_layers(&version.layers, region);
+        // The layers of a corrupt manifest may be unsorted. A merge would drop the pages of other regions.
+        if layers.iter().any(|layer| layer.reference.region != region) {
+            return None;
+        }
         let sizes: Vec<_> = layers.iter().map(|layer| layer.reference.page_count.into()).collect();
         let region_page_count = version.get_region_pages(region).count() as u64;
         let (count, is_required) = count_merged_layers(&sizes, region_page_count);
@@ -55,22 +61,31 @@ impl Merge {
     }
 
     /// `version` is the stored state that has these layers. The result is in the store once `writer` has
-    /// finished.
+    /// finished. It leaves out an unreadable layer and the older ones, so that damage does not let the
+    /// number of layers grow without bound.
     pub async fn write(
-        self,
+        mut self,
         version: &Version,
         writer: &mut PackWriter<'_>,
     ) -> Result<Replacement, PageError> {
         let region = self.layers[0].reference.region;
-        let mut pages = RegionPages::new(version, region);
-        pages.add_layers(writer.get_page_store(), &self.layers, TrafficClass::Deferrable).await?;
+        let (mut pages, mut read_error) = (RegionPages::new(version, region), None);
+        while let Err(error) =
+            pages.add_layers(writer.get_page_store(), &self.layers, TrafficClass::Deferrable).await
+        {
+            self.layers.truncate(pages.get_layer_count());
+            if self.layers.len() < 2 {
+                return Err(error);
+            }
+            (pages, read_error) = (RegionPages::new(version, region), Some(error));
+        }
         let mut new_layer = None;
         if pages.get_page_count() > 0 {
             let layer = new_layer.insert(writer.add_layer(region, pages.encode().await).await);
             metrics::counter!("flotilla_merged_bytes_total")
                 .increment(layer.reference.length.into());
         }
-        Ok(Replacement { old_layers: self.layers, new_layer })
+        Ok(Replacement { old_layers: self.layers, new_layer, read_error })
     }
 }
 

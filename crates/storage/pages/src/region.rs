@@ -27,6 +27,7 @@ pub(crate) struct RegionPages<'a> {
     version: &'a Version,
     page_numbers: RangeInclusive<u32>,
     pages: BTreeMap<u32, RegionPage>,
+    layer_count: usize,
 }
 
 impl RegionPage {
@@ -46,11 +47,21 @@ impl RegionPage {
 
 impl<'a> RegionPages<'a> {
     pub fn new(version: &'a Version, region: u32) -> Self {
-        Self { version, page_numbers: version.get_region_pages(region), pages: BTreeMap::new() }
+        Self {
+            version,
+            page_numbers: version.get_region_pages(region),
+            pages: BTreeMap::new(),
+            layer_count: 0,
+        }
     }
 
     pub fn get_page_count(&self) -> usize {
         self.pages.len()
+    }
+
+    /// Returns the number of layers that `add_layers` has completed.
+    pub fn get_layer_count(&self) -> usize {
+        self.layer_count
     }
 
     /// Returns the size of the pages in a layer, if none of the decoded ones is compressible.
@@ -135,6 +146,7 @@ impl<'a> RegionPages<'a> {
                 }
                 self.pages.insert(page_number, page);
             }
+            self.layer_count += 1;
         }
         Ok(())
     }

@@ -57,11 +57,12 @@ impl Shard {
         let mut writer = PackWriter::new(&self.packs, self.epoch, &store);
         let mut replacements = Replacements::new();
         for (version, merge) in merges {
-            match merge.write(version, &mut writer).await {
-                Ok(replacement) => {
-                    replacements.entry(version.database_id).or_default().push(replacement)
-                }
-                Err(error) => tracing::error!(shard = %self.id, %error, "cannot merge layers"),
+            let result = merge.write(version, &mut writer).await;
+            if let Err(error) | Ok(Replacement { read_error: Some(error), .. }) = &result {
+                tracing::error!(shard = %self.id, %error, "cannot merge a layer");
+            }
+            if let Ok(replacement) = result {
+                replacements.entry(version.database_id).or_default().push(replacement);
             }
         }
         writer.finish().await;
@@ -101,14 +102,19 @@ fn plan_merges<'a>(
         merges.iter().flat_map(|(_, merge)| &merge.layers).map(Arc::as_ptr).collect();
     let kept_layers = || {
         let layers = versions.iter().flat_map(|v| v.layers.iter().map(move |layer| (v, layer)));
-        layers.filter(|(_, layer)| !merged_layers.contains(&Arc::as_ptr(layer)))
+        // A corrupt manifest can name any region.
+        layers.filter(|(version, layer)| {
+            layer.reference.region < version.get_region_count()
+                && !merged_layers.contains(&Arc::as_ptr(layer))
+        })
     };
-    let mut live_bytes: BTreeMap<PackId, u32> = BTreeMap::new();
+    let mut live_bytes: BTreeMap<PackId, u64> = BTreeMap::new();
     for (_, layer) in kept_layers() {
-        *live_bytes.entry(layer.reference.pack).or_default() += layer.reference.length;
+        *live_bytes.entry(layer.reference.pack).or_default() += u64::from(layer.reference.length);
     }
     for (version, layer) in kept_layers() {
-        if live_bytes[&layer.reference.pack] < layer.get_pack_size() / SPARSE_PACK_FACTOR {
+        if live_bytes[&layer.reference.pack] < u64::from(layer.get_pack_size() / SPARSE_PACK_FACTOR)
+        {
             *allowance_bytes = allowance_bytes.saturating_sub(layer.reference.length.into());
             merges.push((version, Merge::relocate_layer(layer)));
         }

@@ -188,7 +188,7 @@ fn check_rows(
 }
 
 /// Returns the rows of the result.
-async fn execute_sql(
+pub(super) async fn execute_sql(
     cluster: &Cluster,
     name: &DatabaseName,
     sql: &str,

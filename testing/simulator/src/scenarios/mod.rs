@@ -1,6 +1,7 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
 mod balancing;
+mod compaction;
 mod congestion;
 mod damaged_objects;
 mod degradation;
@@ -112,6 +113,12 @@ pub enum Scenario {
     UpdateDuringSnapshot,
     /// Many databases together write more than the write budget at once.
     BurstAboveBudget,
+    /// A database grows, shrinks and has its layers merged beside the random faults.
+    MergesUnderFaults,
+    /// Writes continue above a lost layer.
+    MergesAboveDamage,
+    /// A manifest has arbitrary numbers in its layers.
+    CorruptLayerReferences,
     /// The store is unreachable for 30 s.
     StoreOutage,
     /// One node owns all of a few busy databases.
@@ -221,6 +228,9 @@ impl Scenario {
             Self::SharedDownloadLimit => limited_links::run_shared_download_limit().await,
             Self::UpdateDuringSnapshot => write_budget::run_update_during_snapshot().await,
             Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
+            Self::MergesUnderFaults => compaction::run_merges_under_faults().await,
+            Self::MergesAboveDamage => compaction::run_merges_above_damage().await,
+            Self::CorruptLayerReferences => compaction::run_corrupt_layer_references().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
             Self::DominantDatabase => balancing::run_dominant_database().await,
