@@ -108,8 +108,10 @@ impl CapacityMonitor {
             // A new node fills its cache, and a successor replays while the log is being sealed.
             let is_recovering = now < self.first_report_time
                 || !self.directory.get_view().get_failed_members().is_empty();
+            let reference = self.get_watched_delays();
             let delays = {
                 let mut controller = self.controller.lock();
+                controller.reference = reference;
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
                 if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);

@@ -124,6 +124,11 @@ fn get_slow_count(resource: Resource) -> usize {
 #[derive(Default)]
 pub(crate) struct CapacityController {
     windows: [DelayWindow; 3],
+    /// The same, with 0 for each sample that was within the limit at its time. A delay that all nodes
+    /// shared must not count against the last one that still has it in its window.
+    outlier_windows: [DelayWindow; 3],
+    /// The delays of the watched peers.
+    pub reference: Option<Delays>,
     capacity: Capacity,
     /// Earlier samples say nothing about this node.
     first_sample_time: Duration,
@@ -155,6 +160,10 @@ impl CapacityController {
 
     pub fn record_delay(&mut self, resource: Resource, delay: Duration, now: Duration) {
         self.windows[resource as usize].record_delay(delay, now);
+        let is_outlier =
+            self.reference.is_none_or(|reference| delay > compute_limit(&reference, resource));
+        self.outlier_windows[resource as usize]
+            .record_delay(if is_outlier { delay } else { Duration::ZERO }, now);
     }
 
     /// The replies to all pings that a cut has held arrive together. They are one sample, not a slow network.
@@ -179,7 +188,7 @@ impl CapacityController {
 
     fn list_delays(&self, resource: Resource, now: Duration) -> impl Iterator<Item = Duration> {
         let start_time = self.first_sample_time.max(now.saturating_sub(WINDOW_DURATION));
-        self.windows[resource as usize].list_delays(start_time)
+        self.outlier_windows[resource as usize].list_delays(start_time)
     }
 
     /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
