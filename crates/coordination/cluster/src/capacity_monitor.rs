@@ -24,8 +24,8 @@ use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
-/// A takeover loads its successors for about this long, which says nothing about their capacity.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(15);
+/// A takeover loads its successors for up to this long, which says nothing about their capacity.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
@@ -148,9 +148,7 @@ impl CapacityMonitor {
 
     /// A move loads its receiver as a takeover does.
     pub fn record_incoming_move(&self) {
-        self.controller
-            .lock()
-            .ignore_delays(self.runtime.get_monotonic_time() + TAKEOVER_DURATION / 3);
+        self.controller.lock().ignore_delays(self.runtime.get_monotonic_time() + WINDOW_DURATION);
     }
 
     async fn adjust_capacity(self: Arc<Self>) {
