@@ -1,0 +1,30 @@
+# Compaction apart from snapshots
+
+## Problem
+
+A snapshot merged layers before it freed memory. On a successor those layers were not cached, so freeing memory waited for downloads,
+and the delay made the next merges larger. Merges also grew to half of all layer bytes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No merges | Reads need ever more indexes, and the store keeps every overwritten page |
+| Merge inside a snapshot, but only cached layers | No further PUT. But a node without a working cache disk would never compact, and a required merge of a 2 GB database would hold the shard's memory for a minute. Not built |
+| **A task of its own, whose result the next snapshot publishes** | Chosen. The manifest keeps one writer. A result replaces a run of layers only if that run is still there, so the two need no lock |
+
+Optional merges get a fifth of the flushed bytes, and wait for 512 KiB of that, because a pack for each snapshot would cost 0.007
+store writes per commit, of 0.25. They are ordered by layers removed per byte, so small databases come first.
+
+A share alone cannot bound a region's layers: rewriting each flushed byte once already costs 100%. So two limits are unconditional,
+16 layers and four times the region's pages, where they were 8 and 2. A database that is updated at random for hours therefore
+exceeds the share, and can take twice the space that it did.
+
+On three nodes in the first 120 s at 80% inserts, layers took 0.78 bytes per payload byte, and 0.9-1.1 later. Release 0.2.0 took about 1.5.
+The share was not varied.
+
+## The backlog's pages
+
+A record counted only the growth of its database's changed pages. Pages that were overwritten during a snapshot stayed charged after
+it, but counted for nothing, so no snapshot came to free them (`update-during-snapshot`). Each database now has its own count, which
+follows every change of its latest version.

@@ -1,0 +1,75 @@
+# Pacing by demand
+
+It replaces the capacity estimator of [link-scheduler.md](link-scheduler.md).
+
+## Problem
+
+With links of 60 MB/s, over seven times a node's payload, release 0.2.0 failed commits. Three nodes on one 8-core virtual machine
+(`faults --local 3 --link-rate 60MB --duration 150s`) uploaded 4.0 bytes per payload byte, needed over 10 s after a kill, failed
+306 commits then and 22,889 in a rolling restart, and all three lowered their weight. The estimator took any late log upload for a
+queue, paused the checkpoints, and measured the pause as the link's capacity.
+
+## Roofline in bytes
+
+Per payload byte of the standard workload (7.9 MB/s per node), of which LZ4 leaves about 0.75.
+
+| Part | Least possible | 0.2.0 | Now | Why it is not less |
+|---|---|---|---|---|
+| Log, first copy | 0.66 | 0.8 | 0.8 | Index and header changes, and record framing |
+| Log, repeats | 0 | 0.8 | 0.4 | They buy the p99.9 |
+| Blobs | 0.09 | 0.09 | 0.09 | |
+| Segments | 0 | 0.8 | 0.8 | Without them a successor would read thousands of slots |
+| Flushes and compaction | 0.75 less overwrites | 1.5 and growing | 0.8-1.1 | Whole pages; a fifth more for compaction |
+| Sum | About 1.5 | 4.0-5 | 2.9-3.2 | |
+
+## Steps
+
+Each row adds to the one before. They ran once each, on shared virtual machines whose floor p99 varied from 10 to 24 ms, so
+failures, bytes and seconds are comparable and the p99 is not. The first row has several changes that were written together, and
+were **not measured one by one**: pacing, bounded repeats, flush without merges, 32 KiB blocks, exact ranges, one claimant, dry runs.
+
+| Build | 60 MB/s: kill; failed; longest drain | 35 MB/s, steady: failed | 2 GB database after a kill | Bytes |
+|---|---|---|---|---|
+| 0.2.0 | Over 10 s; 23,195; 15.9 s | | | 4.0 |
+| First version, without standbys | 4.7 s; 0; 15.8 s | | 2.6 s | 2.77 |
+| With [standbys](standbys.md) | 1.7 s; 0; 16.0 s | 18,812 | 1.6 s | 2.76 |
+| An outlier suspends its transfers before it sheds | | 0 | | |
+| A receiver's downloads do not count as its slowness | 1.5 s; 0; 10.2 s | | | |
+| A snapshot at 12 MiB of a shard's records | | | 0.67 s | |
+| Repeats from the lower quartile, not the median | | | | 2.95 |
+
+The last four were in one build. Each affects only the column in which it has a figure.
+
+## Repeats of log records
+
+| Rule | Log bytes | Remark |
+|---|---|---|
+| Every record once (0.2.0) | 1.6 | The sum exceeds 3.2. It remains as `--eager-repeat-count 1` |
+| In the next batch, once older than the median | 0.98 | By arithmetic, a stalled record takes 19 ms |
+| **Once older than the lower quartile** | 1.2 | By arithmetic, 18 ms |
+| One parity record for three batches | About 1.2 | Not built: 16 ms by arithmetic, but a new format, and a move's receiver could no longer read a record from one slot |
+
+## What failed
+
+- **A pace from uncompressed pages** was twice the need, and with an import on top it filled the link. The pace now uses the measured
+  compression of flushes, and an import raises it to a fixed rate instead of adding to it.
+- **A pace from demand alone** made a 100 MB update wait 16 s behind one of 60 MB, on an unlimited link. Checkpoints now count as
+  awaited while writes wait for them.
+- **Deleting the link probe.** A node on a quarter link returned after 25 s, took shards, and had p99 1,028 ms for the rest of the run,
+  against 24 ms with the probe. In the simulator it was fenced. The probe is back.
+- **Deleting the log's reaction to a queue.** Repeats and 64 uploads in flight raised a slow link's latency to 3.8 s, and its shards
+  took over 3 s to leave. One comparison of two latencies now limits the window to 8 and stops repeats.
+- **Never pausing.** On 35 MB/s, imports delay the log for half a second, so a node found itself slow, gave all shards to two nodes
+  with equal links, and 18,812 commits failed. No threshold separated that from a slow link. Suspending the node's own transfers does:
+  if the log recovers, they were the cause. This is a reaction to latency, but it is bounded at 1.2 s, only an outlier has it, and it lowers no rate.
+- **False shedding had four more causes** in the simulator: the replay before a seal, a new node's first prefetches, samples that
+  became outliers when the peers' windows expired, and a successor's own burst 30 s after a takeover.
+- **Five seconds before a second claimant** took 5.4 s after a third of 60 nodes died, because nodes that hear of seals in different
+  orders disagree on the first. After 0.5 s one node now reminds the claimant that it expects.
+
+## Open
+
+- Shedding has become the part with the most rules. Its input, the log's latency, is raised by almost all of a node's own work.
+- With two of three nodes left on 60 MB/s, the p99 stays at 25-50 ms in about half of the seconds. Page misses are 5 a second, so they
+  are not the cause. The links are 63% used on average, and imports and prefetches queue on them.
+- 32 MB/s for prefetches and imports is a constant. A node that returns to a cluster of three needs minutes to get its share back.

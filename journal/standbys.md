@@ -1,0 +1,39 @@
+# Cold databases after a takeover
+
+## Problem
+
+A successor replays in about a second, but then has no page. Each miss fetched 256 KiB under the write lock, so a database with 200
+commits a second recovered only when most of it was downloaded.
+
+## Dry runs
+
+Writes that wait behind a miss run once on the latest version, and their connection is closed. So up to 32 fetch their pages at the same
+time, in blocks of 32 KiB, and layer indexes are read without the rest of their block. This gives the bound that does not depend on a
+database's size. It costs nothing without a miss. It was not measured apart from the smaller blocks.
+
+## Standbys
+
+The owner sends each shard's successor the list of its cached blocks after every snapshot. The same message warms the receiver of a move.
+Successors are chosen by rendezvous hashing with equal shares. The earlier rule, the least utilized node in turn, would change up to half
+of the standbys of three nodes when one shard moved.
+
+Links of 60 MB/s. Each pair ran at the same time, with and without `--no-standbys`.
+
+| Longest commit after a kill | With | Without |
+|---|---|---|
+| Three nodes after 120 s, 80% inserts, one machine | 2.2 s | 2.8 s |
+| Three nodes after 150 s, 40% inserts, two virtual machines; two builds | 1.7; 1.5 s | 4.7; 3.7 s |
+| The 2 GB database among six nodes at a third of the load; three builds | 1.6; 0.67; 1.3 s | 2.6; 1.6; 1.2 s |
+
+| Cost in the first pair | With | Without |
+|---|---|---|
+| Downloaded bytes per payload byte | 0.82 | 0.02 |
+| Store requests per commit, faults included | 0.56 | 0.45 |
+| CPU per commit | 620 µs | 593 µs |
+| Steady p99, on a busy machine | 22.1 ms | 22.7 ms |
+
+Standbys are the default: without them, a kill among three nodes misses 3 s as soon as most commits are updates. Downloads use the idle
+direction of the link.
+
+A returning node at first spent half of its downloads on standbys, and took too long to get its own shards back. Standbys now wait while a
+move does, a receiver prefers the shards whose standby it is, and a giver keeps the blocks of a shard whose standby it may become.
