@@ -25,6 +25,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Requests from {{ $labels.instance }} to the store or its peers make no progress."
+      - alert: FlotillaStoreThrottling
+        expr: avg_over_time(flotilla_warning{cause="store_throttling"}[5m]) > 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: "The store throttles {{ $labels.instance }}, so its commits and reads take longer."
       - alert: FlotillaSlowNode
         expr: flotilla_warning{cause="slow_node"} == 1
         for: 5m

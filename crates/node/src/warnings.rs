@@ -37,6 +37,7 @@ impl Node {
         let previous_causes = std::mem::take(&mut monitor.causes);
         for (cause, is_active) in [
             ("requests_stalled", self.cluster.is_impaired()),
+            ("store_throttling", self.context.store.is_throttled()),
             ("slow_node", self.cluster.own.get_capacity().is_limited()),
             ("checkpoints_behind", is_overdue(monitor.checkpoint_target.1)),
             ("deletions_behind", monitor.deletion_backlog_start_time.is_some_and(is_overdue)),

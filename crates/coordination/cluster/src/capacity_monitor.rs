@@ -119,7 +119,7 @@ impl CapacityMonitor {
                 if let Some(time) = self.directory.get_takeover_time() {
                     controller.ignore_delays(time + TAKEOVER_DURATION);
                 }
-                if is_recovering || self.store.has_transfer_burst() {
+                if is_recovering || self.store.has_transfer_burst() || self.store.is_throttled() {
                     controller.ignore_delays(now);
                 }
                 controller.get_delays()

@@ -158,6 +158,10 @@ impl Cluster {
         !self.is_impaired() && !self.is_slow_entry()
     }
 
+    pub fn is_store_throttled(&self) -> bool {
+        self.health_monitor.store.is_throttled()
+    }
+
     pub fn is_impaired(&self) -> bool {
         self.health_monitor.health.lock().get_impairment().is_some()
     }

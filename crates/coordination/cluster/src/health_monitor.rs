@@ -23,8 +23,8 @@ pub(crate) struct HealthMonitor {
     pub health: Mutex<Health>,
     /// That of the latest heartbeat, until it is taken.
     pub heartbeat_latency: Mutex<Option<Duration>>,
+    pub store: Store,
     runtime: Runtime,
-    store: Store,
     log: Arc<Log>,
     directory: Arc<Directory>,
 }
@@ -56,6 +56,7 @@ impl HealthMonitor {
                 durable_lsn: log.get_durable_lsn(),
                 stalled_time: log.get_stalled_time(),
                 recent_latency: self.store.get_log_latencies().recent,
+                is_throttled: self.store.is_throttled(),
             };
             if let Some(counter) = self.update_health(activity, now) {
                 self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));

@@ -19,4 +19,5 @@ mod sql;
 mod store_errors;
 mod store_link;
 mod tenants;
+mod throttling;
 mod write_budget;

@@ -132,7 +132,8 @@ impl Balancer {
             {
                 self.cluster.exchange_announcements(&receiver).await;
             }
-            if !self.cluster.is_receiving() {
+            // A move costs many store requests, and an imbalance can wait.
+            if !self.cluster.is_receiving() || self.cluster.is_store_throttled() {
                 continue;
             }
             let is_fresh = |donor| {

@@ -64,6 +64,8 @@ pub struct Batcher {
     interval: Duration,
     eager_repeat_count: u32,
     latencies: Latencies,
+    /// See `Store::get_request_spacing`.
+    request_spacing: Option<Duration>,
     /// The bytes that may still be sent twice on the mere suspicion of a stall.
     repeatable_bytes: usize,
     durable_lsn: Lsn,
@@ -88,6 +90,7 @@ impl Batcher {
             interval,
             eager_repeat_count,
             latencies: Latencies::default(),
+            request_spacing: None,
             repeatable_bytes: MAX_REPEATABLE_BYTES,
             durable_lsn: 0,
             sent: VecDeque::new(),
@@ -103,6 +106,10 @@ impl Batcher {
 
     pub fn set_latencies(&mut self, latencies: Latencies) {
         self.latencies = latencies;
+    }
+
+    pub fn set_request_spacing(&mut self, request_spacing: Option<Duration>) {
+        self.request_spacing = request_spacing;
     }
 
     /// Several late uploads in a row are no stall, and more uploads would only wait behind them.
@@ -125,6 +132,10 @@ impl Batcher {
 
     /// It backs off, so that repeats do not add to the load of a store that is slow.
     fn get_overdue_time(&self, pending: &PendingEntry) -> Duration {
+        // Later entries cannot become durable without this one, so a batch without it would be wasted.
+        if pending.has_failed && self.request_spacing.is_some() {
+            return pending.timer_start_time;
+        }
         let is_repeatable = pending.entry.get_size() <= self.repeatable_bytes && !self.has_queue();
         let delay = self.compute_overdue_delay(pending.has_failed || is_repeatable);
         pending.timer_start_time + delay * (1 << pending.overdue_count.saturating_sub(1).min(3))
@@ -188,6 +199,8 @@ impl Batcher {
                 None => return Step::WaitForEntry,
             }
         };
+        let spacing = self.request_spacing.filter(|_| self.unsent_bytes < MAX_BATCH_BYTES);
+        let send_time = send_time.max(spacing.map(add_to_last_send).unwrap_or_default());
         if self.is_window_closed() {
             Step::WaitForWindow
         } else if send_time > now {

@@ -140,11 +140,24 @@ impl Log {
                 .max(self.get_read_overdue_delay() / MAX_REQUESTS_PER_ROUND_TRIP);
             let min_interval = if is_failing { MAX_RETRY_DELAY } else { interval };
             self.runtime.sleep_precisely(min_interval).await;
+            self.wait_for_spacing(send_time + idle_interval).await;
             self.wait_until_request_is_due(ticket, send_time, idle_interval).await;
             let first_unconfirmed = self.confirmations.state.lock().first_unconfirmed;
             oldest_waiting_time = oldest_waiting_time
                 .filter(|(waiting_ticket, _)| first_unconfirmed <= *waiting_ticket)
                 .or(Some((ticket, send_time)));
+        }
+    }
+
+    /// Uploads confirm reads too, so a throttling store gets no GET before `deadline` while the log is busy.
+    async fn wait_for_spacing(&self, deadline: Duration) {
+        while let Some(spacing) = self.log_store.get_request_spacing() {
+            self.runtime.sleep(spacing.max(MIN_REQUEST_INTERVAL)).await;
+            if self.get_last_lsn() == self.get_durable_lsn()
+                || self.runtime.get_monotonic_time() >= deadline
+            {
+                return;
+            }
         }
     }
 

@@ -36,9 +36,11 @@ impl Log {
         loop {
             let now = self.runtime.get_monotonic_time();
             let latencies = self.log_store.get_log_latencies();
+            let request_spacing = self.log_store.get_request_spacing();
             let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
                 batcher.set_latencies(latencies);
+                batcher.set_request_spacing(request_spacing);
                 (batcher.take_step(now), batcher.get_overdue_delay())
             };
             let wake_time = match step {

@@ -48,6 +48,9 @@ pub enum StoreError {
     /// Like `Failed`, with a cause that suggests a wrong endpoint, bucket, region or credentials.
     #[error("the store request failed: {0}")]
     Misconfigured(String),
+    /// Like `Failed`, with status 429 or the code `SlowDown`: the store asks for fewer requests.
+    #[error("the store request failed: {0}")]
+    Throttled(String),
     /// A bulk deletion has deleted all keys except `failed_keys`.
     #[error("the store did not delete {} keys: {cause}", failed_keys.len())]
     PartiallyDeleted { failed_keys: Vec<String>, cause: String },

@@ -2,6 +2,7 @@
 
 mod hedging;
 mod limits;
+mod throttle;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 
 use self::limits::{Method, RequestLimits};
+use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
 use crate::link::{Backlog, Link};
 use crate::{
@@ -39,6 +41,7 @@ pub(crate) struct SharedState {
     pub deletions: Mutex<DeletionQueue>,
     link: Arc<Link>,
     limits: RequestLimits,
+    throttle: Mutex<Throttle>,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
 }
@@ -62,6 +65,7 @@ impl Store {
             deletions: Mutex::default(),
             link: Arc::new(Link::new(runtime.clone())),
             limits: RequestLimits::default(),
+            throttle: Mutex::default(),
             latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
@@ -116,6 +120,15 @@ impl Store {
         self.shared.link.has_burst()
     }
 
+    /// Returns the minimum time between log uploads, or `None` unless the store is throttling.
+    pub fn get_request_spacing(&self) -> Option<Duration> {
+        self.shared.throttle.lock().get_spacing(self.runtime.get_monotonic_time())
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.get_request_spacing().is_some()
+    }
+
     pub fn export_gauges(&self) {
         self.shared.link.export_gauges();
     }
@@ -163,10 +176,20 @@ impl Store {
         request: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let start_time = self.runtime.get_monotonic_time();
-        let output = request.await?;
+        let output = self.record_response(request).await?;
         let latency = self.runtime.get_elapsed_time(start_time);
         self.get_latency_tracker(method).lock().record_latency(latency);
         Ok(output)
+    }
+
+    async fn record_response<T>(
+        &self,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let result = request.await;
+        let is_refused = matches!(result, Err(StoreError::Throttled(_)));
+        self.shared.throttle.lock().record_response(is_refused, self.runtime.get_monotonic_time());
+        result
     }
 
     /// Returns `None` if the object does not exist.

@@ -108,6 +108,9 @@ impl Store {
                 }
                 queue.take_keys(request_count)
             };
+            if let Some(spacing) = self.get_request_spacing() {
+                runtime.sleep(spacing * MAX_KEYS_PER_REQUEST as u32).await;
+            }
             let start_time = runtime.get_monotonic_time();
             let chunks = keys.chunks(MAX_KEYS_PER_REQUEST);
             let results = join_all(chunks.clone().map(|keys| backend.delete(keys))).await;

@@ -53,7 +53,7 @@ async fn start_mock(status: StatusCode, body: String) -> String {
     serve_router(Router::new().fallback(async move |_: Bytes| (status, body))).await
 }
 
-async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_transient: bool) {
+async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_throttled: bool) {
     let backend = create_backend("s3://bucket", endpoint);
     let version = ObjectVersion { e_tag: Some("\"1\"".into()) };
     let errors = [
@@ -65,9 +65,11 @@ async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_trans
         backend.put("key", CONTENT, PutCondition::Matches(version)).await.unwrap_err(),
     ];
     for error in errors {
-        let cause = match (error, is_transient) {
-            (StoreError::Failed(cause), true) | (StoreError::Misconfigured(cause), false) => cause,
-            (error, _) => panic!("is_transient is {is_transient}, but got {error:?}"),
+        let cause = match (error, is_throttled) {
+            (StoreError::Throttled(cause), true) | (StoreError::Misconfigured(cause), false) => {
+                cause
+            }
+            (error, _) => panic!("is_throttled is {is_throttled}, but got {error:?}"),
         };
         assert!(cause.contains(expected_cause) && !cause.contains("secret"), "{cause}");
     }
@@ -162,6 +164,7 @@ async fn failures_name_their_cause_without_secrets() {
         (StatusCode::MOVED_PERMANENTLY, "PermanentRedirect", "region"),
         (StatusCode::NOT_IMPLEMENTED, "NotImplemented", "NotImplemented: text"),
         (StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "SlowDown: text"),
+        (StatusCode::TOO_MANY_REQUESTS, "SlowDown", "status 429"),
     ] {
         let body = format!(
             "<Error><Code>{code}</Code><Message>text</Message>\

@@ -144,6 +144,10 @@ fn create_error(message: &str) -> StoreError {
     StoreError::Failed(message.to_owned())
 }
 
+fn create_slow_down_error() -> StoreError {
+    StoreError::Throttled("status 503".to_owned())
+}
+
 fn draw_fault(name: &str, probability: f64) -> bool {
     let is_drawn = random::generate_bool(probability);
     if is_drawn {
@@ -172,7 +176,7 @@ impl Client {
     ) -> Result<ObjectVersion, StoreError> {
         let request = self.describe_request(Method::Put, key, bytes.clone());
         let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
-        let refusal = if is_conflict { StoreError::Rejected } else { create_error("status 503") };
+        let refusal = if is_conflict { StoreError::Rejected } else { create_slow_down_error() };
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.put_object(&key, bytes, condition) };
         self.send_request(request, paced_chunks, refusal, effect).await
@@ -325,14 +329,14 @@ impl StoreBackend for Client {
         };
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.get_range(&key, range) };
-        self.send_request(request, None, create_error("status 503"), effect).await
+        self.send_request(request, None, create_slow_down_error(), effect).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
         let request = self.describe_request(Method::List, prefix, Bytes::new());
         let (store, prefix) = (self.store.clone(), prefix.to_owned());
         let effect = async move { Ok(store.list_in_pages(&prefix).await) };
-        self.send_request(request, None, create_error("status 503"), effect).await
+        self.send_request(request, None, create_slow_down_error(), effect).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
@@ -350,6 +354,6 @@ impl StoreBackend for Client {
             keys.iter().for_each(|key| drop(store.objects.lock().delete(key)));
             if is_partial { Err(create_error("some keys were not deleted")) } else { Ok(()) }
         };
-        self.send_request(request, None, create_error("status 503"), effect).await
+        self.send_request(request, None, create_slow_down_error(), effect).await
     }
 }

@@ -12,8 +12,9 @@ pub(crate) const HEALTH_INTERVAL: Duration = Duration::from_millis(50);
 /// From one heartbeat's response to the next request. Some stores allow a key one write a second.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A store that has refused a heartbeat and then accepted it counts as throttling for this long.
-const THROTTLING_RETENTION: Duration = Duration::from_secs(30);
+/// Throttling that lets no request of a kind succeed for this long is an outage. A heartbeat that succeeds
+/// after an error raises the write timeout for as long.
+const THROTTLING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What has made no progress for longer than its timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ pub(crate) struct Activity {
     pub stalled_time: Duration,
     /// That of the latest few uploads that have completed.
     pub recent_latency: Duration,
+    pub is_throttled: bool,
 }
 
 #[derive(Default)]
@@ -121,8 +123,12 @@ impl Health {
         }
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
         self.impairment = Impairment::ALL.into_iter().find(|&kind| {
-            let timeout =
-                if kind == Impairment::Writes { self.get_write_timeout() } else { MAX_TIMEOUT };
+            let timeout = match kind {
+                Impairment::Peers => MAX_TIMEOUT,
+                _ if log.is_throttled => THROTTLING_TIMEOUT,
+                Impairment::Writes => self.get_write_timeout(),
+                _ => MAX_TIMEOUT,
+            };
             self.get_stalled_time(kind, now) >= timeout
         });
         self.stable_since = if self.is_store_impaired() { now } else { self.get_stable_since(now) };
@@ -144,7 +150,8 @@ impl Health {
             }
             None => {
                 self.last_heartbeat_time.is_none_or(|time| now >= time + HEARTBEAT_INTERVAL)
-                    || self.get_stalled_time(Impairment::Writes, now) >= 2 * HEALTH_INTERVAL
+                    || !self.log.is_throttled
+                        && self.get_stalled_time(Impairment::Writes, now) >= 2 * HEALTH_INTERVAL
             }
         }
     }
@@ -161,7 +168,7 @@ impl Health {
             self.start_times[Impairment::Writes as usize].take_if(|time| *time <= send_time)?;
         self.last_heartbeat_time = Some(now);
         if std::mem::take(&mut self.has_refused_attempt) {
-            self.throttling_end_time = now + THROTTLING_RETENTION;
+            self.throttling_end_time = now + THROTTLING_TIMEOUT;
         }
         // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
         if !self.is_store_impaired() {
@@ -187,6 +194,7 @@ mod tests {
         counter: u64,
         log_stall_time: Option<Duration>,
         log_latency: Duration,
+        is_throttled: bool,
     }
 
     impl Node {
@@ -200,8 +208,12 @@ mod tests {
             while self.now < start_time + Duration::from_secs(seconds) {
                 self.now += HEALTH_INTERVAL;
                 let stalled_time = self.now - self.log_stall_time.unwrap_or(self.now);
-                let log =
-                    Activity { durable_lsn: 0, stalled_time, recent_latency: self.log_latency };
+                let log = Activity {
+                    durable_lsn: 0,
+                    stalled_time,
+                    recent_latency: self.log_latency,
+                    is_throttled: self.is_throttled,
+                };
                 if let Some(counter) = self.health.update(log, self.now) {
                     self.attempt_count += 1;
                     if is_stored(self.now) {
@@ -253,6 +265,14 @@ mod tests {
         let is_stored =
             |now: Duration| xxhash_rust::xxh3::xxh3_64(&now.as_millis().to_le_bytes()) % 100 >= 60;
         assert_eq!(node.run(3600, is_stored), None);
+    }
+
+    #[test]
+    fn throttling_is_an_impairment_only_after_30_s_without_progress() {
+        let mut node = Node::default();
+        node.run(10, |_| true);
+        (node.log_stall_time, node.is_throttled) = (Some(node.now), true);
+        assert_eq!(node.run(40, |_| false), Some((Impairment::Writes, 30_000)));
     }
 
     #[test]

@@ -47,6 +47,20 @@ fn next_batch_makes_a_stalled_batch_durable() {
 }
 
 #[test]
+fn throttling_delays_a_full_batch_which_then_repeats_the_refused_entries() {
+    let mut batcher = create_batcher(INTERVAL, 0);
+    batcher.set_request_spacing(Some(Duration::from_millis(5)));
+    append_entry(&mut batcher, 100, 0);
+    assert_eq!(take_batch(&mut batcher, 0), Some((0, vec![1])));
+    batcher.record_failure(&[1]);
+    append_entry(&mut batcher, FULL_BATCH_BYTES, 1);
+    assert_eq!(take_batch(&mut batcher, 4), None);
+    assert_eq!(take_batch(&mut batcher, 5), Some((1, vec![1, 2])));
+    append_entry(&mut batcher, MAX_BATCH_BYTES, 6);
+    assert_eq!(take_batch(&mut batcher, 6), Some((2, vec![3])));
+}
+
+#[test]
 fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
     let mut batcher = create_batcher(INTERVAL, 0);
     for (now_ms, slot) in [(0, 0), (3, 1)] {

@@ -45,6 +45,7 @@ impl Store {
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
         let mut hedge_permit = None;
         loop {
+            self.wait_for_spacing(limits).await;
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
                 // The oldest attempt stays, because a slow store may be about to complete it.
                 attempts.remove(1);
@@ -98,6 +99,19 @@ impl Store {
         }
     }
 
+    /// Leaves most of a throttling store's rate to the requests that clients wait for.
+    async fn wait_for_spacing(&self, limits: &OperationLimits) {
+        let factor = match self.class {
+            TrafficClass::Checkpoint => 2,
+            TrafficClass::Deferrable => 8,
+            _ => return,
+        };
+        if self.is_throttled() {
+            let _guard = limits.spacing_lock.lock().await;
+            self.runtime.sleep(self.get_request_spacing().unwrap_or_default() * factor).await;
+        }
+    }
+
     /// Also returns if the body stalls: a dead connection never takes the last chunk.
     async fn wait_until_sent(&self, mut progress: watch::Receiver<()>) {
         while let Some(Ok(())) =
@@ -131,7 +145,7 @@ impl Store {
         if size <= MAX_SMALL_BYTES {
             self.record_latency(method, attempt).await
         } else {
-            attempt.await
+            self.record_response(attempt).await
         }
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct OperationLimits {
     bulk_completion_count: AtomicU64,
     /// When the token bucket of hedges will be full again.
     refill_time: Mutex<Duration>,
+    /// While the store throttles, its holder sends the next attempt.
+    pub spacing_lock: tokio::sync::Mutex<()>,
 }
 
 pub(super) struct RequestLimits([[OperationLimits; 3]; TrafficClass::ALL.len()]);
@@ -47,6 +49,7 @@ impl Default for RequestLimits {
             hedged_operations: MAX_HEDGED_OPERATIONS.map(Semaphore::new),
             bulk_completion_count: AtomicU64::new(0),
             refill_time: Mutex::default(),
+            spacing_lock: Default::default(),
         };
         Self(TrafficClass::ALL.map(|class| match class {
             TrafficClass::Recovery | TrafficClass::Awaited => {

@@ -52,9 +52,12 @@ pub(super) fn describe_failure(error: object_store::Error) -> StoreError {
         .collect();
     let message = format!("status {status}{details}{advice}");
     match (status.as_u16(), code) {
-        (408 | 409 | 429 | 500 | 502.., _) | (_, Some("RequestTimeout")) => {
-            StoreError::Failed(message)
+        // The longer codes are MinIO's.
+        (429, _) | (503, Some("SlowDown" | "SlowDownRead" | "SlowDownWrite")) => {
+            metrics::counter!("flotilla_store_throttled_requests_total").increment(1);
+            StoreError::Throttled(message)
         }
+        (408 | 409 | 500 | 502.., _) | (_, Some("RequestTimeout")) => StoreError::Failed(message),
         _ => StoreError::Misconfigured(message),
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use flotilla_testkit::{CacheState, Cluster};
-use flotilla_teststore::FaultEffect;
+use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX};
+use flotilla_teststore::{Fault, FaultEffect};
 use futures::future::try_join_all;
 use humantime::parse_duration;
 
@@ -19,7 +19,7 @@ use crate::data::dataset::BUSY_GROUP;
 use crate::environment::Environment;
 use crate::run::Run;
 use crate::run::worker::Worker;
-use crate::run::workload::{run_imports, start_commits_and_reads};
+use crate::run::workload::{FLOOR_CALLER, run_imports, start_commits_and_reads};
 
 const STORE_OUTAGE_DURATION: Duration = Duration::from_secs(5);
 const DOUBLE_LOAD_DURATION: Duration = Duration::from_secs(10);
@@ -38,6 +38,10 @@ enum EventKind {
     StoreOutage,
     /// Twice the commits, reads and imports for 10 s
     DoubleLoad,
+    /// The store accepts --throttle-rate requests a second for --throttle-duration
+    Throttle,
+    /// The store answers a random 30% of the requests with SlowDown for --throttle-duration
+    RandomThrottle,
 }
 
 impl EventKind {
@@ -68,6 +72,13 @@ pub struct Faults {
     /// In a rolling restart, the time from a restarted node's first health check to the next drain
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     restart_interval: Duration,
+    /// The requests a second of all nodes together; each deleted key counts [default: a quarter of the
+    /// requests a second before the first event]
+    #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..))]
+    throttle_rate: Option<u32>,
+    /// The length of the events throttle and random-throttle
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    throttle_duration: Duration,
 }
 
 impl Faults {
@@ -105,11 +116,14 @@ impl Faults {
         environment: &Environment,
     ) -> Result<Analysis> {
         let cluster = environment.get_local_cluster().context("this scenario needs --local")?;
+        let initial_request_count = count_store_requests(cluster).await?;
         run.sleep_until(run.duration).await;
+        let request_count = count_store_requests(cluster).await? - initial_request_count;
+        let steady_rate = (request_count as f64 / run.duration.as_secs_f64()) as u32;
         let (mut history, mut result) = (History::default(), Ok(()));
         for &event in &self.events {
             let start = run.get_elapsed();
-            result = self.inject_event(event, workers, cluster, &mut history).await;
+            result = self.inject_event(event, workers, cluster, steady_rate, &mut history).await;
             history
                 .events
                 .push(InjectedEvent { name: event.get_name(), times: start..run.get_elapsed() });
@@ -132,6 +146,7 @@ impl Faults {
         event: EventKind,
         workers: &[Arc<Worker>],
         cluster: &Cluster,
+        steady_rate: u32,
         history: &mut History,
     ) -> Result<()> {
         let run = &workers[0].run;
@@ -163,6 +178,18 @@ impl Faults {
                 try_join_all(ids.into_iter().map(|id| cluster.get_store().remove_fault(id)))
                     .await?;
             }
+            EventKind::Throttle => {
+                let requests_per_second = self.throttle_rate.unwrap_or(steady_rate / 4);
+                eprintln!(
+                    "Limiting the store from {steady_rate} to {requests_per_second} requests/s"
+                );
+                let fault = Fault::new(FaultEffect::RateLimit { requests_per_second });
+                self.throttle_store(cluster, fault).await?;
+            }
+            EventKind::RandomThrottle => {
+                let fault = Fault::new(FaultEffect::SlowDown).with_probability(0.3);
+                self.throttle_store(cluster, fault).await?;
+            }
             EventKind::DoubleLoad => {
                 let import_worker = run.start_worker(0).await?;
                 let (start, copy_index) = (run.get_elapsed(), history.events.len() as u64 + 1);
@@ -180,6 +207,18 @@ impl Faults {
         }
         Ok(())
     }
+
+    async fn throttle_store(&self, cluster: &Cluster, fault: Fault) -> Result<()> {
+        // The prefix exempts the PUTs that measure the floor.
+        let id = cluster.get_store().add_fault(fault.with_key_prefix(STORE_PREFIX)).await?;
+        tokio::time::sleep(self.throttle_duration).await;
+        cluster.get_store().remove_fault(id).await
+    }
+}
+
+async fn count_store_requests(cluster: &Cluster) -> Result<u64> {
+    let counters = cluster.get_store().get_counters().await?;
+    Ok(counters.sum_requests(|counter| counter.caller != FLOOR_CALLER).request_count)
 }
 
 /// The first victim is the busy database's owner. Without a busy database, the victims rotate.
