@@ -172,6 +172,23 @@ async fn settings_end_with_their_file_and_all_files_stay_atomic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn end_of_deferral_keeps_violations() {
+    let (defer, stop) = ("PRAGMA defer_foreign_keys = ON", "PRAGMA defer_foreign_keys = OFF");
+    let (orphan, parent) = ("INSERT INTO child VALUES (3)", "INSERT INTO parent VALUES (3, 'a')");
+    let deferrable = "CREATE TABLE t (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+        INSERT INTO t VALUES (3)";
+    check_cases(&[
+        (&[("1.sql", &format!("{defer}; {orphan}")), ("2.sql", stop)], Err("FOREIGN KEY")),
+        (&[("1.sql", deferrable), ("2.sql", stop)], Err("FOREIGN KEY")),
+        (&[("1.sql", &format!("{defer}; {orphan}; {stop}"))], Err("FOREIGN KEY")),
+        (&[("1.sql", defer), ("2.sql", &format!("{orphan}; {parent}"))], Err("FOREIGN KEY")),
+        (&[("1.sql", &format!("{defer}; {orphan}; {parent}")), ("2.sql", stop)], Ok(&[1, 2, 3])),
+        (&[("1.sql", "PRAGMA defer_foreign_keys = OF")], Err("ON or OFF")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_file_of_a_directory_is_applied_or_refused_unless_it_reverts_another() {
     let journal = ("meta/_journal.json", r#"{"entries": [{"tag": "0000_a"}]}"#);
     check_cases(&[
@@ -195,6 +212,13 @@ async fn each_file_of_a_directory_is_applied_or_refused_unless_it_reverts_anothe
         (&[("0000_a.sql", UP), journal, ("meta/0000_snapshot.json", "")], Ok(&[1, 2, 2])),
         (&[("0000_a.sql", UP), journal, ("0001_b.sql", DOWN)], Err("0001_b.sql")),
         (&[("1.sql", UP), ("2_a.down.sql", DOWN)], Err("2_a.down.sql")),
+        (&[("1.sql", UP), ("2_a_down.sql", DOWN)], Err("2_a_down.up.sql")),
+        (&[("1.sql", UP), ("2-a-Rollback.sql", DOWN)], Err("2-a-Rollback.sql")),
+        (&[("1_scale_down.up.sql", UP), ("2_countdown.sql", UP)], Ok(&[1, 2, 2, 2])),
+        (&[("V1__scale_down.sql", UP)], Ok(&[1, 2, 2])),
+        (&[("1_a.sql", UP), ("1_a.py", "")], Err("1_a.py")),
+        (&[("1_a/migration.sql", UP), ("1_a/data-migration.ts", "")], Err("data-migration.ts")),
+        (&[("1_a/up.sql", UP), ("1_a/snapshot.json", ""), ("1_a.md", "")], Ok(&[1, 2, 2])),
         (&[("1.sql", UP), ("2_a.go", "")], Err("2_a.go")),
         (&[("1.sql", UP), ("2_a/migration.ts", "")], Err("2_a/migration.ts")),
         (&[("1.sql", UP), ("later/2.sql", UP)], Err("later/2.sql")),

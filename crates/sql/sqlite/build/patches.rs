@@ -246,12 +246,16 @@ pub const PATCHES: &[Patch] = &[
         "$0 if( pMod ) flotillaHooks.recordVirtualTableUse();",
     ),
     // `PRAGMA foreign_keys = SUSPEND` and `RESUME` also work inside a transaction, as this option does.
+    // `IMMEDIATE` is `defer_foreign_keys = OFF`, except that it keeps the count of violations.
     patch(
         "case PragTyp_FLAG: {",
         "if( zRight==0 ){",
         r#"if( pPragma->iArg==SQLITE_ForeignKeys
             && (sqlite3_stricmp(zRight, "suspend")==0 || sqlite3_stricmp(zRight, "resume")==0) ){
              sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, sqlite3_stricmp(zRight, "resume")==0, (int*)0);
+           }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "immediate")==0 ){
+             db->flags &= ~(u64)SQLITE_DeferFKs;
+             sqlite3VdbeAddOp0(v, OP_Expire);
            }else $0"#,
     ),
     // If `PRAGMA case_sensitive_like` cannot define the connection's own function, SQLite changes the flags of

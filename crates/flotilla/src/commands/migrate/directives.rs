@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use flotilla_sqlite::lexer::{scan_element, split_statements};
 
-const DOWN_WORDS: &[&str] = &["down", "downgrade", "downs", "revert", "rollback", "undo"];
+pub const DOWN_WORDS: &[&str] = &["down", "downgrade", "downs", "revert", "rollback", "undo"];
 /// The words that can accompany one of `DOWN_WORDS` in the heading of a section.
 const HEADING_WORDS: &[&str] = &[
     "begin",

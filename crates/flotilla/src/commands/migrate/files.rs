@@ -10,10 +10,12 @@ use serde::Deserialize;
 use walkdir::WalkDir;
 
 use super::checksum::compute_checksums;
-use super::directives::extract_up_statements;
+use super::directives::{DOWN_WORDS, extract_up_statements};
 use super::steps::{Step, build_steps};
 
 const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
+/// Notes, metadata and editors' backups. Any other file with a version may be a program that migrates.
+const IGNORED_SUFFIXES: &[&str] = &[".bak", ".json", ".md", ".orig", ".toml", ".txt", "~"];
 
 pub struct Migration {
     pub version: i64,
@@ -27,7 +29,7 @@ pub struct Migration {
 
 enum FileKind {
     Up(i64),
-    /// A file that reverts a migration, or has a version but no SQL.
+    /// A file that reverts a migration, or has a version and one of `IGNORED_SUFFIXES`.
     Companion(i64),
     Unrelated,
 }
@@ -79,7 +81,12 @@ fn classify_file(path: &str) -> Result<FileKind> {
     ensure!(!path.ends_with(".sql.conf"), "Flyway's script configuration is not supported");
     let version = parse_version(&path);
     let Some(stem) = path.strip_suffix(".sql") else {
-        return Ok(version.map_or(FileKind::Unrelated, FileKind::Companion));
+        let Ok(version) = version else { return Ok(FileKind::Unrelated) };
+        ensure!(
+            IGNORED_SUFFIXES.iter().any(|suffix| path.ends_with(suffix)),
+            "its name has a version, but only .sql files can run; move it out of the directory"
+        );
+        return Ok(FileKind::Companion(version));
     };
     let is_up = match stem.split_once('/') {
         Some((_, "migration" | "up")) => true,
@@ -119,6 +126,7 @@ fn read_migration(directory: &Path, path: &str, version: i64) -> Result<Migratio
             !(path.starts_with(['V', 'v']) && sql.contains("${")),
             "Flyway's placeholders are not supported"
         );
+        check_direction(path)?;
         build_steps(&extract_up_statements(&sql)?)
     };
     Ok(Migration {
@@ -127,6 +135,17 @@ fn read_migration(directory: &Path, path: &str, version: i64) -> Result<Migratio
         checksums: compute_checksums(&sql),
         steps: parse_steps(),
     })
+}
+
+/// Refuses a name such as `2_scale_down.sql`, which may or may not revert a migration. Flyway's `V` means up.
+fn check_direction(path: &str) -> Result<()> {
+    let stem = &path[..path.len() - ".sql".len()];
+    let last_word = stem.rsplit(['_', '-', ' ']).next().unwrap_or(stem).to_ascii_lowercase();
+    ensure!(
+        path.starts_with(['V', 'v']) || !DOWN_WORDS.contains(&&*last_word),
+        "its name is ambiguous; rename it to {stem}.up.sql to run it, or to {stem}.down.sql"
+    );
+    Ok(())
 }
 
 /// Drizzle applies exactly the files that its journal lists.

@@ -12,13 +12,14 @@ use crate::commands::check::{build_foreign_key_query, build_integrity_query};
 pub const ASSERTION_ERROR_PREFIX: &str = "bad JSON path: 'assertion: ";
 
 const RESUME_FOREIGN_KEYS: &str = "PRAGMA foreign_keys = RESUME";
+/// `PRAGMA defer_foreign_keys = OFF` would also discard the violations that the commit must find.
+const END_DEFERRAL: &str = "PRAGMA foreign_keys = IMMEDIATE";
 
 /// Pragmas whose argument has its effect in a transaction, or selects what they return.
 const EFFECTIVE_PRAGMAS: &[&str] = &[
     "analysis_limit",
     "application_id",
     "cell_size_check",
-    "defer_foreign_keys",
     "foreign_key_list",
     "incremental_vacuum",
     "index_info",
@@ -120,8 +121,13 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
                          FROM pragma_foreign_keys WHERE foreign_keys";
             vec!["PRAGMA foreign_keys = SUSPEND".to_owned(), build_assertion(check)]
         }
-        ("foreign_keys", Some(value)) => {
-            bail!("PRAGMA foreign_keys is set to {value}, expected ON or OFF")
+        ("defer_foreign_keys", Some("on" | "1" | "true" | "yes")) => {
+            state.final_statements.insert(END_DEFERRAL.to_owned());
+            return Ok(None);
+        }
+        ("defer_foreign_keys", Some("off" | "0" | "false" | "no")) => vec![END_DEFERRAL.to_owned()],
+        ("foreign_keys" | "defer_foreign_keys", Some(value)) => {
+            bail!("PRAGMA {name} is set to {value}, expected ON or OFF")
         }
         _ => {
             let default = get_default_setting(name);
