@@ -130,6 +130,15 @@ pub const PATCHES: &[Patch] = &[
         "int rc = SQLITE_OK;",
         "$0 if( FLOTILLA_CHARGE(((Fts5Table*)pCsr->base.pVtab)->pConfig->db, 4) ) return SQLITE_INTERRUPT;",
     ),
+    // A compound that ends in VALUES is exempt from SQLite's limit on terms, and compiles in quadratic time.
+    patch_unique(
+        "if( (p->selFlags & (SF_MultiValue|SF_Values))==0",
+        "if( (p->selFlags & (cnt>20000 ? SF_MultiValue : SF_MultiValue|SF_Values))==0",
+    ),
+    patch_unique(
+        "x.pCList = findLeftmostExprlist(pSubq);",
+        "if( pNew==0 ){ break; } $0",
+    ),
     // The depth of expressions: see depth.c.
     patch_unique("struct yyStackEntry {", "$0 int flotillaDepth;"),
     patch_unique("yytos->major = yyMajor;", "$0 yytos->flotillaDepth = 0;"),

@@ -94,6 +94,15 @@ fn every_statement_stops_at_its_timeout_and_when_its_volume_closes() {
     }
 }
 
+/// Its compilation would take quadratic time, with few checks of the timeout.
+#[test]
+fn long_compound_is_refused_even_if_it_ends_in_values() {
+    let client = Client::new();
+    let sql = format!("{}VALUES (1)", "SELECT 1 UNION ".repeat(20_000));
+    let response = wait_for(client.start(build_requests(&[&sql]))).unwrap();
+    assert!(response.results[0].to_string().contains("too many terms in compound SELECT"));
+}
+
 #[test]
 fn incomplete_result_of_a_stopped_function_is_not_stored() {
     let mut client = Client::with_table();
