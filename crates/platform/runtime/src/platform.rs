@@ -22,6 +22,11 @@ pub trait Platform: Send + Sync + 'static {
     /// Runs `job` on a thread that may block. A blocked job does not delay any other job.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
+    /// Like `spawn_blocking`, but other jobs overtake `job` while the processor is saturated.
+    fn spawn_blocking_with_low_priority(&self, job: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(job);
+    }
+
     /// Blocks the calling job of `spawn_blocking` until `future` completes.
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>);
 

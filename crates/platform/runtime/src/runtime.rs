@@ -96,6 +96,16 @@ impl Runtime {
         receive_output(receiver).await
     }
 
+    /// Like `run_blocking`, but other jobs overtake `job` while the processor is saturated.
+    pub async fn run_blocking_with_low_priority<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.platform.spawn_blocking_with_low_priority(Box::new(move || drop(sender.send(job()))));
+        receive_output(receiver).await
+    }
+
     /// Blocks a job of `run_blocking` on `future`. Returns `None` if the task group is cancelled.
     pub fn block_on<T: Send>(&self, future: impl Future<Output = T> + Send) -> Option<T> {
         let mut output = None;

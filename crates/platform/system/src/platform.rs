@@ -9,7 +9,7 @@ use rustix::time::ClockId;
 use tokio::runtime::{Builder, Handle};
 
 use crate::clock::{PreciseTimer, read_clock};
-use crate::foreground::{self, ForegroundPool};
+use crate::foreground::{self, ForegroundPool, JobPriority};
 use crate::priority::{SchedulingClass, set_scheduling_class};
 use crate::thread_cache::{disable_thread_cache, enable_thread_cache};
 use crate::tokio_runtime::TokioRuntime;
@@ -61,7 +61,11 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.foreground.submit_job(job);
+        self.foreground.submit_job(job, JobPriority::Normal);
+    }
+
+    fn spawn_blocking_with_low_priority(&self, job: Box<dyn FnOnce() + Send>) {
+        self.foreground.submit_job(job, JobPriority::Low);
     }
 
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {

@@ -116,12 +116,18 @@ impl Engine {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
+        // On a saturated node, a light database would otherwise wait for a job of every busy one.
+        let has_low_priority =
+            database.request_count.get_value() > 1 && !stream.has_open_transaction();
         let engine = self.clone();
         let run_job = move || {
             let _guards = (admission, reservation);
             execution::run(&engine, &database, &job, stream, committer)
         };
-        self.runtime.run_blocking(run_job).await
+        match has_low_priority {
+            true => self.runtime.run_blocking_with_low_priority(run_job).await,
+            false => self.runtime.run_blocking(run_job).await,
+        }
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.
@@ -179,6 +185,7 @@ impl Engine {
         arrival_time: Duration,
     ) -> Result<(Plan, Reservation), SqlError> {
         let SqlRequest { endpoint, body, .. } = request;
+        self.check_overload(database, &body)?;
         let mut reservation = database.account.create_queue_reservation();
         if body.len() <= MAX_INLINE_BODY_BYTES {
             return Ok((Plan::decode(endpoint, &body)?, reservation));

@@ -5,9 +5,11 @@
 //! transaction. Any node can build this response, since it needs no state of the database.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use flotilla_hrana::{SqlSource, StreamRequest};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use memchr::memmem::Finder;
 use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
@@ -76,7 +78,21 @@ pub fn continues_transaction(body: &[u8]) -> bool {
 
 /// Returns the baton of the request `body`, if it is inside a transaction.
 pub fn find_transaction_baton(body: &[u8]) -> Option<String> {
+    if !may_have_baton(body) {
+        return None;
+    }
     BodySummary::parse(body).baton.filter(|baton| decode_transaction_baton(baton).is_some())
+}
+
+/// Returns false only if the request `body` has no baton. It is much faster than parsing.
+pub(crate) fn may_have_baton(body: &[u8]) -> bool {
+    static NAME: LazyLock<Finder> = LazyLock::new(|| Finder::new("baton\""));
+    static ASCII_ESCAPE: LazyLock<Finder> = LazyLock::new(|| Finder::new("\\u00"));
+    let is_null = |index: usize| {
+        let value = body[index + NAME.needle().len()..].strip_prefix(b":");
+        value.is_some_and(|value| value.trim_ascii_start().starts_with(b"null"))
+    };
+    !NAME.find_iter(body).all(is_null) || ASCII_ESCAPE.find(body).is_some()
 }
 
 /// The transaction of such a request loses no statement, and has none left to autocommit. Its client
@@ -192,6 +208,20 @@ mod tests {
     use super::*;
     use crate::Access;
     use crate::baton::Baton;
+
+    #[test]
+    fn search_misses_no_spelling_of_a_baton() {
+        for (body, expected) in [
+            (r#"{"requests":[]}"#, false),
+            (r#"{"baton": null,"requests":[]}"#, false),
+            (r#"{"requests":[],"baton":"null"}"#, true),
+            (r#"{"a":{"baton":null},"baton" : "a"}"#, true),
+            (r#"{"b\u0061ton":"a"}"#, true),
+        ] {
+            assert_eq!(BodySummary::parse(body.as_bytes()).baton.is_some(), expected, "{body}");
+            assert_eq!(may_have_baton(body.as_bytes()), expected, "{body}");
+        }
+    }
 
     fn create_baton(has_transaction: bool) -> String {
         let baton = Baton {

@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
+pub use run_queue::JobPriority;
 use run_queue::Work;
 use scheduler::Scheduler;
 pub use worker::{block_on, get_job_waiting_time, yield_job};
@@ -47,8 +48,8 @@ impl ForegroundPool {
         runnable.schedule();
     }
 
-    pub fn submit_job(&self, job: Box<dyn FnOnce() + Send>) {
-        self.0.submit_work(Work::Job(job));
+    pub fn submit_job(&self, job: Box<dyn FnOnce() + Send>, priority: JobPriority) {
+        self.0.submit_work(Work::Job(job, priority));
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {

@@ -114,7 +114,7 @@ impl State {
         let slot = &mut self.slots[index];
         let is_continuation = match work {
             Work::Task(_) => slot.job_start_time.is_some(),
-            Work::Job(_) => slot.job_start_time.is_none() && allows_jobs,
+            Work::Job(..) => slot.job_start_time.is_none() && allows_jobs,
         };
         if is_continuation && slot.next_work.is_none() {
             return slot.next_work.replace(work);
@@ -244,7 +244,7 @@ impl Scheduler {
             } else if let Some((work, is_in_lock_chain)) = next_work.or_else(|| {
                 Some((has_free_slot.then(|| state.queue.pop_work(allows_jobs, now))??, false))
             }) {
-                let is_job = matches!(work, Work::Job(_));
+                let is_job = matches!(work, Work::Job(..));
                 state.job_count += usize::from(is_job);
                 self.add_slot(&mut state, is_job, is_in_lock_chain, now);
                 self.wake_thread_if_needed(state, now);
@@ -431,7 +431,11 @@ mod tests {
             return 0;
         };
         scheduler.add_slot(state, false, is_in_lock_chain, end_time);
-        assert!(state.defer_work(Work::Job(Box::new(|| ()))).is_none());
+        assert!(
+            state
+                .defer_work(Work::Job(Box::new(|| ()), crate::foreground::JobPriority::Normal))
+                .is_none()
+        );
         1 + usize::from(state.finish_work(MAX_CHAIN_COUNT, end_time).is_some())
     }
 

@@ -100,7 +100,7 @@ impl Worker {
         self.scheduler.serve_queue(|work| match work {
             // Tokio gives this poll a budget, so that a task whose socket is always ready yields.
             Work::Task(runnable) => drop(handle.block_on(async { runnable.run() })),
-            Work::Job(job) => self.run_job(job),
+            Work::Job(job, _) => self.run_job(job),
         });
         disable_thread_cache();
     }

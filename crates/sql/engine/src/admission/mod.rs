@@ -15,6 +15,7 @@ use self::queue::ClockPause;
 pub(crate) use self::queue::{BacklogCounters, Permit, Queue};
 use crate::database::{CounterGuard, Database};
 use crate::job::Job;
+use crate::refusal::may_have_baton;
 use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
 
@@ -40,6 +41,16 @@ impl Engine {
             _guard: guard,
             _pauses: [&database.writer_queue, &database.reader_queue].map(Queue::pause_clock),
         })
+    }
+
+    /// Refuses the first request of a stream before it is decoded. Whether it reads or writes is still
+    /// unknown, but on an overloaded node both queues wait for the same processor.
+    pub(crate) fn check_overload(&self, database: &Database, body: &[u8]) -> Result<(), SqlError> {
+        if !self.backlog.get_backlog(&self.runtime).is_overloaded || may_have_baton(body) {
+            return Ok(());
+        }
+        database.writer_queue.check_arrival()?;
+        database.reader_queue.check_arrival()
     }
 
     /// Waits until `job` may run. An open transaction and the close of a stream are not refused for load:

@@ -75,6 +75,11 @@ struct State {
 }
 
 impl State {
+    fn refuses_arrival(&mut self, now: Duration) -> bool {
+        let length = self.waiters.len();
+        self.policy.decide_refusal(self.policy.estimate_delay(length), length, now)
+    }
+
     fn shed_waiters(&mut self, now: Duration) {
         let mut next_id = 0;
         while self.policy.is_shedding(now)
@@ -131,9 +136,7 @@ impl Queue {
             }
             let (sender, receiver) = oneshot::channel();
             let (id, arrival_time) = (state.next_waiter_id, self.read_clock(&state));
-            let length = state.waiters.len();
-            let delay = state.policy.estimate_delay(length);
-            if may_be_shed && state.policy.decide_refusal(delay, length, arrival_time) {
+            if may_be_shed && state.refuses_arrival(arrival_time) {
                 drop(state);
                 return Err(self.refuse_request());
             }
@@ -143,6 +146,15 @@ impl Queue {
             (receiver, WaiterGuard(self, id))
         };
         receiver.await.map_err(|_| self.refuse_request())
+    }
+
+    /// Fails if `acquire_permit` would refuse a request at once.
+    pub fn check_arrival(&self) -> Result<(), SqlError> {
+        let mut state = self.state.lock();
+        let now = self.read_clock(&state);
+        let is_refused = state.refuses_arrival(now);
+        drop(state);
+        if is_refused { Err(self.refuse_request()) } else { Ok(()) }
     }
 
     fn refuse_request(&self) -> SqlError {

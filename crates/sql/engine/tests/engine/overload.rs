@@ -1,6 +1,7 @@
 //! Bursts wait, and overload is refused.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_engine::{EngineConfig, SqlError, Volume};
@@ -110,6 +111,20 @@ fn growing_queue_is_refused() {
 }
 
 #[test]
+fn overloaded_node_refuses_new_streams_before_decoding() {
+    let mut client = Client::with_table();
+    let mut transaction = client.open_stream();
+    transaction.execute("BEGIN");
+    *client.platform.scheduling_delay.write() = Duration::from_millis(100);
+    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
+    // A queue that sheds still accepts two requests.
+    let _writers = [(); 2].map(|()| client.open_stream().start(build_requests(&[INSERT])));
+    assert_eq!(get_refusal(client.open_stream().try_send(json!("invalid"))), "OVERLOADED");
+    assert_eq!(transaction.execute(COUNT), "0");
+    client.open_database(2).create_table();
+}
+
+#[test]
 fn queue_that_grows_behind_page_fetches_is_not_refused() {
     assert_eq!(grow_queue(&mut Client::with_table(), 45), None);
 }
@@ -143,6 +158,22 @@ fn overloaded_node_refuses_the_busiest_databases_first() {
     let blocked_jobs = client.platform.job_lock.write();
     let requests = (0..1000).map(|_| start_query(&client)).collect();
     client.platform.advance_clock(Duration::from_millis(100));
+    drop(blocked_jobs);
+    assert_eq!(count_refusals(requests), 0);
+}
+
+#[test]
+fn only_new_requests_of_busy_databases_have_low_priority() {
+    let client = Client::with_table();
+    let get_count = || client.platform.low_priority_job_count.load(Relaxed);
+    let mut transaction = client.open_stream();
+    transaction.execute("BEGIN IMMEDIATE");
+    let blocked_jobs = client.platform.job_lock.write();
+    let mut requests: Vec<_> = (0..3).map(|_| start_query(&client)).collect();
+    assert_eq!(get_count(), 2);
+    requests.push(start_query(&client.open_database(2)));
+    requests.push(transaction.start(build_requests(&["COMMIT"])));
+    assert_eq!(get_count(), 2);
     drop(blocked_jobs);
     assert_eq!(count_refusals(requests), 0);
 }

@@ -23,6 +23,8 @@ pub struct ManualClockPlatform {
     pub waiting_time: RwLock<Duration>,
     /// Blocking jobs do not start while a test holds this lock for writing.
     pub job_lock: Arc<RwLock<()>>,
+    pub scheduling_delay: RwLock<Duration>,
+    pub low_priority_job_count: AtomicUsize,
 }
 
 impl ManualClockPlatform {
@@ -48,6 +50,11 @@ impl Platform for ManualClockPlatform {
         });
     }
 
+    fn spawn_blocking_with_low_priority(&self, job: Box<dyn FnOnce() + Send>) {
+        self.low_priority_job_count.fetch_add(1, Relaxed);
+        self.spawn_blocking(job);
+    }
+
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
         futures::executor::block_on(future);
     }
@@ -58,6 +65,10 @@ impl Platform for ManualClockPlatform {
 
     fn get_job_waiting_time(&self) -> Duration {
         *self.waiting_time.read()
+    }
+
+    fn get_scheduling_delay(&self) -> Duration {
+        *self.scheduling_delay.read()
     }
 
     fn get_monotonic_time(&self) -> Duration {
