@@ -105,8 +105,22 @@ showed or changed another database's rows. But one `SELECT` could abort the node
 | `db migrate` ran what followed `-- ==== DOWN ====`, `-- +micrate Down`, or `-- goose Down` in an up section | Refused whatever the punctuation. It remains a list of words |
 | A temporary table of one file received the next file's rows | Dropped at the end of its file |
 | `repair` printed "No shard needs a repair" after it had skipped damaged shards | It says what it did not check |
-| A file leaves `defer_foreign_keys` on and inserts an orphan, and the next file turns it off: the orphan commits | Open. SQLite then discards its count |
-| `2_name_down.sql`, alone in its version, runs as a migration. `1_name.py` beside `1_name.sql` is skipped | Open. Both names are ambiguous |
+| A file leaves `defer_foreign_keys` on and inserts an orphan, and the next file turns it off: the orphan commits | SQLite then discards its count, also of `DEFERRABLE` keys. The command now ends a deferral with `foreign_keys = IMMEDIATE`, which keeps it |
+| `2_name_down.sql`, alone in its version, runs as a migration. `1_name.py` beside `1_name.sql` is skipped | Both are refused as ambiguous |
 | A raw `@libsql/hrana-client` stream queues the `DELETE` behind the cancelled copy, without a transaction: the rows are gone | Documented. Such a request also runs after any other failed statement |
 
 The cost of the depth count in the parser was not measured.
+
+## Retest of the depth limit and of refused transactions
+
+By a model that wrote neither fix, with throwaway scripts against node processes.
+
+| Check | Size | Result |
+|---|---|---|
+| Deep or long views, triggers, cascades, CTEs, compounds, joins, windows, generated columns, FTS queries, JSON and patterns | 245 scripts on a debug build, 84 on a release build | No stack overflow and no abort |
+| A request inside a transaction is refused for a block, a token, a key or a truncated body; the client then inserts and commits. Pipelines and cursors over HTTP, through both nodes of a cluster | 68 refusals | No earlier row committed |
+
+| Fault found | Now |
+|---|---|
+| A condition on 110,000 rows of non-constant `VALUES` compiled for over 40 s under a timeout of 10 s | The push-down loop ends at a failed allocation |
+| A compound that ends in `VALUES` is exempt from SQLite's limit of 500 terms. With 400,000 it ran for 18 s | At most 20,000 terms |
