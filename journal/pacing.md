@@ -72,4 +72,4 @@ The last four were in one build. Each affects only the column in which it has a 
 - Shedding has become the part with the most rules. Its input, the log's latency, is raised by almost all of a node's own work.
 - With two of three nodes left on 60 MB/s, the p99 stays at 25-50 ms in about half of the seconds. Page misses are 5 a second, so they
   are not the cause. The links are 63% used on average, and imports and prefetches queue on them.
-- 32 MB/s for prefetches and imports is a constant. A node that returns to a cluster of three needs minutes to get its share back.
+- 32 MB/s for moves and imports is a constant. A node that returns to a cluster of three needs minutes to get its share back.

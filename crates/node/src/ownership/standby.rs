@@ -121,8 +121,9 @@ impl Node {
             return Some(false);
         }
         self.cluster.record_incoming_move();
-        *self.ownership.working_sets.move_end_time.lock() =
-            self.runtime.get_monotonic_time() + 2 * WARMING_INTERVAL;
+        let move_end_time = self.runtime.get_monotonic_time() + 2 * WARMING_INTERVAL;
+        *self.ownership.working_sets.move_end_time.lock() = move_end_time;
+        self.context.store.expedite_downloads(move_end_time);
         let fetch = async {
             let _permit =
                 self.ownership.working_sets.permits[Purpose::Move as usize].0.acquire().await;

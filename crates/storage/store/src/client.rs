@@ -110,6 +110,11 @@ impl Store {
         self.shared.link.get_demand()
     }
 
+    /// Raises the rate of deferrable downloads until the monotonic `end_time`.
+    pub fn expedite_downloads(&self, end_time: Duration) {
+        self.shared.link.expedite_downloads(end_time);
+    }
+
     /// Stops all paced transfers for `duration`, which shows whether they are what delays the log.
     pub fn suspend_paced_transfers(&self, duration: Duration) {
         self.shared.link.suspend_transfers(duration);

@@ -126,11 +126,15 @@ impl Link {
         size as usize
     }
 
+    pub fn expedite_downloads(&self, end_time: Duration) {
+        self.pacer.lock().move_end_time = end_time;
+    }
+
     pub fn suspend_transfers(&self, duration: Duration) {
         let (mut pacer, end_time) =
             (self.pacer.lock(), self.runtime.get_monotonic_time() + duration);
         pacer.upload_resume_time = end_time;
-        // No write waits for these, so on a link below `BURST_RATE` they run only a part of the time.
+        // No write waits for these, so on a link below their rate they run only a part of the time.
         pacer.download_resume_time = end_time + Duration::from_secs(1);
     }
 

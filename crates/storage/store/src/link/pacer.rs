@@ -9,8 +9,8 @@ use std::time::Duration;
 const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
-/// The rate of all paced uploads while a client awaits one, at first. Deferrable downloads wait while all
-/// downloads together exceed it.
+/// The rate of all paced uploads while a client awaits one, at first, and of all downloads while a move
+/// awaits deferrable ones.
 pub(super) const BURST_RATE: f64 = 32e6;
 /// Unused time accumulates up to this, which covers a late wake-up.
 const MAX_BURST_TIME: Duration = Duration::from_millis(2);
@@ -52,6 +52,8 @@ pub(super) struct Pacer {
     /// Until these times, no chunk is sent and no deferrable download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
+    /// Until this time, a move awaits deferrable downloads.
+    pub move_end_time: Duration,
     pub awaited_uploads: AverageRate<1>,
     pub awaited_downloads: AverageRate<1>,
     /// When the transfers so far will have ended at the paced rate.
@@ -81,9 +83,11 @@ impl Pacer {
         reserve_time(&mut self.upload_end_time, byte_count, rate, now)
     }
 
-    /// Returns the delay until a deferrable download may start.
+    /// Returns the delay until a deferrable download may start. Standbys need less than the demand.
     pub fn reserve_download(&mut self, byte_count: u64, now: Duration) -> Duration {
-        reserve_time(&mut self.download_end_time, byte_count, BURST_RATE, now)
+        let min_rate = if now < self.move_end_time { BURST_RATE } else { BURST_RATE / 4.0 };
+        let rate = self.demand.get_rate(now).max(min_rate);
+        reserve_time(&mut self.download_end_time, byte_count, rate, now)
     }
 
     /// Counts a download that starts at once.
@@ -129,7 +133,7 @@ mod tests {
     #[test]
     fn deferrable_downloads_yield_to_others_for_a_bounded_time() {
         let (mut pacer, now) = (Pacer::default(), Duration::ZERO);
-        let delays = [(); 2].map(|()| pacer.reserve_download(320_000, now).as_millis());
+        let delays = [(); 2].map(|()| pacer.reserve_download(80_000, now).as_millis());
         assert_eq!(delays, [0, 10]);
         pacer.charge_download(1 << 30, now);
         assert_eq!(pacer.reserve_download(1, now), MAX_DEBT_TIME);
