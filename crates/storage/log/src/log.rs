@@ -196,8 +196,11 @@ impl Log {
 
     /// Returns how many more bytes may be appended before segments are too far behind.
     pub fn get_free_bytes(&self) -> u64 {
-        let used_bytes = self.unsegmented_bytes.load(Ordering::Relaxed);
-        self.config.max_unsegmented_bytes.saturating_sub(used_bytes)
+        self.config.max_unsegmented_bytes.saturating_sub(self.get_unsegmented_bytes())
+    }
+
+    pub fn get_unsegmented_bytes(&self) -> u64 {
+        self.unsegmented_bytes.load(Ordering::Relaxed)
     }
 
     /// Declares that snapshots cover all entries up to `lsn`, so that their segments may be deleted.

@@ -84,7 +84,10 @@ impl Link {
         size: u64,
     ) -> TransferPermit<'_> {
         let queue = &self.uploads[class as usize].queue;
-        queue.set_limit((self.get_upload_rate(class).0 * UPLOAD_WINDOW_TIME.as_secs_f64()) as u64);
+        let (rate, first_class) = self.get_upload_rate(class);
+        // On a link below the pace, connections get equal shares, so the weights must limit their number.
+        let window_bytes = (rate * UPLOAD_WINDOW_TIME.as_secs_f64()) as u64;
+        queue.set_limit(window_bytes * class.get_weight() / first_class.get_weight());
         queue.acquire_permit(class, fairness_key, size).await
     }
 

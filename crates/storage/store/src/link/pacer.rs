@@ -38,7 +38,7 @@ impl<const SECONDS: u32> AverageRate<SECONDS> {
 /// What segments and snapshots have yet to upload.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
-    /// The rate that meets the snapshot period. It covers bytes of no recent commit, such as inherited ones.
+    /// The rate that uploads it in time. It covers bytes of no recent commit, such as inherited ones.
     pub min_rate: f64,
     /// Whether writes wait for it, or are about to.
     pub is_awaited: bool,
