@@ -18,6 +18,7 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A transfer without progress for this time has stalled. Only one that a client awaits is repeated sooner.
+/// Others get it for each MiB, since socket buffers hide their progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The store itself takes up to this long for each byte, apart from the link.
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
@@ -40,10 +41,11 @@ impl Store {
         let _permit = limits.acquire_operation_permit().await;
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
-        let min_delay = if is_awaited { MIN_RETRY_DELAY } else { STALL_TIMEOUT };
+        let min_delay =
+            if is_awaited { MIN_RETRY_DELAY } else { STALL_TIMEOUT * (size >> 20).max(1) as u32 };
         let mut attempts: VecDeque<BoxFuture<'_, Result<T, StoreError>>> = VecDeque::new();
         let (mut attempt_count, mut hedge_count) = (0u32, 0u32);
-        let mut hedge_permit = None;
+        let (mut hedge_permit, start_time) = (None, self.runtime.get_monotonic_time());
         loop {
             self.wait_for_spacing(limits).await;
             if attempts.len() == MAX_CONCURRENT_ATTEMPTS {
@@ -56,6 +58,8 @@ impl Store {
             let mut hedge_delay = backoff.max(min_delay) + STORE_TIME_PER_BYTE * size as u32;
             // If a large transfer is slow for lack of bandwidth, each hedge makes it slower still.
             if size > MAX_SMALL_BYTES {
+                let last_operation = limits.last_bulk_operation.lock().clone();
+                hedge_delay = hedge_delay.max(3 * (last_operation.end - last_operation.start));
                 hedge_delay = (hedge_delay * (1 << hedge_count.min(8))).min(4 * STALL_TIMEOUT);
             }
             attempt_count += 1;
@@ -80,7 +84,8 @@ impl Store {
                         limits.refund_hedge_tokens();
                     }
                     if size > MAX_SMALL_BYTES {
-                        limits.record_bulk_completion();
+                        *limits.last_bulk_operation.lock() =
+                            start_time..self.runtime.get_monotonic_time();
                     }
                     return output;
                 }
@@ -124,10 +129,10 @@ impl Store {
     async fn wait_until_overdue(&self, limits: &OperationLimits, size: u64, delay: Duration) {
         let deadline = self.runtime.get_monotonic_time() + delay + STALL_TIMEOUT;
         loop {
-            let completion_count = limits.get_bulk_completion_count();
+            let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(delay).await;
             if size <= MAX_SMALL_BYTES
-                || completion_count == limits.get_bulk_completion_count()
+                || limits.last_bulk_operation.lock().end <= start_time
                 || self.runtime.get_monotonic_time() >= deadline
             {
                 return;

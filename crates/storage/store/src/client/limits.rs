@@ -1,6 +1,6 @@
 //! Bounds the requests in flight, each of which needs a connection, and the rate of hedges.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::Range;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -33,7 +33,8 @@ pub(super) struct OperationLimits {
     operations: Semaphore,
     /// For small and for large requests.
     hedged_operations: [Semaphore; 2],
-    bulk_completion_count: AtomicU64,
+    /// When the bulk operation that ended last had begun and ended.
+    pub last_bulk_operation: Mutex<Range<Duration>>,
     /// When the token bucket of hedges will be full again.
     refill_time: Mutex<Duration>,
     /// While the store throttles, its holder sends the next attempt.
@@ -47,7 +48,7 @@ impl Default for RequestLimits {
         let create_limits = |operation_count| OperationLimits {
             operations: Semaphore::new(operation_count),
             hedged_operations: MAX_HEDGED_OPERATIONS.map(Semaphore::new),
-            bulk_completion_count: AtomicU64::new(0),
+            last_bulk_operation: Mutex::default(),
             refill_time: Mutex::default(),
             spacing_lock: Default::default(),
         };
@@ -73,14 +74,6 @@ impl OperationLimits {
 
     pub async fn acquire_hedge_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
         self.hedged_operations[usize::from(size > MAX_SMALL_BYTES)].acquire().await.ok()
-    }
-
-    pub fn record_bulk_completion(&self) {
-        self.bulk_completion_count.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub fn get_bulk_completion_count(&self) -> u64 {
-        self.bulk_completion_count.load(Ordering::Relaxed)
     }
 
     pub async fn take_hedge_token(&self, runtime: &Runtime) {
