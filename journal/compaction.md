@@ -17,8 +17,8 @@ Optional merges get a fifth of the flushed bytes, and wait for 512 KiB of that, 
 store writes per commit, of 0.25. They are ordered by layers removed per byte, so small databases come first.
 
 A share alone cannot bound a region's layers: rewriting each flushed byte once already costs 100%. So two limits are unconditional,
-16 layers and four times the region's pages, where they were 8 and 2. A database that is updated at random for hours therefore
-exceeds the share, and can take twice the space that it did.
+16 layers (it was 8) and twice the region's pages, or four times for a small one. A database that is updated at random for hours therefore
+exceeds the share. Four times for all regions failed the test that the store holds under four times the live rows.
 
 On three nodes in the first 120 s at 80% inserts, layers took 0.78 bytes per payload byte, and 0.9-1.1 later. Release 0.2.0 took about 1.5.
 The share was not varied.

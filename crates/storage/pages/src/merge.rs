@@ -10,7 +10,9 @@ use crate::{Layer, Layers, PackWriter, PageError, Version};
 
 /// A region with more layers, or whose layers hold this many times its pages, is merged at any cost.
 const MAX_REGION_LAYER_COUNT: usize = 16;
-const MAX_SPACE_FACTOR: u64 = 4;
+const MAX_SPACE_FACTOR: u64 = 2;
+/// A region counts as larger by its own size, up to this. Each flush rewrites much of a small database.
+const MAX_EXTRA_PAGE_COUNT: u64 = 128;
 
 /// Consecutive layers of one region, newest first, which one layer can replace.
 pub struct Merge {
@@ -106,7 +108,9 @@ impl Replacement {
 /// whether that is required. Otherwise the oldest of them is at most as large as the others together.
 fn count_merged_layers(sizes: &[u64], region_page_count: u64) -> (usize, bool) {
     let mut newer_count: u64 = sizes.iter().sum();
-    if newer_count > MAX_SPACE_FACTOR * region_page_count {
+    if newer_count
+        > MAX_SPACE_FACTOR * (region_page_count + region_page_count.min(MAX_EXTRA_PAGE_COUNT))
+    {
         return (sizes.len(), true);
     }
     let last_index = sizes.iter().rposition(|size| {
