@@ -25,7 +25,7 @@ impl Execution {
     ) -> Result<Reply, Failure> {
         let shard = self.shard.clone();
         let _running =
-            shard.activity.begin_request(|| continues_transaction(&self.request.body)).await;
+            shard.activity.begin_request(continues_transaction(&self.request.body)).await;
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
         let idempotency_key = self.request.idempotency_key.take();
         let database = match &idempotency_key {

@@ -192,13 +192,18 @@ impl Node {
         may_abort: bool,
     ) -> bool {
         let _suspension = shard.activity.suspend_requests();
+        // Writes that wait for the budget would keep every busy shard on the node that needs relief.
+        let has_request = || match self.context.is_write_budget_short() {
+            true => shard.activity.has_running_continuation(),
+            false => shard.activity.has_running_request(),
+        };
         while self.runtime.get_monotonic_time() < deadline {
-            if !shard.activity.has_running_request() {
+            if !has_request() {
                 let volumes = list_volumes(shard);
                 // In this order, since a transaction ends while its last request still runs.
                 let is_idle = || {
                     !volumes.iter().any(|volume| self.engine.has_open_transaction(*volume))
-                        && !shard.activity.has_running_request()
+                        && !has_request()
                 };
                 if shard.stop_if(is_idle) {
                     return true;

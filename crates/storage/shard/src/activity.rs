@@ -8,27 +8,30 @@ use tokio::sync::Notify;
 #[derive(Default)]
 pub struct Activity {
     running_count: AtomicUsize,
+    /// Those of `running_count` that continue a transaction.
+    continuation_count: AtomicUsize,
     is_suspended: AtomicBool,
     resume_signal: Notify,
 }
 
 /// Counts as a running request until it is dropped.
-pub struct RequestGuard<'a>(&'a Activity);
+pub struct RequestGuard<'a> {
+    activity: &'a Activity,
+    continues_transaction: bool,
+}
 
 /// New requests wait until it is dropped.
 pub struct SuspensionGuard<'a>(&'a Activity);
 
 impl Activity {
     /// Waits during a suspension, unless the request `continues_transaction`, which the move awaits.
-    pub async fn begin_request(
-        &self,
-        continues_transaction: impl Fn() -> bool,
-    ) -> RequestGuard<'_> {
+    pub async fn begin_request(&self, continues_transaction: bool) -> RequestGuard<'_> {
         loop {
             let resumption = self.resume_signal.notified();
             self.running_count.fetch_add(1, SeqCst);
-            let guard = RequestGuard(self);
-            if !self.is_suspended.load(SeqCst) || continues_transaction() {
+            self.continuation_count.fetch_add(continues_transaction.into(), SeqCst);
+            let guard = RequestGuard { activity: self, continues_transaction };
+            if !self.is_suspended.load(SeqCst) || continues_transaction {
                 return guard;
             }
             drop(guard);
@@ -41,6 +44,11 @@ impl Activity {
         SuspensionGuard(self)
     }
 
+    /// Any other request can be repeated on the next owner.
+    pub fn has_running_continuation(&self) -> bool {
+        self.continuation_count.load(SeqCst) > 0
+    }
+
     pub fn has_running_request(&self) -> bool {
         self.running_count.load(SeqCst) > 0
     }
@@ -48,7 +56,8 @@ impl Activity {
 
 impl Drop for RequestGuard<'_> {
     fn drop(&mut self) {
-        self.0.running_count.fetch_sub(1, SeqCst);
+        self.activity.continuation_count.fetch_sub(self.continues_transaction.into(), SeqCst);
+        self.activity.running_count.fetch_sub(1, SeqCst);
     }
 }
 

@@ -82,6 +82,10 @@ impl ShardContext {
         self.runtime.get_unix_time().as_millis() as u64
     }
 
+    pub fn is_write_budget_short(&self) -> bool {
+        self.budget.get_shortage_bytes() > 0 || self.log.get_free_bytes() == 0
+    }
+
     /// Waits until the node can log a change of a database's metadata.
     pub async fn wait_for_log_capacity(&self) {
         self.wait_for_admission(Demand::Write).await;
