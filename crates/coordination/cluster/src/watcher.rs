@@ -179,6 +179,13 @@ impl Watcher {
         self.runtime.sleep(recovery_time).await;
         let send_time = self.runtime.get_monotonic_time();
         let result = self.messenger.ping(&watch.member, MAX_TIMEOUT).await;
+        // Another outage may have begun since the first probe.
+        self.runtime
+            .run_with_timeout(
+                CHECK_TIME + 2 * probe_time.min(CHECK_TIME),
+                self.health_monitor.probe_store(),
+            )
+            .await?;
         let now = self.runtime.get_monotonic_time();
         let stable_since = self.health_monitor.health.lock().get_stable_since(now);
         let mut detector = watch.detector.lock();
