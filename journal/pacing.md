@@ -66,8 +66,8 @@ The last four were in one build. Each affects only the column in which it has a 
 - **Never pausing.** On 35 MB/s, imports delay the log for half a second, so a node found itself slow, gave all shards to two nodes
   with equal links, and 18,812 commits failed. No threshold separated that from a slow link. Suspending the node's own transfers does:
   if the log recovers, they were the cause. This is a reaction to latency, but it is bounded at 1.2 s, only an outlier has it, and it lowers no rate.
-- **False shedding had four more causes** in the simulator: the replay before a seal, a new node's first prefetches, samples that
-  became outliers when the peers' windows expired, and a successor's own burst 30 s after a takeover.
+- **False shedding had five more causes** in the simulator: the replay before a seal, a new node's first prefetches, samples that
+  became outliers when the peers' windows expired, a successor's own burst 30 s after a takeover, and twice the load on all nodes.
 - **Five seconds before a second claimant** took 5.4 s after a third of 60 nodes died, because nodes that hear of seals in different
   orders disagree on the first. After 0.5 s one node now reminds the claimant that it expects.
 

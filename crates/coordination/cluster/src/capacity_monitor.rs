@@ -24,8 +24,8 @@ use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
-/// A takeover loads its successors for up to this long, which says nothing about their capacity.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(60);
+/// A takeover or an overload of the cluster loads a node for up to this long, which says nothing about their capacity.
+const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
@@ -117,7 +117,7 @@ impl CapacityMonitor {
                     controller.record_delay(Resource::Store, latency, now);
                 }
                 if let Some(time) = self.directory.get_takeover_time() {
-                    controller.ignore_delays(time + TAKEOVER_DURATION);
+                    controller.ignore_delays(time + RECOVERY_DURATION);
                 }
                 if is_recovering || self.store.has_transfer_burst() || self.store.is_throttled() {
                     controller.ignore_delays(now);
@@ -242,6 +242,10 @@ impl CapacityMonitor {
         let weight_floor = self.directory.get_view().get_weight_floor();
         self.update_capacity(|controller, now| {
             let resource = controller.find_slowness(&reference, now)?;
+            if resource == Resource::Store && controller.has_congested_peers(&reference) {
+                controller.ignore_delays(now + RECOVERY_DURATION);
+                return None;
+            }
             controller.record_slowness(resource, weight_floor, now);
             tracing::warn!(
                 ?resource, delays = ?controller.get_delays().0, peer_delays = ?reference.0,

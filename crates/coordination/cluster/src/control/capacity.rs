@@ -225,6 +225,15 @@ impl CapacityController {
             .any(|resource| self.get_slow_time(reference, resource, now) >= SUSPICION_DURATION)
     }
 
+    /// Returns whether the peers' logs take many times this node's best latency. Their links are then full
+    /// too, and more shards would only make them the next outliers.
+    pub fn has_congested_peers(&self, reference: &Delays) -> bool {
+        let min_delay = self.windows[Resource::Store as usize].list_delays(Duration::ZERO).min();
+        min_delay.is_some_and(|delay| {
+            reference.get_delay(Resource::Store) > 4 * delay.max(IDLE_PROCESSOR_DELAY)
+        })
+    }
+
     /// Returns the time for which all of the newest samples of `resource` have been slow.
     pub fn get_slow_time(&self, reference: &Delays, resource: Resource, now: Duration) -> Duration {
         let limit = compute_limit(reference, resource);
