@@ -28,3 +28,6 @@ The share was not varied.
 A record counted only the growth of its database's changed pages. Pages that were overwritten during a snapshot stayed charged after
 it, but counted for nothing, so no snapshot came to free them (`update-during-snapshot`). Each database now has its own count, which
 follows every change of its latest version.
+
+One of 100,000 seeds (2002988) then showed another holder: a request that waited for the budget still referred to a shard that had moved,
+and so kept that shard's charges. A move now frees the shard's contents itself.

@@ -155,7 +155,7 @@ impl Node {
             if node.config.has_standbys {
                 node.keep_working_set(&shard);
             }
-            drop(shard);
+            shard.free_contents();
         });
         Some(())
     }

@@ -72,6 +72,18 @@ impl Shard {
         Grant { epoch: self.epoch, log: self.locate_records() }
     }
 
+    /// Returns the stopped shard's charges to the write budget. A request that still refers to the shard may be
+    /// waiting for exactly those bytes.
+    pub fn free_contents(&self) {
+        let mut state = self.state.lock();
+        let contents = (
+            std::mem::take(&mut state.contents.databases),
+            std::mem::take(&mut state.contents.backlog),
+        );
+        drop(state);
+        drop(contents);
+    }
+
     /// Stores the manifest without an owner, unless a node has used `grant` to claim the shard. Returns
     /// the stored epoch and owner.
     pub async fn release(
