@@ -68,6 +68,7 @@ The last four were in one build. Each affects only the column in which it has a 
   if the log recovers, they were the cause. This is a reaction to latency, but it is bounded at 1.2 s, only an outlier has it, and it lowers no rate.
 - **False shedding had five more causes** in the simulator: the replay before a seal, a new node's first prefetches, samples that
   became outliers when the peers' windows expired, a successor's own burst 30 s after a takeover, and twice the load on all nodes.
+  For the last, a test for queues on the peers' links failed, because the busiest node fills its link first.
 - **Five seconds before a second claimant** took 5.4 s after a third of 60 nodes died, because nodes that hear of seals in different
   orders disagree on the first. After 0.5 s one node now reminds the claimant that it expects.
 

@@ -24,7 +24,7 @@ use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
-/// A takeover or an overload of the cluster loads a node for up to this long, which says nothing about their capacity.
+/// A takeover or a surge of commits loads a node for up to this long, which says nothing about their capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
 /// The pause after a comparison that has changed nothing.
@@ -103,7 +103,8 @@ impl CapacityMonitor {
             self.runtime.sleep(wake_time - now).await;
             let now = self.runtime.get_monotonic_time();
             let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
-            let log_latency = (log.get_last_lsn() > previous_lsn).then(|| log.get_latency());
+            let last_lsn = log.get_last_lsn();
+            let log_latency = (last_lsn > previous_lsn).then(|| log.get_latency());
             let heartbeat_latency = self.health_monitor.heartbeat_latency.lock().take();
             // A new node fills its cache, and a successor replays while the log is being sealed.
             let is_recovering = now < self.first_report_time
@@ -112,6 +113,7 @@ impl CapacityMonitor {
             let delays = {
                 let mut controller = self.controller.lock();
                 controller.reference = reference;
+                controller.record_last_lsn(last_lsn);
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
                 if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);
@@ -242,7 +244,7 @@ impl CapacityMonitor {
         let weight_floor = self.directory.get_view().get_weight_floor();
         self.update_capacity(|controller, now| {
             let resource = controller.find_slowness(&reference, now)?;
-            if resource == Resource::Store && controller.has_congested_peers(&reference) {
+            if resource == Resource::Store && controller.has_load_surge() {
                 controller.ignore_delays(now + RECOVERY_DURATION);
                 return None;
             }

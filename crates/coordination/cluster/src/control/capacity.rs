@@ -5,6 +5,7 @@
 //! was slow. `compute_weight_floor` bounds what the slow nodes give away together.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -127,6 +128,8 @@ pub(crate) struct CapacityController {
     /// The same, with 0 for each sample that was within the limit at its time. A delay that all nodes
     /// shared must not count against the last one that still has it in its window.
     outlier_windows: [DelayWindow; 3],
+    /// The log's last LSN at each sample of `WINDOW_DURATION`, the newest first.
+    lsns: VecDeque<u64>,
     /// The delays of the watched peers.
     pub reference: Option<Delays>,
     capacity: Capacity,
@@ -225,13 +228,20 @@ impl CapacityController {
             .any(|resource| self.get_slow_time(reference, resource, now) >= SUSPICION_DURATION)
     }
 
-    /// Returns whether the peers' logs take many times this node's best latency. Their links are then full
-    /// too, and more shards would only make them the next outliers.
-    pub fn has_congested_peers(&self, reference: &Delays) -> bool {
-        let min_delay = self.windows[Resource::Store as usize].list_delays(Duration::ZERO).min();
-        min_delay.is_some_and(|delay| {
-            reference.get_delay(Resource::Store) > 4 * delay.max(IDLE_PROCESSOR_DELAY)
-        })
+    pub fn record_last_lsn(&mut self, lsn: u64) {
+        self.lsns.truncate(
+            WINDOW_DURATION.div_duration_f64(Resource::Store.get_sample_interval()) as usize
+        );
+        self.lsns.push_front(lsn);
+    }
+
+    /// Returns whether the commit rate has risen by a third within `WINDOW_DURATION`. A delay then shows no
+    /// fault of the link, and peers with equal links could not carry this node's load either.
+    pub fn has_load_surge(&self) -> bool {
+        let Some(last_index) = self.lsns.len().checked_sub(1) else { return false };
+        let count_commits = |index: usize| self.lsns[index] - self.lsns[index + last_index / 4];
+        !self.capacity.is_limited()
+            && 3 * count_commits(0) > 4 * count_commits(last_index - last_index / 4)
     }
 
     /// Returns the time for which all of the newest samples of `resource` have been slow.
