@@ -59,6 +59,8 @@ The last four were in one build. Each affects only the column in which it has a 
   fell, and with it the pace: the loop that this design was meant to remove. Unsegmented bytes now set a minimum pace.
 - **Two seconds without progress** still repeated packs on a link of 7 MB/s, because a socket buffer takes a whole pack. The repeats took a
   quarter of the link. The timer now grows with the size, and with the duration of the previous transfer.
+- **Optional bytes on a full link.** At 1.3 times the demand, early repeats and compaction took most of the spare rate. Both now pause while
+  writes wait for checkpoints.
 - **Deleting the link probe.** A node on a quarter link returned after 25 s, took shards, and had p99 1,028 ms for the rest of the run,
   against 24 ms with the probe. In the simulator it was fenced. The probe is back.
 - **Deleting the log's reaction to a queue.** Repeats and 64 uploads in flight raised a slow link's latency to 3.8 s, and its shards

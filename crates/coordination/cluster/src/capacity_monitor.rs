@@ -244,7 +244,7 @@ impl CapacityMonitor {
         let weight_floor = self.directory.get_view().get_weight_floor();
         self.update_capacity(|controller, now| {
             let resource = controller.find_slowness(&reference, now)?;
-            if resource == Resource::Store && controller.has_load_surge() {
+            if resource == Resource::Store && controller.has_load_surge(&reference) {
                 controller.ignore_delays(now + RECOVERY_DURATION);
                 return None;
             }

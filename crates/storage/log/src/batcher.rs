@@ -68,6 +68,8 @@ pub struct Batcher {
     request_spacing: Option<Duration>,
     /// The bytes that may still be sent twice on the mere suspicion of a stall.
     repeatable_bytes: usize,
+    /// Whether only overdue entries are repeated, because checkpoints need the link.
+    pub is_link_needed: bool,
     durable_lsn: Lsn,
     /// The entries after `durable_lsn` that have been sent.
     sent: VecDeque<PendingEntry>,
@@ -92,6 +94,7 @@ impl Batcher {
             latencies: Latencies::default(),
             request_spacing: None,
             repeatable_bytes: MAX_REPEATABLE_BYTES,
+            is_link_needed: false,
             durable_lsn: 0,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
@@ -227,7 +230,9 @@ impl Batcher {
             let is_late = pending.send_count == 1
                 && pending.timer_start_time + self.latencies.p25 <= now
                 && self.repeatable_bytes > MAX_REPEATABLE_BYTES / 2;
-            let has_room = !self.has_queue() && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
+            let has_room = !self.is_link_needed
+                && !self.has_queue()
+                && size + self.unsent_bytes < MAX_EAGER_BATCH_BYTES;
             if !(is_overdue || has_room && (is_eager || is_late)) {
                 continue;
             }

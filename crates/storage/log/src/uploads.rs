@@ -35,12 +35,14 @@ impl Log {
         let mut retry_time = Duration::ZERO;
         loop {
             let now = self.runtime.get_monotonic_time();
+            let is_link_needed = self.log_store.is_backlog_awaited();
             let latencies = self.log_store.get_log_latencies();
             let request_spacing = self.log_store.get_request_spacing();
             let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
                 batcher.set_latencies(latencies);
                 batcher.set_request_spacing(request_spacing);
+                batcher.is_link_needed = is_link_needed;
                 (batcher.take_step(now), batcher.get_overdue_delay())
             };
             let wake_time = match step {

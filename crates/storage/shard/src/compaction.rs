@@ -46,6 +46,14 @@ impl Shard {
     }
 
     async fn compact_layers(self: &Arc<Self>) {
+        // Writes that wait for checkpoints go first, but not for so long that layers pile up.
+        let runtime = &self.context.runtime;
+        let wait_for_checkpoints = async {
+            while self.context.store.is_backlog_awaited() {
+                runtime.sleep(self.context.config.snapshot_period / 16).await;
+            }
+        };
+        runtime.run_with_timeout(self.context.config.snapshot_period, wait_for_checkpoints).await;
         let permit = self.context.compaction_permits.acquire().await;
         let list_versions = |shard: &Self| -> Vec<_> {
             let state = shard.state.lock();

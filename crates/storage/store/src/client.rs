@@ -120,7 +120,7 @@ impl Store {
         self.shared.link.suspend_transfers(duration);
     }
 
-    /// Returns whether a large import, a scan or a recovery may be filling the link.
+    /// Returns whether an import, a scan or a recovery may be filling the link.
     pub fn has_transfer_burst(&self) -> bool {
         self.shared.link.has_burst()
     }
@@ -132,6 +132,11 @@ impl Store {
 
     pub fn is_throttled(&self) -> bool {
         self.get_request_spacing().is_some()
+    }
+
+    /// Returns whether writes wait for checkpoints, so that optional uploads would delay them.
+    pub fn is_backlog_awaited(&self) -> bool {
+        self.shared.link.is_backlog_awaited()
     }
 
     pub fn export_gauges(&self) {

@@ -213,7 +213,7 @@ impl CapacityController {
                         newest > earlier.map(|delay| delay.max(limit) + SUSPICION_DURATION / 4);
                     let count = if is_growing { min_count / 2 } else { min_count };
                     count_slow_samples(count) == count
-                        || count_slow_samples(3 * min_count) >= 2 * min_count
+                        || count_slow_samples(3 * min_count) >= min_count * 4 / 3
                 }
                 _ => count_slow_samples(3 * min_count) >= min_count,
             };
@@ -235,12 +235,15 @@ impl CapacityController {
         self.lsns.push_front(lsn);
     }
 
-    /// Returns whether the commit rate has risen by a third within `WINDOW_DURATION`. A delay then shows no
+    /// Returns whether the commit rate has risen by a third within `WINDOW_DURATION`. A queue then shows no
     /// fault of the link, and peers with equal links could not carry this node's load either.
-    pub fn has_load_surge(&self) -> bool {
+    pub fn has_load_surge(&self, reference: &Delays) -> bool {
         let Some(last_index) = self.lsns.len().checked_sub(1) else { return false };
         let count_commits = |index: usize| self.lsns[index] - self.lsns[index + last_index / 4];
-        !self.capacity.is_limited()
+        let has_queue = self.get_delays().get_delay(Resource::Store)
+            > 4 * compute_limit(reference, Resource::Store);
+        has_queue
+            && !self.capacity.is_limited()
             && 3 * count_commits(0) > 4 * count_commits(last_index - last_index / 4)
     }
 

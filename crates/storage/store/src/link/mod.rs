@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::pacer::Backlog;
-use self::pacer::{BURST_RATE, Pacer};
+use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, Pacer};
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::TrafficClass;
 
@@ -62,8 +62,12 @@ impl Link {
 
     pub fn has_burst(&self) -> bool {
         let (pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-        pacer.awaited_uploads.get_rate(now).max(pacer.awaited_downloads.get_rate(now))
-            > BURST_RATE / 2.0
+        pacer.awaited_uploads.get_rate(now) > pacer.demand.get_rate(now).max(BASE_UPLOAD_RATE) / 3.0
+            || pacer.awaited_downloads.get_rate(now) > BURST_RATE / 2.0
+    }
+
+    pub fn is_backlog_awaited(&self) -> bool {
+        self.pacer.lock().backlog.is_awaited
     }
 
     /// Returns the paced rate, and the first class that has an upload, counting `class`.

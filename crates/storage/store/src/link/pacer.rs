@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// The upload rate of an idle node, in bytes per second.
-const BASE_UPLOAD_RATE: f64 = 1e6;
+pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
 /// The rate of all paced uploads while a client awaits one, at first, and of all downloads while a move
