@@ -4,7 +4,7 @@ use std::time::Duration;
 const SAMPLE_COUNT: usize = 256;
 const SAMPLES_PER_UPDATE: usize = 16;
 /// A longer request has met an outage or a pause, and is no measure of the store's speed.
-const MAX_P90: Duration = Duration::from_secs(1);
+const MAX_PERCENTILE: Duration = Duration::from_secs(1);
 const INITIAL_PERCENTILE: Duration = Duration::from_millis(50);
 /// The percentiles stay at `INITIAL_PERCENTILE` until this many samples exist.
 const MIN_SAMPLE_COUNT: usize = 4;
@@ -50,11 +50,11 @@ impl LatencyTracker {
     fn update_percentiles(&mut self) {
         // After an outage many slow requests end at once. This bound discards them 16 samples later.
         let newest_samples = self.samples.iter().take(SAMPLES_PER_UPDATE);
-        let limit = 2 * newest_samples.max().copied().unwrap_or_default();
+        let limit = MAX_PERCENTILE.min(2 * newest_samples.max().copied().unwrap_or_default());
         let mut samples = Vec::from(self.samples.clone());
         let count = samples.len();
         self.p25 = limit.min(*samples.select_nth_unstable(count / 4).1);
-        self.p90 = limit.min(MAX_P90).min(*samples.select_nth_unstable(count * 9 / 10).1);
+        self.p90 = limit.min(*samples.select_nth_unstable(count * 9 / 10).1);
     }
 
     pub fn get_latencies(&self) -> Latencies {
@@ -85,7 +85,7 @@ mod tests {
     fn percentile_recovers_soon_after_an_outage() {
         let mut tracker = LatencyTracker::default();
         record_samples(&mut tracker, SAMPLE_COUNT, 30_000);
-        assert_eq!(tracker.get_p90(), MAX_P90);
+        assert_eq!([tracker.p25, tracker.p90], [MAX_PERCENTILE; 2]);
         record_samples(&mut tracker, SAMPLES_PER_UPDATE, 10);
         assert_eq!(tracker.get_p90(), Duration::from_millis(20));
     }
