@@ -146,3 +146,19 @@ Open, in the order in which I would look:
 Three of 100,000 simulator seeds (1013400, 1065407, 1099083, at `6e8293e`) end with a database that accepts no write for 45 s.
 In all three, about a third of the write budget stays in use while the shards' backlogs hold under 4 KB, so no snapshot frees it
 and a waiting commit is never admitted. Two or more have a budget of 64 KiB. What holds those bytes is not known. No promise was violated.
+
+## With pacing by demand and standbys
+
+`docs/fleet.md` has three runs in turn with 0.2.0 on one set of machines, with the faults injected into the continuing load. That settles
+items 1, 2 and 5 above. On these machines 0.2.0 itself had a p99 of 63 ms and took 1.5 s after a kill, so most of its earlier figures (109 ms, over 10 s)
+may have come from the machines, the longer run and the cold second run. The gain in p99 is a quarter, from one pair of runs, which is within what machines vary.
+
+The first run's p99 was 132 ms, and 60 ms without its first 40 s, in which all standbys filled their caches. Their downloads now follow the demand.
+
+Open:
+
+1. After 13 kills the second run took 8.3 s and kept a slow tail, where the first took 4.0 s. The cause is not known. Slower standbys are the
+   obvious difference.
+2. CPU per commit is 15% higher than in 0.2.0, peak memory 0.4-0.8 GB higher, and an import a third slower. `--no-standbys` would show their share.
+3. Six nodes still lower their weight, and moves are 1.2 a second.
+4. No cut was injected, and no run lasted ten minutes.

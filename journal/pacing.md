@@ -80,3 +80,12 @@ The last four were in one build. Each affects only the column in which it has a 
 - With two of three nodes left on 60 MB/s, the p99 stays at 25-50 ms in about half of the seconds. Page misses are 5 a second, so they
   are not the cause. The links are 63% used on average, and imports and prefetches queue on them.
 - 32 MB/s for moves and imports is a constant. A node that returns to a cluster of three needs minutes to get its share back.
+- Three of seeds 0 to 19 of `faults-on-limited-links` failed at `5e5ed67`. In 13 and 18, links of 1.3 times the demand still fail commits 32 s after a store outage of 5 s,
+  and in 18 a node gives away all shards. In 10, shards still move 18 s after two nodes return. Seed 5 of `three-slow-nodes` fails too.
+- `store` and `cluster` still have over 110 named constants, where the aim was 80.
+- The commits from `9df05cb` on were checked by the simulator and the tests, but nobody else has tried to break them.
+
+## A pause stopped the log
+
+Seed 5344073, one of 100,000, advanced a node's clock by 1,000 s while most of its uploads were in flight. The batch interval is an eighth of the
+lower quartile of the latency, which had no upper limit, so the next batch waited 66 s. Both percentiles now end at 1 s.
