@@ -89,3 +89,8 @@ The last four were in one build. Each affects only the column in which it has a 
 
 Seed 5344073, one of 100,000, advanced a node's clock by 1,000 s while most of its uploads were in flight. The batch interval is an eighth of the
 lower quartile of the latency, which had no upper limit, so the next batch waited 66 s. Both percentiles now end at 1 s.
+
+## Against 0.2.0 on one machine
+
+`DURATION=40s bench/run-case faults --events kill --interval 20s --idle-time 10s`, three alternating runs. The steady p99 was 25.3, 26.6 and 27.1 ms
+for 0.2.0, and 20.0, 94.7 and 21.7 ms for `ae1ae0b`. In the bad run the virtual CPUs waited 538 s for the host, and the floor was 32 ms, not 11.
