@@ -94,3 +94,12 @@ lower quartile of the latency, which had no upper limit, so the next batch waite
 
 `DURATION=40s bench/run-case faults --events kill --interval 20s --idle-time 10s`, three alternating runs. The steady p99 was 25.3, 26.6 and 27.1 ms
 for 0.2.0, and 20.0, 94.7 and 21.7 ms for `ae1ae0b`. In the bad run the virtual CPUs waited 538 s for the host, and the floor was 32 ms, not 11.
+
+## Simplifications that are still to make
+
+- `begin_request` now evaluates `continues_transaction` for every request, where it did so only during a move. That is a scan of each body,
+  and a second parse of one with a baton. The result should come from the request's one parse.
+- `move_end_time` is stored in both `WorkingSets` and `Pacer`. The pacer's would do for both.
+- `has_load_surge` and the other callers of `ignore_delays` are exceptions to one rule, because shedding judges a latency that the node's own
+  work raises. A signal without that work would remove them. `record_last_lsn` also counts records, not bytes.
+- `is_write_budget_short` and `Backlog::is_awaited` are two different definitions of "writes wait for checkpoints".
