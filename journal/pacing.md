@@ -83,7 +83,7 @@ The last four were in one build. Each affects only the column in which it has a 
 - Three of seeds 0 to 19 of `faults-on-limited-links` failed at `5e5ed67`. In 13 and 18, links of 1.3 times the demand still fail commits 32 s after a store outage of 5 s,
   and in 18 a node gives away all shards. In 10, shards still move 18 s after two nodes return. Seed 5 of `three-slow-nodes` fails too.
 - `store` and `cluster` still have over 110 named constants, where the aim was 80.
-- The commits from `9df05cb` on were checked by the simulator and the tests, but nobody else has tried to break them.
+- The commits from `d73b328` on were checked by the simulator and the tests. Apart from two (below), nobody else has tried to break them.
 
 ## A pause stopped the log
 
@@ -103,3 +103,10 @@ for 0.2.0, and 20.0, 94.7 and 21.7 ms for `ae1ae0b`. In the bad run the virtual 
 - `has_load_surge` and the other callers of `ignore_delays` are exceptions to one rule, because shedding judges a latency that the node's own
   work raises. A signal without that work would remove them. `record_last_lsn` also counts records, not bytes.
 - `is_write_budget_short` and `Backlog::is_awaited` are two different definitions of "writes wait for checkpoints".
+
+## Independent check of moves during a budget shortage
+
+A reviewer who had not written `bde9979` and `ab2a7b2` read them, ran 724 simulator seeds, and found no wrong answer. The admin and transfer paths
+were not read. One hazard remains: `take_cut` does not check that the shard serves. A drain's last snapshot that outlives its timeout could describe the
+shard after `free_contents`, without databases. Only the manifest's conditional write rejects it, since the release has replaced the manifest by then.
+`take_cut` should use `lock_if_serving`.
