@@ -134,3 +134,6 @@ at a load average of about 50.
 In three earlier runs of the allow-list, the ratio of 100 tables to 2 ranged from 1.1 to 1.8. Not measured: a database that
 changes a setting on each stream now has connections of its own, and one that sends a schema statement in each request parses
 its schema for each.
+
+On an idle machine, the medians of three runs were 17.3 µs with 2 equal tables, 19.9 with 100, and 22.9 with different root pages.
+If all 2,000 schemas differ, so that nothing is shared, they were 24.9 µs with 2 tables and 47.1 with 100.
