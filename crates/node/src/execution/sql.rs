@@ -24,8 +24,8 @@ impl Execution {
         origin: Option<Origin>,
     ) -> Result<Reply, Failure> {
         let shard = self.shard.clone();
-        let _running =
-            shard.activity.begin_request(continues_transaction(&self.request.body)).await;
+        let mut running =
+            shard.activity.begin_request(|| continues_transaction(&self.request.body)).await;
         let repetition = origin.filter(|origin| origin.attempt.unknown_count > 0);
         let idempotency_key = self.request.idempotency_key.take();
         let database = match &idempotency_key {
@@ -45,6 +45,8 @@ impl Execution {
         if let Some(outcome) = repetition
             .and_then(|origin| executor.attempts.find_stream_outcome(&origin.get_key(), volume_id))
         {
+            // The next owner could not repeat this outcome.
+            running.mark_as_continuation();
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
         if database.metadata.settings.restrictions != Restrictions::default() {
@@ -68,7 +70,9 @@ impl Execution {
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = executor.runtime.get_monotonic_time();
-        let result = executor.engine.execute(Arc::new(volume), request, committer).await;
+        let on_continuation = || running.mark_as_continuation();
+        let result =
+            executor.engine.execute(Arc::new(volume), request, committer, on_continuation).await;
         drop(load_guard);
         let end_time = executor.runtime.get_monotonic_time();
         let ticket = match commit_receiver.try_recv() {

@@ -57,7 +57,7 @@ async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, body: Bytes) 
         body,
         abandonment: Default::default(),
     };
-    let outcome = engine.execute(volume.clone(), request, volume.create_committer()).await;
+    let outcome = engine.execute(volume.clone(), request, volume.create_committer(), || ()).await;
     assert!(!outcome.expect("the request was refused").needs_confirmation, "it did not commit");
 }
 

@@ -72,7 +72,7 @@ async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, request: Valu
         body: format!(r#"{{"requests":[{request},{{"type":"close"}}]}}"#).into(),
         abandonment: Default::default(),
     };
-    let outcome = engine.execute(volume.clone(), request, volume.create_committer()).await;
+    let outcome = engine.execute(volume.clone(), request, volume.create_committer(), || ()).await;
     let body = outcome.expect("the request was refused").response.expect("the request failed");
     assert!(body.starts_with(br#"{"results":[{"type":"ok""#), "{body:?}");
 }

@@ -61,11 +61,13 @@ impl Engine {
     }
 
     /// Executes `request`. The caller polls the future to completion, unless the runtime is cancelled.
+    /// If the baton is inside a transaction, `on_continuation` is called before any statement runs.
     pub async fn execute(
         self: &Arc<Self>,
         volume: Arc<dyn Volume>,
         request: SqlRequest,
         committer: Committer,
+        on_continuation: impl FnOnce(),
     ) -> Result<SqlOutcome, SqlError> {
         let SqlRequest { endpoint, access, .. } = request;
         let abandonment = request.abandonment.clone();
@@ -78,6 +80,9 @@ impl Engine {
         let baton = plan.pipeline.baton.as_ref();
         let baton =
             baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
+        if baton.is_some_and(|baton| baton.has_transaction) {
+            on_continuation();
+        }
         let stream = match &baton {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, Session::default())),

@@ -25,13 +25,19 @@ pub struct SuspensionGuard<'a>(&'a Activity);
 
 impl Activity {
     /// Waits during a suspension, unless the request `continues_transaction`, which the move awaits.
-    pub async fn begin_request(&self, continues_transaction: bool) -> RequestGuard<'_> {
+    /// Only a suspension evaluates it: otherwise the caller uses `RequestGuard::mark_as_continuation`.
+    pub async fn begin_request(
+        &self,
+        continues_transaction: impl Fn() -> bool,
+    ) -> RequestGuard<'_> {
         loop {
             let resumption = self.resume_signal.notified();
             self.running_count.fetch_add(1, SeqCst);
-            self.continuation_count.fetch_add(continues_transaction.into(), SeqCst);
-            let guard = RequestGuard { activity: self, continues_transaction };
-            if !self.is_suspended.load(SeqCst) || continues_transaction {
+            let mut guard = RequestGuard { activity: self, continues_transaction: false };
+            if !self.is_suspended.load(SeqCst) {
+                return guard;
+            } else if continues_transaction() {
+                guard.mark_as_continuation();
                 return guard;
             }
             drop(guard);
@@ -51,6 +57,15 @@ impl Activity {
 
     pub fn has_running_request(&self) -> bool {
         self.running_count.load(SeqCst) > 0
+    }
+}
+
+impl RequestGuard<'_> {
+    /// Call it before the request can end its transaction.
+    pub fn mark_as_continuation(&mut self) {
+        if !std::mem::replace(&mut self.continues_transaction, true) {
+            self.activity.continuation_count.fetch_add(1, SeqCst);
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Batons, and the state that a stream keeps.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use flotilla_engine::{Access, VolumeError};
 use serde_json::{Value, json};
 
@@ -30,6 +32,21 @@ fn idle_database_holds_no_memory() {
     assert!(client.engine.get_memory_bytes() > 0);
     expire_streams(&client);
     wait_until(|| client.engine.get_memory_bytes() == 0);
+}
+
+#[test]
+fn only_a_request_inside_a_transaction_is_reported_and_before_it_runs() {
+    let mut client = Client::with_table();
+    client.execute(COUNT);
+    client.execute_all(&["BEGIN", INSERT]);
+    assert_eq!(client.continuation_count.load(Relaxed), 0);
+    let job_guard = client.platform.job_lock.write();
+    let commit = client.start(build_requests(&["COMMIT"]));
+    assert_eq!(client.continuation_count.load(Relaxed), 1);
+    drop(job_guard);
+    client.baton = wait_for(commit).unwrap().baton;
+    assert_eq!(client.execute(COUNT), "1");
+    assert_eq!(client.continuation_count.load(Relaxed), 1);
 }
 
 #[test]

@@ -4,6 +4,8 @@ pub mod platform;
 pub mod volume;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use flotilla_engine::{Access, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, SqlRequest};
@@ -28,6 +30,7 @@ pub struct Client {
     pub access: Access,
     pub baton: Value,
     pub abandonment: CancellationToken,
+    pub continuation_count: Arc<AtomicUsize>,
 }
 
 pub struct Response {
@@ -52,6 +55,7 @@ impl Client {
             access: Access::ReadWrite,
             abandonment: CancellationToken::new(),
             baton: Value::Null,
+            continuation_count: Arc::default(),
         }
     }
 
@@ -86,11 +90,15 @@ impl Client {
         endpoint: Endpoint,
         body: String,
     ) -> BoxFuture<'static, Result<SqlOutcome, SqlError>> {
-        let Self { engine, volume, access, abandonment, .. } = self.clone();
+        let Self { engine, volume, access, abandonment, continuation_count, .. } = self.clone();
         let request = SqlRequest { endpoint, access, body: body.into(), abandonment };
-        let mut future =
-            async move { engine.execute(volume.clone(), request, volume.create_committer()).await }
-                .boxed();
+        let on_continuation = move || _ = continuation_count.fetch_add(1, Relaxed);
+        let mut future = async move {
+            engine
+                .execute(volume.clone(), request, volume.create_committer(), on_continuation)
+                .await
+        }
+        .boxed();
         match future.as_mut().now_or_never() {
             Some(result) => std::future::ready(result).boxed(),
             None => TOKIO.spawn(future).map(Result::unwrap).boxed(),
