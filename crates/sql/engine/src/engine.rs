@@ -1,12 +1,13 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation, Session};
-use parking_lot::RwLock;
+use foldhash::fast::FixedState;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
 
 use crate::ErrorCode;
@@ -14,19 +15,16 @@ use crate::admission::BacklogCounters;
 use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, generate_stream_id};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
+use crate::expiry::{ExpiryGuard, run_expiry};
 use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::Stream;
-use crate::stream_table::Garbage;
 use crate::{
     Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId, execution,
 };
 
 /// A larger body is decoded in a blocking job.
 const MAX_INLINE_BODY_BYTES: usize = 32 * 1024;
-const EXPIRY_PERIOD: Duration = Duration::from_millis(250);
-/// A database is throttled for one to two of these periods after it exceeds a limit.
-const THROTTLING_PERIOD: Duration = Duration::from_secs(10);
 
 /// The connections, streams and write locks of all databases of one node incarnation.
 pub struct Engine {
@@ -34,7 +32,9 @@ pub struct Engine {
     pub(crate) config: EngineConfig,
     pub(crate) pool: ConnectionPool,
     budget: Arc<MemoryBudget>,
-    pub(crate) databases: RwLock<BTreeMap<VolumeId, Arc<Database>>>,
+    /// No tenant chooses a key, and the simulator needs a deterministic order.
+    pub(crate) databases: RwLock<HashMap<VolumeId, Arc<Database>, FixedState>>,
+    pub(crate) volumes_with_streams: Mutex<BTreeSet<VolumeId>>,
     next_pool_key: AtomicU64,
     pub(crate) backlog: Arc<BacklogCounters>,
     pub(crate) dry_run_permits: Arc<Semaphore>,
@@ -51,6 +51,7 @@ impl Engine {
             budget,
             config,
             databases: RwLock::default(),
+            volumes_with_streams: Mutex::default(),
             next_pool_key: AtomicU64::new(0),
             backlog: Arc::default(),
             dry_run_permits: Arc::new(Semaphore::new(execution::MAX_DRY_RUNS)),
@@ -73,6 +74,7 @@ impl Engine {
         let abandonment = request.abandonment.clone();
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
+        let _expiry_guard = ExpiryGuard { engine: self, volume_id, database: database.clone() };
         let arrival_time = self.runtime.get_monotonic_time();
         let small_body =
             (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
@@ -207,38 +209,6 @@ impl Engine {
         };
         self.runtime.run_blocking(decode_body).await
     }
-
-    /// Enforces the time limits between requests, and frees the state of idle databases.
-    fn expire(&self, now: Duration, ends_throttling_period: bool) {
-        let connections = self.pool.take_idle(now.saturating_sub(self.config.idle_timeout));
-        let mut garbage = Garbage { connections, streams: Vec::new() };
-        let databases: Vec<_> =
-            self.databases.read().iter().map(|(id, database)| (*id, database.clone())).collect();
-        for (id, database) in databases {
-            if ends_throttling_period {
-                database.account.expire_violations();
-            }
-            database.streams.lock().expire(&database, &self.config, now, &mut garbage);
-            let is_unused = || {
-                database.account.get_used_bytes() == 0
-                    && !database.account.is_throttled()
-                    && database.streams.lock().is_empty()
-            };
-            if is_unused() {
-                // Requests clone the `Arc` under this lock. The map and this loop hold one each.
-                let mut databases = self.databases.write();
-                let is_current =
-                    databases.get(&id).is_some_and(|entry| Arc::ptr_eq(entry, &database));
-                if is_current && Arc::strong_count(&database) == 2 && is_unused() {
-                    databases.remove(&id);
-                }
-            }
-        }
-        self.export_admission_gauges();
-        metrics::gauge!("flotilla_sql_memory_bytes").set(self.get_memory_bytes() as f64);
-        metrics::gauge!("flotilla_sql_idle_connections")
-            .set(self.pool.get_connection_count() as f64);
-    }
 }
 
 /// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an
@@ -261,18 +231,4 @@ fn accept_baton(
     let stream = database.streams.lock().close(&baton.stream_id);
     drop(stream);
     Ok(Baton { stream_id: generate_stream_id(&database.runtime), ..baton })
-}
-
-async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {
-    let mut throttling_start_time = runtime.get_monotonic_time();
-    loop {
-        runtime.sleep(EXPIRY_PERIOD).await;
-        let Some(engine) = engine.upgrade() else { return };
-        let now = runtime.get_monotonic_time();
-        let ends_throttling_period = now >= throttling_start_time + THROTTLING_PERIOD;
-        if ends_throttling_period {
-            throttling_start_time = now;
-        }
-        engine.expire(now, ends_throttling_period);
-    }
 }

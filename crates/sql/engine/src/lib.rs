@@ -11,6 +11,7 @@ mod connection_pool;
 mod database;
 mod engine;
 mod execution;
+mod expiry;
 mod job;
 mod plan;
 mod refusal;
