@@ -35,9 +35,10 @@ impl Shard {
         self.stored.lock().await
     }
 
-    /// Call it on `Pool::Background`.
+    /// Ends early if the shard stops. Call it on `Pool::Background`.
     pub async fn write_last_snapshot(self: &Arc<Self>) -> Result<(), PageError> {
-        self.write_snapshot(&mut *self.stored.lock().await).await
+        let snapshot = async { self.write_snapshot(&mut *self.stored.lock().await).await };
+        self.stopped.run_until_cancelled(snapshot).await.unwrap_or(Ok(()))
     }
 
     /// Locates all records that are durable now, since a snapshot can make the next owner replay anew.

@@ -134,12 +134,11 @@ impl Shard {
             SwapOutcome::Stored(manifest) => {
                 *stored = StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1);
             }
-            // The next owner has used the grant.
-            SwapOutcome::Superseded(_) if !self.is_serving() => {
-                return std::future::pending().await;
-            }
             SwapOutcome::Superseded(_) => {
-                context.log.stop_as_fenced("another node has claimed a shard");
+                // The next owner of a stopped shard has used its grant.
+                if self.is_serving() {
+                    context.log.stop_as_fenced("another node has claimed a shard");
+                }
                 return std::future::pending().await;
             }
         }
@@ -151,10 +150,11 @@ impl Shard {
         Ok(())
     }
 
-    /// Returns `None` if nothing has changed since `checkpoint`.
+    /// Returns `None` if nothing has changed since `checkpoint`, or the shard has stopped, and so may have
+    /// freed its contents.
     fn take_cut(&self, checkpoint: Sequence) -> Option<Cut> {
         let replacements = std::mem::take(&mut self.compaction.lock().replacements);
-        let mut state = self.state.lock();
+        let mut state = self.lock_if_serving().ok()?;
         if state.contents.sequence == checkpoint
             && replacements.is_empty()
             && !state.contents.receipts.needs_snapshot(&self.context)
