@@ -181,6 +181,9 @@ pub struct RunOptions {
     /// Write the report, with histograms and time series, to this file
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    /// Write one CSV line for each measured request to this file
+    #[arg(long, value_name = "FILE")]
+    pub samples: Option<PathBuf>,
     /// The resolution of the time series
     #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_period)]
     pub bucket: Duration,

@@ -210,6 +210,10 @@ impl Run {
         if let Some(error) = self.error.lock().take() {
             return Err(error);
         }
+        if let Some(path) = &self.options.run.samples {
+            std::fs::write(path, recorder::format_samples(&samples))
+                .with_context(|| format!("cannot write {path:?}"))?;
+        }
         let mut report = build_report(&self, &samples, resources, start_time, duration);
         match scenario_result.expect("only an error stops a run early") {
             Ok(analyze) => analyze(&samples, &mut report),

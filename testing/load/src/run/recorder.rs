@@ -75,6 +75,16 @@ impl Sample {
     }
 }
 
+pub fn format_samples(samples: &[Sample]) -> String {
+    let mut text = "scheduled_us,latency_us,lag_us,database,node,class,outcome\n".to_owned();
+    for Sample { scheduled_us, latency_us, lag_us, database, node, class, outcome, .. } in samples {
+        text += &format!(
+            "{scheduled_us},{latency_us},{lag_us},{database},{node},{class:?},{outcome:?}\n"
+        );
+    }
+    text
+}
+
 #[derive(Default)]
 pub struct Recorder {
     recent_samples: Mutex<Vec<Sample>>,
