@@ -25,6 +25,8 @@ pub struct Period {
     /// The time that the injection of the event took.
     pub event_s: f64,
     pub commit: Latencies,
+    /// From 15 s after the end of the injection.
+    pub settled_commit: Latencies,
     /// By request class and error kind.
     pub failure_counts: BTreeMap<String, usize>,
     /// Failed commits that were sent to a killed or draining node.
@@ -64,6 +66,9 @@ impl Period {
         ];
         figures
             .extend(self.drains_s.iter().copied().reduce(f64::max).map(|max_s| ("drain_s", max_s)));
+        if self.settled_commit.count > 0 {
+            figures.push(("settled_p99_ms", self.settled_commit.p99_ms));
+        }
         if self.busy_commit.count > 0 {
             figures.push(("busy_longest_ms", self.longest_busy_commit_ms));
             figures.push(("busy_failed", self.busy_commit.get_failure_count() as f64));

@@ -13,6 +13,7 @@ use crate::scenarios::import_periods::ImportPeriods;
 const RECOVERED_P99_MS: f64 = 25.0;
 /// A request that is in flight at an event counts toward it, unless it was already this late.
 const MAX_IN_FLIGHT_TIME: Duration = Duration::from_millis(500);
+const TARGET_RECOVERY_TIME: Duration = Duration::from_secs(15);
 const TIMELINE_STEP: Duration = Duration::from_secs(5);
 
 pub struct InjectedEvent {
@@ -78,9 +79,8 @@ impl PeriodAnalyzer<'_> {
         let steady =
             InjectedEvent { name: "steady".to_owned(), times: Duration::ZERO..Duration::ZERO };
         let ends = events.iter().map(|event| event.times.start).chain([self.end]);
-        let measure_phase = |(event, end): (&InjectedEvent, Duration)| Period {
-            event_s: (event.times.end - event.times.start).as_secs_f64(),
-            ..self.measure_period(event.name.clone(), event.times.start..end)
+        let measure_phase = |(event, end): (&InjectedEvent, Duration)| {
+            self.measure_period(event.name.clone(), event.times.start..end, event.times.end)
         };
         [&steady].into_iter().chain(events).zip(ends).map(measure_phase).collect()
     }
@@ -91,7 +91,7 @@ impl PeriodAnalyzer<'_> {
             let events =
                 self.history.events.iter().filter(|event| times.contains(&event.times.start));
             let names: Vec<_> = events.map(|event| event.name.as_str()).collect();
-            self.measure_period(names.join(","), times)
+            self.measure_period(names.join(","), times, start)
         };
         (0..)
             .map(|index| TIMELINE_STEP * index)
@@ -100,7 +100,7 @@ impl PeriodAnalyzer<'_> {
             .collect()
     }
 
-    fn measure_period(&self, name: String, times: Range<Duration>) -> Period {
+    fn measure_period(&self, name: String, times: Range<Duration>, event_end: Duration) -> Period {
         let Self { history, report, .. } = self;
         // The last period also has the requests that were in flight at the end of the run.
         let bounds = times.start..if times.end == self.end { Duration::MAX } else { times.end };
@@ -127,7 +127,12 @@ impl PeriodAnalyzer<'_> {
         Period {
             name,
             start_s: times.start.as_secs_f64(),
-            event_s: 0.0,
+            event_s: (event_end - times.start).as_secs_f64(),
+            settled_commit: report.measure_latencies(
+                commits.iter().copied().filter(|commit| {
+                    commit.get_scheduled_time() >= event_end + TARGET_RECOVERY_TIME
+                }),
+            ),
             commit: report.measure_latencies(commits.iter().copied()),
             failure_counts: self.count_failures(&bounds),
             stopped_node_failure_count: report
