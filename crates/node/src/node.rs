@@ -152,6 +152,7 @@ impl Node {
     /// Moves all shards to other nodes. The node still forwards requests afterwards.
     pub async fn drain(self: &Arc<Self>) {
         self.cluster.begin_drain();
+        self.context.page_store.retain_closed_layers();
         let node = self.clone();
         let drain = async move { node.balancer.drain_shards(&node).await };
         self.runtime.run_until_cancelled(self.runtime.run_on(Pool::Background, drain)).await;
@@ -160,6 +161,9 @@ impl Node {
     /// Seals this incarnation and stops it. Call it after `drain`, once no request is in progress.
     pub async fn leave(self: &Arc<Self>) {
         self.runtime.run_with_timeout(LEAVE_TIMEOUT, self.cluster.seal_own_log()).await;
+        if let Err(error) = self.context.page_store.save_disk_index() {
+            tracing::warn!(%error, "cannot save the cache's index; the next start has an empty cache");
+        }
     }
 
     /// Waits until the incarnation has been fenced or has left. All its requests have then failed.

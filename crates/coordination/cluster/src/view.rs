@@ -10,7 +10,7 @@ use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::control::{PeerReport, compute_weight_floor, count_spare_members};
 use crate::messenger::Link;
@@ -73,6 +73,7 @@ pub(crate) struct ContactTimes {
 pub struct Member {
     pub incarnation: IncarnationId,
     pub address: String,
+    address_hash: u64,
     pub(crate) profile: OnceLock<MemberProfile>,
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
@@ -95,6 +96,11 @@ impl Member {
 
     pub(crate) fn get_phase(&self) -> Phase {
         self.state.lock().phase
+    }
+
+    /// For rendezvous hashing. It depends on the address, so a restarted node gets the shards that it has cached.
+    pub fn compute_score(&self, key: u64) -> u64 {
+        compute_score(self.address_hash, key)
     }
 
     pub fn get_load(&self) -> u32 {
@@ -268,15 +274,15 @@ impl View {
         let total_weight: f64 = members.iter().map(|usage| usage.weight).sum();
         let get_share = |usage: &Usage| {
             let share = if total_weight > 0.0 { usage.weight / total_weight } else { 1.0 };
-            (usage.member, share * shards.len() as f64)
+            (&self.members[&usage.member], share * shards.len() as f64)
         };
         let mut shares: Vec<_> = members.iter().map(get_share).collect();
         let choose_successor = |shard: &ShardId| {
             let (member, share) = shares.iter_mut().max_by_key(|(member, share)| {
-                (*share >= 1.0, *share > 0.0, compute_score(*member, shard.0.into()))
+                (*share >= 1.0, *share > 0.0, member.compute_score(shard.0.into()))
             })?;
             *share -= 1.0;
-            Some((*shard, *member))
+            Some((*shard, member.incarnation))
         };
         shards.iter().filter_map(choose_successor).collect()
     }
@@ -315,6 +321,7 @@ impl View {
         let create_member = || Member {
             incarnation,
             address: address.to_owned(),
+            address_hash: xxh3_64(address.as_bytes()),
             profile: OnceLock::new(),
             state: Mutex::default(),
             contact_times: Mutex::default(),
@@ -381,11 +388,11 @@ impl View {
 
 /// A member with a higher rank comes first.
 fn compute_rank(member: &Member, key: u64) -> (bool, u64) {
-    (!member.get_capacity().is_limited(), compute_score(member.incarnation, key))
+    (!member.get_capacity().is_limited(), member.compute_score(key))
 }
 
-pub(crate) fn compute_score(incarnation: IncarnationId, key: u64) -> u64 {
-    xxh3_64_with_seed(&key.to_le_bytes(), incarnation.0)
+pub(crate) fn compute_score(seed: u64, key: u64) -> u64 {
+    xxh3_64_with_seed(&key.to_le_bytes(), seed)
 }
 
 #[cfg(test)]

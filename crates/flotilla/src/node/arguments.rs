@@ -164,7 +164,7 @@ pub struct TuningArguments {
 
     /// Size of the page cache in --cache-dir
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().disk_cache_bytes))]
-    disk_cache: ByteSize,
+    pub disk_cache: ByteSize,
 }
 
 impl TuningArguments {

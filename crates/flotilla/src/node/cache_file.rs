@@ -5,12 +5,14 @@ use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use flotilla_pages::has_disk_index;
 use flotilla_transfer::TEMPORARY_FILE_PREFIX;
 use rustix::fs::{Mode, OFlags};
+use rustix::process::geteuid;
 
 const CACHE_FILE_NAME: &str = "flotilla-pages.cache";
 /// Version 0.1.0 locked this file instead of the directory.
@@ -23,19 +25,33 @@ pub struct DirectoryLock {
     _directory: File,
 }
 
-/// Locks `directory`, removes the files of earlier processes, and returns an empty cache file.
-pub fn open_cache_file(directory: &Path) -> Result<(File, DirectoryLock)> {
+/// Locks `directory` and removes the files of earlier processes. Returns the cache file that a node with the same
+/// `max_bytes` has saved, or else an empty one.
+pub fn open_cache_file(directory: &Path, max_bytes: u64) -> Result<(File, DirectoryLock)> {
     fs::create_dir_all(directory)?;
     let directory_file = File::open(directory)?;
     match directory_file.try_lock() {
         Err(TryLockError::WouldBlock) => bail!("another node is using it"),
         result => result?,
     }
-    let removed_files = remove_own_files(directory)?;
-    let cache_file = create_cache_file(directory)?;
+    let saved_file = open_saved_file(directory, max_bytes);
+    let removed_files = remove_own_files(directory, saved_file.is_some())?;
+    let cache_file = saved_file.map_or_else(|| create_cache_file(directory), Ok)?;
     // The kernel frees a file's blocks when its last descriptor closes, which can take 30 s.
     std::thread::Builder::new().name("cache-removal".to_owned()).spawn(|| drop(removed_files))?;
     Ok((cache_file, DirectoryLock { _directory: directory_file }))
+}
+
+/// Tenants' pages must not be written to a file that another user or another name can reach.
+fn open_saved_file(directory: &Path, max_bytes: u64) -> Option<File> {
+    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file =
+        File::from(rustix::fs::open(directory.join(CACHE_FILE_NAME), flags, Mode::empty()).ok()?);
+    let metadata = file.metadata().ok()?;
+    let is_private = metadata.uid() == geteuid().as_raw()
+        && metadata.mode() & 0o077 == 0
+        && metadata.nlink() == 1;
+    (metadata.is_file() && is_private && has_disk_index(&file, max_bytes)).then_some(file)
 }
 
 fn is_own_name(name: &OsStr) -> bool {
@@ -45,10 +61,12 @@ fn is_own_name(name: &OsStr) -> bool {
 }
 
 /// Returns descriptors of the large files among those that it has removed.
-fn remove_own_files(directory: &Path) -> io::Result<Vec<OwnedFd>> {
+fn remove_own_files(directory: &Path, keeps_cache_file: bool) -> io::Result<Vec<OwnedFd>> {
     let mut descriptors = Vec::new();
     for entry in fs::read_dir(directory)?.map_while(Result::ok) {
-        if !is_own_name(&entry.file_name()) {
+        if !is_own_name(&entry.file_name())
+            || keeps_cache_file && entry.file_name() == CACHE_FILE_NAME
+        {
             continue;
         }
         let path = entry.path();
@@ -107,7 +125,7 @@ mod tests {
                 fs::write(&notes_path, "notes").unwrap();
                 create_entry(&path).unwrap();
                 for _start in 0..2 {
-                    let (cache_file, _lock) = open_cache_file(directory.path()).unwrap();
+                    let (cache_file, _lock) = open_cache_file(directory.path(), 1 << 30).unwrap();
                     assert_eq!(cache_file.metadata().unwrap().len(), 0, "{name}, entry {index}");
                     let mut bytes = [0; 4];
                     cache_file.write_all_at(b"page", 0).unwrap();
@@ -124,19 +142,22 @@ mod tests {
     #[test]
     fn old_cache_file_is_replaced_and_not_truncated() {
         let directory = tempfile::tempdir().unwrap();
-        let old_file = open_cache_file(directory.path()).unwrap().0;
+        let old_file = open_cache_file(directory.path(), 1 << 30).unwrap().0;
         old_file.set_len(8 << 30).unwrap();
-        assert_eq!(open_cache_file(directory.path()).unwrap().0.metadata().unwrap().len(), 0);
+        assert_eq!(
+            open_cache_file(directory.path(), 1 << 30).unwrap().0.metadata().unwrap().len(),
+            0
+        );
         assert_eq!(old_file.metadata().unwrap().len(), 8 << 30);
     }
 
     #[test]
     fn refuses_a_directory_in_use() {
         let directory = tempfile::tempdir().unwrap();
-        let (mut cache_file, _lock) = open_cache_file(directory.path()).unwrap();
+        let (mut cache_file, _lock) = open_cache_file(directory.path(), 1 << 30).unwrap();
         cache_file.write_all(b"page").unwrap();
 
-        let error = open_cache_file(directory.path()).err().unwrap();
+        let error = open_cache_file(directory.path(), 1 << 30).err().unwrap();
         assert_eq!(error.to_string(), "another node is using it");
         assert_eq!(fs::read(directory.path().join(CACHE_FILE_NAME)).unwrap(), b"page");
     }

@@ -82,7 +82,8 @@ async fn serve_node(
     let store = connect_store(&arguments.store, arguments.instance_credentials)?;
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
-        cache_file::open_cache_file(&arguments.cache_dir).with_context(cache_context)?;
+        cache_file::open_cache_file(&arguments.cache_dir, arguments.tuning.disk_cache.as_u64())
+            .with_context(cache_context)?;
     set_temporary_directory(&arguments.cache_dir).with_context(cache_context)?;
     let client_listener = bind_port("--listen", arguments.listen)?;
     let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;

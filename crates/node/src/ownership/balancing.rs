@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_cluster::{Cluster, Placement, ShardLoad, ShardRequest, Usage};
+use flotilla_cluster::{Cluster, Member, Placement, ShardLoad, ShardRequest, Usage};
 use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::OwnedShards;
@@ -173,7 +173,7 @@ impl Balancer {
         let Some(receiver) = self.cluster.get_member(request.receiver.member) else {
             return Vec::new();
         };
-        let mut shards = self.select_leaving_shards(&request);
+        let mut shards = self.select_leaving_shards(&request, &receiver);
         let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
         let moved_shards: BTreeSet<_> =
             mover.move_shards(moves, MoveReason::Balance).await.into_iter().collect();
@@ -189,7 +189,7 @@ impl Balancer {
         shards
     }
 
-    fn select_leaving_shards(&self, request: &ShardRequest) -> Vec<ShardLoad> {
+    fn select_leaving_shards(&self, request: &ShardRequest, receiver: &Member) -> Vec<ShardLoad> {
         let mut leaving_shards = self.leaving_shards.lock();
         let mut shards = self.list_shard_loads();
         shards.retain(|(shard, _)| !leaving_shards.contains(shard));
@@ -198,10 +198,13 @@ impl Balancer {
         let mut failed_shards = self.failed_shards.lock();
         let untried_shards =
             shards.iter().copied().filter(|(shard, _)| !failed_shards.contains(shard)).collect();
-        let shards = match placement.select_shards(own, untried_shards, request) {
+        let get_scores = |shard: ShardId| {
+            [&*self.cluster.own, receiver].map(|member| member.compute_score(shard.0.into()))
+        };
+        let shards = match placement.select_shards(own, untried_shards, request, get_scores) {
             selection if selection.is_empty() => {
                 failed_shards.clear();
-                placement.select_shards(own, shards, request)
+                placement.select_shards(own, shards, request, get_scores)
             }
             selection => selection,
         };

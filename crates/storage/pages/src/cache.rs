@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flotilla_format::{DatabaseId, FormatError, LayerIndex, LayerPage, PackId};
@@ -14,6 +15,7 @@ use tokio::sync::Semaphore;
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
 use crate::fetches::Fetch;
+use crate::layer::OpenLayer;
 use crate::loader::MissHistory;
 use crate::pack_writer::SNAPSHOT_BUFFER_BYTES;
 use crate::prefetch::{MAX_CONCURRENT_PREFETCHES, MAX_LOADING_BLOCKS};
@@ -77,8 +79,8 @@ pub struct PageStore {
     /// The size of recently flushed layers, relative to that of their pages.
     pub(crate) compression_ratio: Mutex<f64>,
     pub(crate) fetches: Mutex<BTreeMap<PackPosition, Fetch>>,
-    /// The number of `Layer`s for each layer, such as those of a working set and of a replica.
-    pub(crate) open_layer_counts: Mutex<BTreeMap<PackPosition, usize>>,
+    pub(crate) open_layers: Mutex<BTreeMap<PackPosition, OpenLayer>>,
+    pub(crate) retains_closed_layers: AtomicBool,
     pub(crate) disk_write_permits: Semaphore,
     /// One for each byte of `SNAPSHOT_BUFFER_BYTES`.
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
@@ -95,7 +97,7 @@ impl PageStore {
         let fetched_bytes = (config.memory_bytes / 4).max(MIN_FETCHED_BYTES);
         // A block is written before its insertion evicts another.
         let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
-        Arc::new(Self {
+        let page_store = Arc::new(Self {
             store,
             pages: create_cache(config.memory_bytes / 8 * 5, 4096, |page| page.len() as u64),
             indexes: create_cache(config.memory_bytes / 8, 2048, get_index_size),
@@ -108,14 +110,17 @@ impl PageStore {
             disk: Disk::new(device, config.disk_bytes),
             compression_ratio: Mutex::new(1.0),
             fetches: Mutex::default(),
-            open_layer_counts: Mutex::default(),
+            open_layers: Mutex::default(),
+            retains_closed_layers: AtomicBool::new(false),
             disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
             snapshot_buffer_permits: Arc::new(Semaphore::new(SNAPSHOT_BUFFER_BYTES)),
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
             prefetch_permits: MAX_CONCURRENT_PREFETCHES
                 .map(|count| Arc::new(Semaphore::new(count))),
             miss_histories: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
-        })
+        });
+        page_store.restore_disk_index();
+        page_store
     }
 
     pub fn get_snapshot_buffer_bytes(&self) -> usize {

@@ -8,30 +8,58 @@ use parking_lot::Mutex;
 
 use crate::CacheDevice;
 
-const SLOT_BYTES: usize = 16 << 10;
+pub(crate) const SLOT_BYTES: usize = 16 << 10;
 
-#[derive(Default)]
 struct Slots {
     free: Vec<u32>,
+    /// Includes slot 0, which holds the header of a saved index.
     allocated_count: u32,
 }
 
 pub(crate) struct Disk {
-    device: Arc<dyn CacheDevice>,
-    max_slot_count: u64,
+    pub device: Arc<dyn CacheDevice>,
+    pub max_bytes: u64,
     slots: Mutex<Slots>,
 }
 
 /// Bytes on the disk, whose slots are freed on drop.
 pub(crate) struct DiskBlock {
     disk: Arc<Disk>,
-    slots: Box<[u32]>,
+    pub slots: Box<[u32]>,
 }
 
 impl Disk {
     pub fn new(device: Arc<dyn CacheDevice>, max_bytes: u64) -> Arc<Self> {
-        let max_slot_count = max_bytes / SLOT_BYTES as u64;
-        Arc::new(Self { device, max_slot_count, slots: Mutex::default() })
+        let slots = Mutex::new(Slots { free: Vec::new(), allocated_count: 1 });
+        Arc::new(Self { device, max_bytes, slots })
+    }
+
+    fn get_max_slot_count(&self) -> u64 {
+        self.max_bytes / SLOT_BYTES as u64
+    }
+
+    pub fn get_end_offset(&self) -> u64 {
+        get_slot_offset(self.slots.lock().allocated_count)
+    }
+
+    /// Allocates the given slots for each key. Returns nothing if a slot is invalid or occurs twice.
+    pub fn restore_blocks<K>(
+        self: &Arc<Self>,
+        blocks: Vec<(K, Box<[u32]>)>,
+    ) -> Vec<(K, DiskBlock)> {
+        let mut used_slots: Vec<_> =
+            blocks.iter().flat_map(|(_, slots)| slots).copied().chain([0]).collect();
+        used_slots.sort_unstable();
+        let last_slot = used_slots[used_slots.len() - 1];
+        if !used_slots.is_sorted_by(u32::lt) || u64::from(last_slot) >= self.get_max_slot_count() {
+            return Vec::new();
+        }
+        let free = used_slots.windows(2).flat_map(|pair| pair[0] + 1..pair[1]).rev().collect();
+        let slots = Slots { free, allocated_count: last_slot + 1 };
+        let previous_count = std::mem::replace(&mut *self.slots.lock(), slots).allocated_count;
+        assert_eq!(previous_count, 1, "restore_blocks must precede every write_block");
+        let restore_block = |(key, slots)| (key, DiskBlock { disk: self.clone(), slots });
+        blocks.into_iter().map(restore_block).collect()
     }
 
     /// Returns `None` if the file would exceed its limit.
@@ -53,7 +81,7 @@ impl Disk {
         let mut slots = self.slots.lock();
         slots.free.pop().or_else(|| {
             let slot = slots.allocated_count;
-            (u64::from(slot) < self.max_slot_count).then(|| {
+            (u64::from(slot) < self.get_max_slot_count()).then(|| {
                 slots.allocated_count += 1;
                 slot
             })

@@ -61,6 +61,12 @@ pub struct Layer {
     page_store: Weak<PageStore>,
 }
 
+pub(crate) struct OpenLayer {
+    pub length: u32,
+    /// The number of its `Layer`s, such as those of a working set and of a replica.
+    count: usize,
+}
+
 /// Sorted by region, and newest first within a region.
 pub type Layers = Arc<[Arc<Layer>]>;
 
@@ -95,12 +101,12 @@ impl Layer {
 impl Drop for Layer {
     fn drop(&mut self) {
         if let Some(page_store) = self.page_store.upgrade()
-            && let Entry::Occupied(mut count) =
-                page_store.open_layer_counts.lock().entry(self.get_position())
+            && let Entry::Occupied(mut entry) =
+                page_store.open_layers.lock().entry(self.get_position())
         {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+            entry.get_mut().count -= 1;
+            if entry.get().count == 0 && !page_store.retains_closed_layers.load(Ordering::Relaxed) {
+                entry.remove();
                 page_store.evict_layer(&self.reference);
             }
         }
@@ -145,12 +151,10 @@ impl PackSet {
     pub fn open_layer(&self, reference: LayerRef) -> Arc<Layer> {
         let size = reference.offset.saturating_add(reference.length);
         let pack = self.open_pack(reference.pack, size);
-        *self
-            .page_store
-            .open_layer_counts
-            .lock()
-            .entry((reference.pack, reference.offset))
-            .or_default() += 1;
+        let (position, length) = ((reference.pack, reference.offset), reference.length);
+        (self.page_store.open_layers.lock().entry(position))
+            .or_insert(OpenLayer { length, count: 0 })
+            .count += 1;
         let page_store = Arc::downgrade(&self.page_store);
         Arc::new(Layer {
             reference,

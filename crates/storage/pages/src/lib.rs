@@ -7,6 +7,7 @@ mod blocks;
 mod cache;
 mod device;
 mod disk;
+mod disk_index;
 mod fetches;
 mod flush;
 mod layer;
@@ -22,6 +23,7 @@ mod working_set;
 
 pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, NoCacheDevice};
+pub use disk_index::has_disk_index;
 pub use layer::{Layer, Layers, PackReference, PackSet};
 pub use merge::{Merge, Replacement};
 pub use pack_writer::PackWriter;

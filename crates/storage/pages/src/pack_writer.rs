@@ -89,8 +89,8 @@ impl<'a> PackWriter<'a> {
             permit.split(permit.num_permits().min(reference.length as usize))
         }));
         let layer_bytes = &open_pack.bytes[reference.offset as usize..];
-        self.packs.get_page_store().cache_layer(&reference, layer_bytes);
         let layer = self.packs.open_layer(reference);
+        self.packs.get_page_store().cache_layer(&reference, layer_bytes);
         if open_pack.bytes.len() >= PACK_BYTES {
             self.start_upload();
         }

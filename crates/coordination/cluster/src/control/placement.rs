@@ -150,7 +150,7 @@ impl Placement {
                 let usage = &self.members[index];
                 // Positive numbers have the order of their bits.
                 let utilization = self.get_utilization(usage, self.shard_cost + load).to_bits();
-                (utilization, Reverse(compute_score(usage.member, shard.0.into())))
+                (utilization, Reverse(compute_score(usage.member.0, shard.0.into())))
             })?;
             self.members[index].add_shard(load);
             Some((shard, self.members[index].member))
@@ -186,7 +186,7 @@ impl Placement {
 
     /// Members that are farther from their share tend to come first.
     fn draw_priority(&self, usage: &Usage, seed: u64) -> u64 {
-        (self.get_excess_cost(usage).abs() * compute_score(usage.member, seed) as f64).to_bits()
+        (self.get_excess_cost(usage).abs() * compute_score(usage.member.0, seed) as f64).to_bits()
     }
 
     /// Returns the requests of `receiver` for one round, each with its donor. A receiver within its
@@ -229,21 +229,25 @@ impl Placement {
         donors.into_iter().take(MAX_REQUESTS_PER_ROUND).map_while(create_request).collect()
     }
 
-    /// Returns those of `shards` that `donor` gives in answer to `request`.
+    /// Returns those of `shards` that `donor` gives in answer to `request`. `get_scores` returns those of the donor and of
+    /// the receiver in rendezvous hashing.
     pub fn select_shards(
         &self,
         mut donor: Usage,
         mut shards: Vec<ShardLoad>,
         request: &ShardRequest,
+        get_scores: impl Fn(ShardId) -> [u64; 2],
     ) -> Vec<ShardLoad> {
         let ShardRequest { mut receiver, mut max_cost, mut max_load } = *request;
         let get_count =
             |usage: &Usage, change| (f64::from(usage.shard_count) + change) / usage.weight;
-        // A receiver that lacks shards gets an even sample, mostly of those whose standby it is.
+        // A receiver that lacks shards gets an even sample, first of those that it had or whose standby it is.
         // Any other gets its load in the fewest moves.
         if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
-            shards
-                .sort_by_key(|(shard, _)| Reverse(compute_score(receiver.member, shard.0.into())));
+            shards.sort_by_cached_key(|(shard, _)| {
+                let [donor_score, receiver_score] = get_scores(*shard);
+                Reverse((receiver_score > donor_score, receiver_score))
+            });
         } else {
             shards.sort_by(|left, right| right.1.total_cmp(&left.1));
         }

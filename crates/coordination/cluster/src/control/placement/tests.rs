@@ -48,7 +48,12 @@ impl Model {
             ) {
                 let donor = donor.0 as usize;
                 let shards = self.0[donor].1.clone();
-                let selected = placement.select_shards(self.get_usage(donor), shards, &request);
+                let usage = self.get_usage(donor);
+                let get_scores = |shard: ShardId| {
+                    [usage, request.receiver]
+                        .map(|usage| compute_score(usage.member.0, shard.0.into()))
+                };
+                let selected = placement.select_shards(usage, shards, &request, get_scores);
                 self.0[donor].1.retain(|shard| !selected.contains(shard));
                 move_count += selected.len();
                 self.0[index].1.extend(selected);
@@ -73,7 +78,7 @@ impl Model {
 fn generate_skewed_loads(member_count: u64, seed: u64) -> Vec<f64> {
     let mut loads = vec![0.0; 1024];
     for database in 0..member_count * 2000 {
-        let shard = compute_score(IncarnationId(seed), database) % 1024;
+        let shard = compute_score(seed, database) % 1024;
         loads[shard as usize] += 200.0 / (database % 2000 + 1) as f64;
     }
     loads
