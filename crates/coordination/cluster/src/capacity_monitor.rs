@@ -148,11 +148,6 @@ impl CapacityMonitor {
             && self.has_cluster_load()
     }
 
-    /// A move loads its receiver as a takeover does.
-    pub fn record_incoming_move(&self) {
-        self.controller.lock().ignore_delays(self.runtime.get_monotonic_time() + WINDOW_DURATION);
-    }
-
     async fn adjust_capacity(self: Arc<Self>) {
         loop {
             self.sample_signal.notified().await;

@@ -173,11 +173,6 @@ impl Cluster {
             && !self.capacity_monitor.is_slowing_down()
     }
 
-    /// Keeps the downloads for a move from counting as slowness of this node.
-    pub fn record_incoming_move(&self) {
-        self.capacity_monitor.record_incoming_move();
-    }
-
     /// Stops accepting shards for good.
     pub fn begin_drain(&self) {
         self.announcer.advance_phase(Phase::Draining);

@@ -67,9 +67,11 @@ impl Node {
             }
             Some(_) => None,
         };
+        let owner = self.cluster.get_member(log.incarnation);
+        let is_urgent = owner.is_some_and(|owner| owner.get_capacity().is_limited());
         let context = self.context.clone();
         let preparation = async move {
-            let replay = prepare_shard(&context, id, stored.take(), &log);
+            let replay = prepare_shard(&context, id, stored.take(), &log, is_urgent);
             let result = context.runtime.run_with_timeout(PREPARATION_TIMEOUT, replay).await?;
             let log_error = |error: &_| {
                 tracing::warn!(shard = %id, %error, "cannot prepare a shard");

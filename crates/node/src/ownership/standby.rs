@@ -12,6 +12,7 @@ use flotilla_format::ShardId;
 use flotilla_pages::{BlockList, Layer, WorkingSet};
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
+use flotilla_store::TrafficClass;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -48,8 +49,6 @@ enum Purpose {
 pub(super) struct WorkingSets {
     /// Each with the time of its last update.
     sets: Mutex<BTreeMap<ShardId, (Duration, WorkingSet)>>,
-    /// Until this time, moves are waiting for blocks, and standbys leave the link to them.
-    move_end_time: Mutex<Duration>,
     /// By `Purpose`.
     permits: [Permits<MAX_CONCURRENT_SHARDS>; 3],
 }
@@ -120,14 +119,10 @@ impl Node {
             self.start_prefetch(id, Purpose::Standby);
             return Some(false);
         }
-        self.cluster.record_incoming_move();
-        let move_end_time = self.runtime.get_monotonic_time() + 2 * WARMING_INTERVAL;
-        *self.ownership.working_sets.move_end_time.lock() = move_end_time;
-        self.context.store.expedite_downloads(move_end_time);
         let fetch = async {
             let _permit =
                 self.ownership.working_sets.permits[Purpose::Move as usize].0.acquire().await;
-            page_store.fetch_working_set(&working_set).await;
+            page_store.fetch_working_set(&working_set, TrafficClass::Move).await;
         };
         Some(self.runtime.run_with_timeout(WARMING_INTERVAL, fetch).await.is_some())
     }
@@ -168,21 +163,11 @@ impl Node {
     fn start_prefetch(self: &Arc<Self>, id: ShardId, purpose: Purpose) {
         let node = self.clone();
         self.runtime.spawn(Pool::Background, async move {
-            let (WorkingSets { sets, move_end_time, permits }, runtime) =
-                (&node.ownership.working_sets, &node.runtime);
+            let WorkingSets { sets, permits } = &node.ownership.working_sets;
             let prefetch = async {
                 let _permit = permits[purpose as usize].0.acquire().await;
                 let (_, set) = sets.lock().get(&id).cloned().unwrap_or_default();
-                loop {
-                    let fetch = node.context.page_store.fetch_working_set(&set);
-                    if purpose == Purpose::Standby
-                        && runtime.get_monotonic_time() < *move_end_time.lock()
-                    {
-                        runtime.sleep(WARMING_INTERVAL).await;
-                    } else if runtime.run_with_timeout(WARMING_INTERVAL, fetch).await.is_some() {
-                        break;
-                    }
-                }
+                node.context.page_store.fetch_working_set(&set, TrafficClass::Deferrable).await;
             };
             // The timeout bounds the queue when snapshots are faster than prefetches.
             node.runtime.run_with_timeout(ACTIVITY_WINDOW, prefetch).await;

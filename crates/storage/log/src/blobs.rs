@@ -86,6 +86,7 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
             // The size of a single part is unknown.
             let part_size = if blob.part_count > 1 { PART_BYTES } else { PART_BYTES / 4 } as u64;
             let parts = format_blob_keys(*blob).map(|key| async move {
+                store.pace_download(part_size).await;
                 store.read_large_value::<BlobPart>(&key, part_size).await.map(|part| part.0)
             });
             Ok(try_join_all(parts).await?.concat().into())

@@ -113,6 +113,7 @@ fn take_adjacent_ranges<T>(
 async fn read_adjacent_ranges(store: Store, group: BTreeMap<ObjectRange, Waiters>) {
     let Some((key, first, _)) = group.keys().next().cloned() else { return };
     let last = group.keys().map(|(.., end)| *end).max().unwrap_or(first);
+    store.pace_download(last - first).await;
     let object = store.get(&key, Some(first..last)).await;
     for ((_, start, end), waiters) in group {
         let copy_range = |bytes: &Bytes| {

@@ -13,7 +13,7 @@ use flotilla_format::{
     BatchPart, FormatError, IncarnationId, InheritedLog, LogEntry, LostRecords, NodeRecord,
     NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId,
 };
-use flotilla_store::{ObjectError, Store, TrafficClass, decode_object};
+use flotilla_store::{ObjectError, Store, decode_object};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -33,7 +33,7 @@ type SharedReads<T> = Mutex<BTreeMap<u64, Arc<OnceCell<SharedRead<T>>>>>;
 
 /// The readers that are in use.
 pub struct LogReaders {
-    store: Store,
+    pub store: Store,
     ranges: Arc<RangeReader>,
     readers: Mutex<BTreeMap<IncarnationId, (Duration, Weak<LogReader>)>>,
 }
@@ -51,7 +51,6 @@ pub struct LogReader {
 
 impl LogReaders {
     pub fn new(store: Store) -> Self {
-        let store = store.with_class(TrafficClass::Recovery);
         let ranges = Arc::new(RangeReader::new(store.clone()));
         Self { store, ranges, readers: Mutex::default() }
     }

@@ -77,8 +77,12 @@ impl PageStore {
     }
 
     /// Call it on `Pool::Background`. If it is cancelled, the blocks so far stay cached.
-    pub async fn fetch_working_set(self: &Arc<Self>, working_set: &WorkingSet) {
-        self.prefetch_blocks(working_set.blocks.to_vec(), TrafficClass::Deferrable).await;
+    pub async fn fetch_working_set(
+        self: &Arc<Self>,
+        working_set: &WorkingSet,
+        class: TrafficClass,
+    ) {
+        self.prefetch_blocks(working_set.blocks.to_vec(), class).await;
     }
 
     /// Returns the size above which a prefetch would evict its own blocks, or those in use.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flotilla_budget::Demand;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
-use flotilla_log::{LogReader, get_max_record_bytes};
+use flotilla_log::{LogReader, LogReaders, get_max_record_bytes};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
@@ -35,18 +35,23 @@ pub async fn prepare_shard(
     id: ShardId,
     mut replica: Option<Replica>,
     log: &InheritedLog,
+    is_urgent: bool,
 ) -> Result<Option<Replica>, PageError> {
     if replica.is_none() && !context.budget.has_capacity_for_move() {
         return Ok(None);
     }
+    // A later step is short, and the records that arrive during it lengthen the move's pause.
+    let is_paced = replica.is_none() && !is_urgent;
+    let readers = if is_paced { &context.paced_log_readers } else { &context.log_readers };
     let key = format_manifest_key(id);
     let mut manifest = context.store.read_value::<Manifest>(&key).await?;
     while manifest.value.owner == Some(log.incarnation) {
         let version = manifest.value.version;
-        let error = match load_replica(context, id, manifest, replica.take(), Some(log)).await {
-            Ok(replica) => return Ok(Some(replica)),
-            Err(error) => error,
-        };
+        let error =
+            match load_replica(context, readers, id, manifest, replica.take(), Some(log)).await {
+                Ok(replica) => return Ok(Some(replica)),
+                Err(error) => error,
+            };
         // After a snapshot, the owner deletes the records that the previous manifest needed.
         manifest = context.store.read_value(&key).await?;
         if manifest.value.version == version {
@@ -72,7 +77,7 @@ pub async fn prepare_orphan(
         return Ok(None);
     }
     let log = InheritedLog { incarnation: owner, last_sequence, parts: Vec::new() };
-    load_replica(context, id, manifest, None, Some(&log)).await.map(Some)
+    load_replica(context, &context.log_readers, id, manifest, None, Some(&log)).await.map(Some)
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. Call it on
@@ -127,7 +132,14 @@ pub async fn claim_shard(
             context.wait_for_admission(Demand::Claim(0)).await;
         }
         let swap = store.swap_value(&key, Some(&current.version), manifest);
-        let load = load_replica(context, id, current.clone(), replica.take(), log.as_ref());
+        let load = load_replica(
+            context,
+            &context.log_readers,
+            id,
+            current.clone(),
+            replica.take(),
+            log.as_ref(),
+        );
         let (outcome, loaded) = if current.value.owner.is_some() {
             // All that `current` needs exists as long as it is stored, so neither need await the other.
             join(swap, load).await
@@ -167,7 +179,8 @@ pub async fn claim_shard(
             }
         }
     }
-    let replica = load_replica(context, id, current.clone(), replica, None).await?;
+    let replica =
+        load_replica(context, &context.log_readers, id, current.clone(), replica, None).await?;
     Ok(start_shard(context, &current, replica))
 }
 
@@ -188,6 +201,7 @@ async fn locate_sealed_records(
 /// Continues with `replica` unless a snapshot or a claim has made it obsolete.
 async fn load_replica(
     context: &ShardContext,
+    readers: &LogReaders,
     id: ShardId,
     manifest: Versioned<Manifest>,
     replica: Option<Replica>,
@@ -205,7 +219,7 @@ async fn load_replica(
             Replica::new(id, manifest, store, page_store, &context.budget)
         }
     };
-    let (entries, result) = replica.read_entries(&context.log_readers, log).await;
+    let (entries, result) = replica.read_entries(readers, log).await;
     result?;
     let record_bytes: u64 = entries.iter().map(get_max_record_bytes).sum();
     // The last records of a prepared replica never wait, since its shard has stopped.

@@ -33,7 +33,10 @@ pub struct ShardContext {
     pub store: Store,
     /// Of `TrafficClass::Checkpoint`.
     pub checkpoint_store: Store,
+    /// Of `TrafficClass::Recovery`.
     pub(crate) log_readers: LogReaders,
+    /// Of `TrafficClass::Move`.
+    pub(crate) paced_log_readers: LogReaders,
     pub senders: SenderProgress,
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) receipt_limits: ReceiptLimits,
@@ -65,7 +68,8 @@ impl ShardContext {
             log,
             page_store,
             checkpoint_store: store.with_class(TrafficClass::Checkpoint),
-            log_readers: LogReaders::new(store.clone()),
+            log_readers: LogReaders::new(store.with_class(TrafficClass::Recovery)),
+            paced_log_readers: LogReaders::new(store.with_class(TrafficClass::Move)),
             store,
             senders: SenderProgress::default(),
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),

@@ -11,7 +11,7 @@ use flotilla_format::{
 use flotilla_log::{LogReader, LogReaders, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{Store, TrafficClass, Versioned};
+use flotilla_store::{Store, Versioned};
 use futures::{StreamExt, stream};
 
 use crate::contents::ShardContents;
@@ -28,6 +28,7 @@ pub struct Replica {
     pub(crate) read_time: Duration,
     /// The number of skipped records that depend on lost ones.
     pub(crate) dropped_changes: BTreeMap<DatabaseName, u64>,
+    /// That of the last read, whose class its blobs get too.
     store: Store,
     /// Keeps what has been read for the next step, and for other shards.
     reader: Option<Arc<LogReader>>,
@@ -74,6 +75,7 @@ impl Replica {
         readers: &LogReaders,
         log: Option<&InheritedLog>,
     ) -> (Vec<LogEntry>, Result<(), PageError>) {
+        self.store = readers.store.clone();
         let runtime = self.store.get_runtime();
         let start_time = runtime.get_monotonic_time();
         let inherited = self.manifest.value.inherited.iter();
@@ -95,7 +97,7 @@ impl Replica {
 
     /// Applies `entries`, which must be the next records in order.
     pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
-        let store = &self.store.with_class(TrafficClass::Recovery);
+        let store = &self.store;
         let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
             .filter(|payload| !matches!(payload, Payload::Inline(_)))
             .cloned()

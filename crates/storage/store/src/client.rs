@@ -110,11 +110,6 @@ impl Store {
         self.shared.link.get_demand()
     }
 
-    /// Raises the rate of deferrable downloads until the monotonic `end_time`.
-    pub fn expedite_downloads(&self, end_time: Duration) {
-        self.shared.link.expedite_downloads(end_time);
-    }
-
     /// Stops all paced transfers for `duration`, which shows whether they are what delays the log.
     pub fn suspend_paced_transfers(&self, duration: Duration) {
         self.shared.link.suspend_transfers(duration);
@@ -217,7 +212,7 @@ impl Store {
     ) -> Option<StoredObject> {
         let link = &self.shared.link;
         if self.class != TrafficClass::Deferrable && size > 0 {
-            link.charge_download(self.class, size);
+            link.charge_download(size);
         }
         let _permit = match size > MAX_SMALL_BYTES && self.class > TrafficClass::Log {
             true => Some(link.admit_download(self.class, self.fairness_key, size).await),
@@ -230,10 +225,10 @@ impl Store {
         .await
     }
 
-    /// Call it before a download of `TrafficClass::Deferrable`. It is a step of its own, so that a
+    /// Delays a download of `TrafficClass::Move` or `Deferrable`. It is a step of its own, so that a
     /// client's read can share that download without sharing this wait.
     pub async fn pace_download(&self, size: u64) {
-        self.shared.link.pace_download(size).await;
+        self.shared.link.pace_download(self.class, size).await;
     }
 
     /// Writes an object whose key is unique to the caller.

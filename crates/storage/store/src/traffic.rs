@@ -13,27 +13,30 @@ pub enum TrafficClass {
     Recovery,
     /// Transfers that a client waits for: blobs, imports and page fetches.
     Awaited,
+    /// The blocks and records that a planned move fetches while the shard still serves.
+    Move,
     /// Late segments lengthen a takeover and stop all writes, so they do not queue behind snapshots.
     Segment,
     /// Snapshots and the collection of garbage.
     Checkpoint,
-    /// Prefetches and compaction. Only these downloads are paced.
+    /// Other prefetches, and compaction.
     Deferrable,
 }
 
 impl TrafficClass {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Control,
         Self::Log,
         Self::Recovery,
         Self::Awaited,
+        Self::Move,
         Self::Segment,
         Self::Checkpoint,
         Self::Deferrable,
     ];
 
     pub(crate) fn get_name(self) -> &'static str {
-        ["control", "log", "recovery", "awaited", "segment", "checkpoint", "deferrable"]
+        ["control", "log", "recovery", "awaited", "move", "segment", "checkpoint", "deferrable"]
             [self as usize]
     }
 
@@ -42,7 +45,7 @@ impl TrafficClass {
     pub(crate) fn get_weight(self) -> u64 {
         match self {
             Self::Control | Self::Log | Self::Recovery | Self::Awaited => 32,
-            Self::Segment => 8,
+            Self::Move | Self::Segment => 8,
             Self::Checkpoint => 4,
             Self::Deferrable => 1,
         }

@@ -25,8 +25,6 @@ const UPLOAD_WINDOW_TIME: Duration = Duration::from_millis(200);
 const DOWNLOAD_WINDOW_BYTES: u64 = 8 << 20;
 /// A chunk has at most the bytes of this time at the paced rate. A log upload can wait behind one chunk.
 const CHUNK_TIME: Duration = Duration::from_millis(1);
-/// No deferrable download starts for this long after each read of a seal or a replay.
-const RECOVERY_PRIORITY_TIME: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 struct ClassUploads {
@@ -133,10 +131,6 @@ impl Link {
         size as usize
     }
 
-    pub fn expedite_downloads(&self, end_time: Duration) {
-        self.pacer.lock().move_end_time = end_time;
-    }
-
     pub fn suspend_transfers(&self, duration: Duration) {
         let (mut pacer, end_time) =
             (self.pacer.lock(), self.runtime.get_monotonic_time() + duration);
@@ -153,19 +147,20 @@ impl Link {
         }
     }
 
-    pub async fn pace_download(&self, size: u64) {
+    pub async fn pace_download(&self, class: TrafficClass, size: u64) {
+        let reserve_download = match class {
+            TrafficClass::Move => Pacer::reserve_move_download,
+            TrafficClass::Deferrable => Pacer::reserve_download,
+            _ => return,
+        };
         self.wait_for_resumption(|pacer| pacer.download_resume_time).await;
-        let delay = self.pacer.lock().reserve_download(size, self.runtime.get_monotonic_time());
+        let delay =
+            reserve_download(&mut self.pacer.lock(), size, self.runtime.get_monotonic_time());
         self.runtime.sleep(delay).await;
     }
 
-    pub fn charge_download(&self, class: TrafficClass, size: u64) {
-        let (mut pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-        pacer.charge_download(size, now);
-        if class == TrafficClass::Recovery {
-            pacer.download_resume_time =
-                pacer.download_resume_time.max(now + RECOVERY_PRIORITY_TIME);
-        }
+    pub fn charge_download(&self, size: u64) {
+        self.pacer.lock().charge_download(size, self.runtime.get_monotonic_time());
     }
 
     /// Waits until the window has room for a download.
@@ -182,7 +177,8 @@ impl Link {
         use metrics::gauge;
         gauge!("flotilla_upload_rate_bytes_per_second")
             .set(self.get_upload_rate(TrafficClass::Checkpoint).0);
-        let paced_classes = TrafficClass::ALL[TrafficClass::Awaited as usize..].iter();
+        use TrafficClass::{Awaited, Checkpoint, Deferrable, Segment};
+        let paced_classes = [Awaited, Segment, Checkpoint, Deferrable].iter();
         let uploads =
             paced_classes.map(|class| (class.get_name(), &self.uploads[*class as usize].queue));
         for (name, queue) in uploads.chain([("download", &self.download_queue)]) {

@@ -9,12 +9,11 @@ use std::time::Duration;
 pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
-/// The rate of all paced uploads while a client awaits one, at first, and of all downloads while a move
-/// awaits deferrable ones.
+/// The rate of all paced uploads while a client awaits one, at first, and the least rate of the downloads of moves.
 pub(super) const BURST_RATE: f64 = 32e6;
 /// Unused time accumulates up to this, which covers a late wake-up.
 const MAX_BURST_TIME: Duration = Duration::from_millis(2);
-/// Downloads that are not paced delay a deferrable one by at most this time.
+/// Other downloads delay a deferrable one by at most this time.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
 
 /// An exponentially weighted average in bytes per second.
@@ -49,16 +48,15 @@ pub(super) struct Pacer {
     /// The bytes that accepted commits will need in segments and snapshots.
     pub demand: AverageRate<4>,
     pub backlog: Backlog,
-    /// Until these times, no chunk is sent and no deferrable download starts.
+    /// Until these times, no chunk is sent and no paced download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
-    /// Until this time, a move awaits deferrable downloads.
-    pub move_end_time: Duration,
     pub awaited_uploads: AverageRate<1>,
     pub awaited_downloads: AverageRate<1>,
     /// When the transfers so far will have ended at the paced rate.
     upload_end_time: Duration,
     download_end_time: Duration,
+    move_end_time: Duration,
 }
 
 /// Returns the delay until the bytes may be transferred.
@@ -85,12 +83,17 @@ impl Pacer {
 
     /// Returns the delay until a deferrable download may start. Standbys need less than the demand.
     pub fn reserve_download(&mut self, byte_count: u64, now: Duration) -> Duration {
-        let min_rate = if now < self.move_end_time { BURST_RATE } else { BURST_RATE / 4.0 };
-        let rate = self.demand.get_rate(now).max(min_rate);
+        let rate = self.demand.get_rate(now).max(BURST_RATE / 4.0);
         reserve_time(&mut self.download_end_time, byte_count, rate, now)
     }
 
-    /// Counts a download that starts at once.
+    /// Other downloads do not delay a move's, which bounds the time of a drain.
+    pub fn reserve_move_download(&mut self, byte_count: u64, now: Duration) -> Duration {
+        let rate = self.demand.get_rate(now).max(BURST_RATE);
+        reserve_time(&mut self.move_end_time, byte_count, rate, now)
+    }
+
+    /// Counts a download that is not deferrable.
     pub fn charge_download(&mut self, byte_count: u64, now: Duration) {
         let max_end_time = self.download_end_time.max(now + MAX_DEBT_TIME);
         self.reserve_download(byte_count, now);
