@@ -12,7 +12,8 @@ use flotilla_engine::VolumeId;
 use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use flotilla_shard::{Grant, Shard};
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, select};
+use futures::{StreamExt, stream};
 
 use super::replicas::{PREPARATION_TIMEOUT, Preparation};
 use crate::Node;
@@ -61,33 +62,42 @@ impl MoveReason {
 }
 
 impl Node {
-    /// Moves each shard to its member, or releases it as an orphan, all at once. Returns the shards that
+    /// Moves each shard to its member, or releases it as an orphan. Returns the shards that
     /// have left. A shard stays if its member refuses it or does not answer.
     pub(super) async fn move_shards(
         self: &Arc<Self>,
         moves: Vec<(Arc<Shard>, Option<Arc<Member>>)>,
         reason: MoveReason,
     ) -> Vec<ShardId> {
-        let moves = moves.into_iter().map(|(shard, target)| {
+        let deadline = self.runtime.get_monotonic_time() + reason.get_warming_timeout();
+        let moves = moves.into_iter().map(|(shard, target)| async move {
             let node = self.clone();
-            self.runtime.run_on(Pool::Foreground, async move {
-                let id = shard.id;
-                if let Some(target) = target.as_ref().filter(|_| reason != MoveReason::Shed) {
-                    let warming = node.warm_target(&shard, target);
-                    let result =
-                        node.runtime.run_with_timeout(reason.get_warming_timeout(), warming).await;
-                    // A refusal does not end the move: an older release does not know the request.
-                    (result.is_some() || reason != MoveReason::Balance).then_some(())?;
-                }
-                if !node.ownership.transitions.lock().insert(id) {
-                    return None;
-                }
-                let has_left = node.move_shard(shard, target.as_deref(), reason).await.is_some();
-                node.end_transition(id);
-                has_left.then_some(id)
-            })
+            self.runtime
+                .run_on(Pool::Foreground, async move {
+                    let id = shard.id;
+                    if let Some(target) = target.as_ref().filter(|_| reason != MoveReason::Shed) {
+                        let warming = node.warm_target(&shard, target);
+                        let timeout = deadline.saturating_sub(node.runtime.get_monotonic_time());
+                        let result = node.runtime.run_with_timeout(timeout, warming).await;
+                        // A refusal does not end the move: an older release does not know the request.
+                        (result.is_some() || reason != MoveReason::Balance).then_some(())?;
+                    }
+                    if !node.ownership.transitions.lock().insert(id) {
+                        return None;
+                    }
+                    let has_left =
+                        node.move_shard(shard, target.as_deref(), reason).await.is_some();
+                    node.end_transition(id);
+                    has_left.then_some(id)
+                })
+                .await
         });
-        join_all(moves).await.into_iter().flatten().collect()
+        let moves: Vec<_> = moves.collect();
+        // Shards that warm at the same time share the receiver's link, so none would move before all can.
+        let concurrency =
+            if reason == MoveReason::Balance { MAX_CONCURRENT_STOPS } else { usize::MAX };
+        let results: Vec<_> = stream::iter(moves).buffer_unordered(concurrency).collect().await;
+        results.into_iter().flatten().collect()
     }
 
     /// Returns `None` if the shard stays.

@@ -68,7 +68,7 @@ impl Node {
             Some(_) => None,
         };
         let owner = self.cluster.get_member(log.incarnation);
-        let is_urgent = owner.is_some_and(|owner| owner.get_capacity().is_limited());
+        let is_urgent = owner.is_none_or(|owner| owner.get_capacity().is_limited());
         let context = self.context.clone();
         let preparation = async move {
             let replay = prepare_shard(&context, id, stored.take(), &log, is_urgent);

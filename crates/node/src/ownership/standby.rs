@@ -41,7 +41,6 @@ pub(crate) struct Warming {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Standby,
-    Move,
     Claim,
 }
 
@@ -50,7 +49,7 @@ pub(super) struct WorkingSets {
     /// Each with the time of its last update.
     sets: Mutex<BTreeMap<ShardId, (Duration, WorkingSet)>>,
     /// By `Purpose`.
-    permits: [Permits<MAX_CONCURRENT_SHARDS>; 3],
+    permits: [Permits<MAX_CONCURRENT_SHARDS>; 2],
 }
 
 impl Node {
@@ -119,11 +118,7 @@ impl Node {
             self.start_prefetch(id, Purpose::Standby);
             return Some(false);
         }
-        let fetch = async {
-            let _permit =
-                self.ownership.working_sets.permits[Purpose::Move as usize].0.acquire().await;
-            page_store.fetch_working_set(&working_set, TrafficClass::Move).await;
-        };
+        let fetch = page_store.fetch_working_set(&working_set, TrafficClass::Move);
         Some(self.runtime.run_with_timeout(WARMING_INTERVAL, fetch).await.is_some())
     }
 

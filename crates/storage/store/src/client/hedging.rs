@@ -24,14 +24,14 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 
 impl Store {
-    /// Starts attempts at growing intervals until one succeeds. An attempt signals the argument of
-    /// `create_attempt` while it sends its body, and then drops it, which starts its hedge timer.
+    /// Starts attempts at growing intervals until one succeeds. An attempt counts the chunks of its body in the
+    /// argument of `create_attempt`, and then drops it, which starts its hedge timer.
     pub(super) async fn run_hedged<T, F>(
         &self,
         method: Method,
         key: &str,
         size: u64,
-        create_attempt: impl Fn(watch::Sender<()>) -> F,
+        create_attempt: impl Fn(watch::Sender<u32>) -> F,
     ) -> T
     where
         T: Send + 'static,
@@ -52,7 +52,7 @@ impl Store {
                 // The oldest attempt stays, because a slow store may be about to complete it.
                 attempts.remove(1);
             }
-            let (body_sender, body_receiver) = watch::channel(());
+            let (body_sender, body_receiver) = watch::channel(0);
             attempts.push_back(self.run_attempt(method, size, create_attempt(body_sender)).boxed());
             let backoff = (latency * (3 << attempt_count.min(8)) / 2).min(MAX_RETRY_DELAY);
             let mut hedge_delay = backoff.max(min_delay) + STORE_TIME_PER_BYTE * size as u32;
@@ -118,9 +118,10 @@ impl Store {
     }
 
     /// Also returns if the body stalls: a dead connection never takes the last chunk.
-    async fn wait_until_sent(&self, mut progress: watch::Receiver<()>) {
-        while let Some(Ok(())) =
-            self.runtime.run_with_timeout(STALL_TIMEOUT, progress.changed()).await
+    async fn wait_until_sent(&self, mut progress: watch::Receiver<u32>) {
+        let mut chunk_count = 0;
+        while self.runtime.run_with_timeout(STALL_TIMEOUT, progress.changed()).await.is_none()
+            && std::mem::replace(&mut chunk_count, *progress.borrow()) < chunk_count
         {}
     }
 

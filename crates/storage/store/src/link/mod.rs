@@ -38,12 +38,14 @@ pub(crate) struct Link {
     pacer: Mutex<Pacer>,
     uploads: [ClassUploads; TrafficClass::ALL.len()],
     download_queue: TransferQueue,
+    /// Their holders start the next deferrable download, and that of a move.
+    download_locks: [tokio::sync::Mutex<()>; 2],
 }
 
 impl Link {
     pub fn new(runtime: Runtime) -> Self {
-        let (pacer, uploads, download_queue) = Default::default();
-        let link = Self { runtime, pacer, uploads, download_queue };
+        let (pacer, uploads, download_queue, download_locks) = Default::default();
+        let link = Self { runtime, pacer, uploads, download_queue, download_locks };
         link.download_queue.set_limit(DOWNLOAD_WINDOW_BYTES);
         link
     }
@@ -93,18 +95,22 @@ impl Link {
         queue.acquire_permit(class, fairness_key, size).await
     }
 
-    /// Returns `bytes` as paced chunks. `progress` is signalled with each, and dropped after the last.
+    /// Returns `bytes` as paced chunks. `progress` counts them, and is dropped after the last.
     pub fn pace_body(
         self: &Arc<Self>,
         class: TrafficClass,
         bytes: Bytes,
-        progress: watch::Sender<()>,
+        progress: watch::Sender<u32>,
     ) -> BoxStream<'static, Bytes> {
         let chunks =
             stream::unfold(Some((self.clone(), bytes, progress)), move |state| async move {
                 let (link, mut bytes, progress) = state?;
                 let chunk = bytes.split_to(link.wait_for_chunk(class, bytes.len() as u64).await);
-                progress.send_replace(());
+                // A notification for each chunk would wake a second thread.
+                progress.send_if_modified(|chunk_count| {
+                    *chunk_count += 1;
+                    false
+                });
                 Some((chunk, (!bytes.is_empty()).then_some((link, bytes, progress))))
             });
         chunks.boxed()
@@ -147,16 +153,17 @@ impl Link {
         }
     }
 
+    /// The bytes count only after the wait, so a cancelled download delays no other.
     pub async fn pace_download(&self, class: TrafficClass, size: u64) {
-        let reserve_download = match class {
-            TrafficClass::Move => Pacer::reserve_move_download,
-            TrafficClass::Deferrable => Pacer::reserve_download,
+        let is_move = match class {
+            TrafficClass::Move => true,
+            TrafficClass::Deferrable => false,
             _ => return,
         };
-        self.wait_for_resumption(|pacer| pacer.download_resume_time).await;
-        let delay =
-            reserve_download(&mut self.pacer.lock(), size, self.runtime.get_monotonic_time());
-        self.runtime.sleep(delay).await;
+        let _guard = self.download_locks[usize::from(is_move)].lock().await;
+        let start_time = self.pacer.lock().get_download_time(is_move);
+        self.wait_for_resumption(|pacer| pacer.download_resume_time.max(start_time)).await;
+        self.pacer.lock().record_download(is_move, size, self.runtime.get_monotonic_time());
     }
 
     pub fn charge_download(&self, size: u64) {

@@ -55,8 +55,7 @@ pub(super) struct Pacer {
     pub awaited_downloads: AverageRate<1>,
     /// When the transfers so far will have ended at the paced rate.
     upload_end_time: Duration,
-    download_end_time: Duration,
-    move_end_time: Duration,
+    download_end_times: [Duration; 2],
 }
 
 /// Returns the delay until the bytes may be transferred.
@@ -81,23 +80,23 @@ impl Pacer {
         reserve_time(&mut self.upload_end_time, byte_count, rate, now)
     }
 
-    /// Returns the delay until a deferrable download may start. Standbys need less than the demand.
-    pub fn reserve_download(&mut self, byte_count: u64, now: Duration) -> Duration {
-        let rate = self.demand.get_rate(now).max(BURST_RATE / 4.0);
-        reserve_time(&mut self.download_end_time, byte_count, rate, now)
+    /// Returns when the next download of a move, or else the next deferrable one, may start.
+    pub fn get_download_time(&self, is_move: bool) -> Duration {
+        self.download_end_times[usize::from(is_move)]
     }
 
-    /// Other downloads do not delay a move's, which bounds the time of a drain.
-    pub fn reserve_move_download(&mut self, byte_count: u64, now: Duration) -> Duration {
-        let rate = self.demand.get_rate(now).max(BURST_RATE);
-        reserve_time(&mut self.move_end_time, byte_count, rate, now)
+    /// Standbys need less than the demand.
+    pub fn record_download(&mut self, is_move: bool, byte_count: u64, now: Duration) {
+        let rate =
+            self.demand.get_rate(now).max(if is_move { BURST_RATE } else { BURST_RATE / 4.0 });
+        let end_time = &mut self.download_end_times[usize::from(is_move)];
+        reserve_time(end_time, byte_count, rate, now);
+        *end_time = (now + MAX_DEBT_TIME).min(*end_time);
     }
 
-    /// Counts a download that is not deferrable.
+    /// Delays deferrable downloads for another one. Those of moves go on, which bounds the time of a drain.
     pub fn charge_download(&mut self, byte_count: u64, now: Duration) {
-        let max_end_time = self.download_end_time.max(now + MAX_DEBT_TIME);
-        self.reserve_download(byte_count, now);
-        self.download_end_time = self.download_end_time.min(max_end_time);
+        self.record_download(false, byte_count, now);
         self.awaited_downloads.add_bytes(byte_count, now);
     }
 }
@@ -136,9 +135,13 @@ mod tests {
     #[test]
     fn deferrable_downloads_yield_to_others_for_a_bounded_time() {
         let (mut pacer, now) = (Pacer::default(), Duration::ZERO);
-        let delays = [(); 2].map(|()| pacer.reserve_download(80_000, now).as_millis());
-        assert_eq!(delays, [0, 10]);
+        pacer.record_download(false, 80_000, now);
+        pacer.record_download(true, 160_000, now);
+        let list_times = |pacer: &Pacer| {
+            [false, true].map(|is_move| pacer.get_download_time(is_move).as_millis())
+        };
+        assert_eq!(list_times(&pacer), [10, 5]);
         pacer.charge_download(1 << 30, now);
-        assert_eq!(pacer.reserve_download(1, now), MAX_DEBT_TIME);
+        assert_eq!(list_times(&pacer), [500, 5]);
     }
 }
