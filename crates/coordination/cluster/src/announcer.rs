@@ -9,14 +9,12 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::control::{HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::view::Phase;
 use crate::{Capacity, Directory, Member};
 
-const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Every interval, a node exchanges announcements with one member, which repairs lost broadcasts.
-const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after an announcement, for each member that it went to. Later changes share the next one.
 const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 
@@ -92,7 +90,7 @@ impl Announcer {
         let peers = self.directory.get_peers();
         let calls =
             peers.iter().map(|peer| self.messenger.call_control::<()>(peer, request.clone()));
-        self.runtime.run_with_timeout(4 * EXCHANGE_TIMEOUT, join_all(calls)).await;
+        self.runtime.run_with_timeout(MAX_TIMEOUT, join_all(calls)).await;
     }
 
     /// Brings this node's and `peer`'s view of each other up to date. Returns `None` if that fails, or
@@ -103,15 +101,16 @@ impl Announcer {
             ControlRequest::Exchange(self.directory.create_full_announcement()),
         );
         let (announcement, former_capacity) =
-            self.runtime.run_with_timeout(EXCHANGE_TIMEOUT, call).await?.ok()?;
+            self.runtime.run_with_timeout(MIN_TIMEOUT, call).await?.ok()?;
         self.directory.record_announcement(peer.incarnation, announcement);
         Some(former_capacity)
     }
 
+    /// Exchanges announcements with one member at a time, which repairs lost broadcasts.
     pub async fn gossip(self: Arc<Self>) {
         let mut cursor = self.directory.own.incarnation;
         loop {
-            self.runtime.sleep_with_jitter(GOSSIP_INTERVAL).await;
+            self.runtime.sleep_with_jitter(HEARTBEAT_INTERVAL).await;
             let is_peer =
                 |member: &&Arc<Member>| member.incarnation != self.directory.own.incarnation;
             let peer = self.directory.get_view().get_successors(cursor).find(is_peer).cloned();

@@ -11,11 +11,12 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, future};
 use metrics::gauge;
 use parking_lot::Mutex;
+use strum::IntoEnumIterator;
 use tokio::sync::Notify;
 
 use crate::announcer::Announcer;
 use crate::control::{
-    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, SLOW_STORE_DURATION,
+    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, SLOW_DURATION,
     SUSPICION_DURATION, WINDOW_DURATION, compute_limit,
 };
 use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
@@ -27,10 +28,7 @@ use crate::{ClusterServices, Directory, Impairment};
 /// A takeover or a surge of commits loads a node for up to this long, which says nothing about their capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
-/// The pause after a comparison that has changed nothing.
-const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PROBE_CONCURRENCY: usize = 64;
-const LINK_PROBE_DURATION: Duration = Duration::from_millis(400);
 
 pub(crate) struct CapacityMonitor {
     controller: Mutex<CapacityController>,
@@ -79,8 +77,8 @@ impl CapacityMonitor {
         gauge!("flotilla_weight").set(capacity.get_weight());
         gauge!("flotilla_slow_entry").set(u8::from(capacity.is_slow_entry));
         gauge!("flotilla_remaining_probes").set(controller.get_remaining_probe_count());
-        for resource in Resource::ALL {
-            let name = resource.get_name();
+        for resource in Resource::iter() {
+            let name = resource.into_str();
             gauge!("flotilla_delay_seconds", "resource" => name).set(delays.get_delay(resource));
             gauge!("flotilla_delay_limit_seconds", "resource" => name)
                 .set(compute_limit(&reference, resource));
@@ -142,7 +140,7 @@ impl CapacityMonitor {
         let Some(reference) = self.get_watched_delays() else { return false };
         let slow_time = self.controller.lock().get_slow_time(&reference, Resource::Store, now);
         let is_shedding = self.directory.get_own_weight() == 0.0;
-        let max_time = SLOW_STORE_DURATION * if is_shedding { 4 } else { 1 } + SUSPICION_DURATION;
+        let max_time = SLOW_DURATION * if is_shedding { 4 } else { 1 } + SUSPICION_DURATION;
         (SUSPICION_DURATION..max_time).contains(&slow_time)
             && self.may_shed()
             && self.has_cluster_load()
@@ -157,7 +155,7 @@ impl CapacityMonitor {
             self.update_capacity(CapacityController::update);
             if self.suspects_slowness() {
                 if self.limit_capacity().await.is_none() {
-                    self.runtime.sleep(COMPARISON_INTERVAL).await;
+                    self.runtime.sleep(CHECK_TIME).await;
                 }
             } else if self.controller.lock().is_probe_due(self.runtime.get_monotonic_time()) {
                 let is_fast = self.probe_capacity().await;
@@ -306,10 +304,8 @@ impl CapacityMonitor {
         let store = &self.store;
         let count_requests =
             |time: Duration| (rate * time.as_secs_f64()) as usize / PROBE_BYTES.len() + 1;
-        let (request_count, concurrency) = (
-            count_requests(LINK_PROBE_DURATION),
-            count_requests(latency).min(MAX_PROBE_CONCURRENCY),
-        );
+        let (request_count, concurrency) =
+            (count_requests(CHECK_TIME), count_requests(latency).min(MAX_PROBE_CONCURRENCY));
         let mut keys = Vec::new();
         // The additional requests make up for those that stall.
         let uploads = stream::iter(0..request_count + concurrency).map(|_| {
@@ -319,7 +315,7 @@ impl CapacityMonitor {
         });
         let successes = uploads.buffer_unordered(concurrency).filter(|is_ok| future::ready(*is_ok));
         let counting = successes.take(request_count).count();
-        let count = self.runtime.run_with_timeout(LINK_PROBE_DURATION + latency, counting).await;
+        let count = self.runtime.run_with_timeout(CHECK_TIME + latency, counting).await;
         store.enqueue_deletion(keys);
         count == Some(request_count)
     }

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
 use crate::capacity_monitor::CapacityMonitor;
+use crate::control::{CHECK_TIME, HEALTH_INTERVAL};
 use crate::health_monitor::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
@@ -25,8 +26,6 @@ use crate::watcher::Watcher;
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
 const LISTING_INTERVAL: Duration = Duration::from_secs(5);
-const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const JOIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub struct ClusterServices {
     /// The mean requests per second of the members below which no node gives up load for being slow.
@@ -121,11 +120,11 @@ impl Cluster {
     async fn join_and_list_members(self: Arc<Self>) {
         // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
         while self.health_monitor.read_heartbeat(self.own.incarnation).await.is_none() {
-            self.runtime.sleep(HEARTBEAT_POLL_INTERVAL).await;
+            self.runtime.sleep(HEALTH_INTERVAL).await;
         }
         self.health_monitor.probe_store().await;
         while !self.contact_members().await {
-            self.runtime.sleep_with_jitter(JOIN_RETRY_DELAY).await;
+            self.runtime.sleep_with_jitter(CHECK_TIME).await;
         }
         self.announcer.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");

@@ -13,11 +13,10 @@ use futures::future::{join_all, select};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
+use crate::control::CHECK_TIME;
 use crate::protocol::Announcement;
 use crate::view::{MemberState, Phase};
 use crate::{Member, MemberProfile, Route, View};
-
-const MIN_RECORD_READ_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Directory {
     pub own: Arc<Member>,
@@ -227,7 +226,7 @@ impl Directory {
         if let Some(member) = self.get_view().get_member(incarnation) {
             let now = self.runtime.get_monotonic_time();
             let last_read = &mut member.contact_times.lock().last_record_read;
-            if last_read.is_some_and(|time| now < time + MIN_RECORD_READ_INTERVAL) {
+            if last_read.is_some_and(|time| now < time + CHECK_TIME) {
                 return;
             }
             *last_read = Some(now);

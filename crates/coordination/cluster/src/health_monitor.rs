@@ -11,13 +11,12 @@ use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::Store;
 use futures::future::join;
 use parking_lot::Mutex;
+use strum::IntoEnumIterator;
 
-use crate::control::{Activity, HEALTH_INTERVAL, Health, MAX_TIMEOUT};
+use crate::control::{Activity, HEALTH_INTERVAL, HEARTBEAT_INTERVAL, Health, MAX_TIMEOUT};
 use crate::{Directory, Impairment};
 
 pub(crate) const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
-/// How often the node checks that it can read, and that a long blob upload is only slow.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct HealthMonitor {
     pub health: Mutex<Health>,
@@ -41,8 +40,8 @@ impl HealthMonitor {
     pub fn export_gauges(&self) {
         let (health, now) = (self.health.lock(), self.runtime.get_monotonic_time());
         metrics::gauge!("flotilla_write_timeout_seconds").set(health.get_write_timeout());
-        for kind in Impairment::ALL {
-            metrics::gauge!("flotilla_stalled_seconds", "requests" => kind.get_name())
+        for kind in Impairment::iter() {
+            metrics::gauge!("flotilla_stalled_seconds", "requests" => kind.into_str())
                 .set(health.get_stalled_time(kind, now));
         }
     }
@@ -61,12 +60,13 @@ impl HealthMonitor {
             if let Some(counter) = self.update_health(activity, now) {
                 self.runtime.spawn(Pool::Log, self.clone().write_heartbeat(counter));
             }
+            // Checks that the node can read, and that a long blob upload is only slow.
             if now >= next_check_time {
-                next_check_time = now + CHECK_INTERVAL;
+                next_check_time = now + HEARTBEAT_INTERVAL;
                 self.start_operation(Impairment::Reads, |monitor| async move {
                     monitor.read_own_record().await;
                 });
-                if log.get_blob_upload_time() > CHECK_INTERVAL {
+                if log.get_blob_upload_time() > HEARTBEAT_INTERVAL {
                     self.start_operation(Impairment::Blobs, |monitor| async move {
                         monitor.write_probe().await;
                     });
@@ -84,7 +84,7 @@ impl HealthMonitor {
         match health.get_impairment() {
             impairment if impairment == previous_impairment => {}
             Some(impairment) => tracing::error!(
-                requests = impairment.get_name(),
+                requests = impairment.into_str(),
                 stalled_time = ?health.get_stalled_time(impairment, now),
                 "requests of this node make no progress"
             ),

@@ -12,23 +12,13 @@ use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::{Either, select};
 
 use crate::announcer::Announcer;
-use crate::control::{CHECK_TIME, PingResult};
+use crate::control::{CHECK_TIME, HEALTH_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT, PingResult};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::{Directory, Member};
 
-/// How long a node leaves the sealing to the node that froze the log, which may have died since.
-const SEALER_TIMEOUT: Duration = Duration::from_millis(700);
-/// How much longer it does so while that node answers pings. A slow seal is limited by the store, so
-/// further sealers would only delay it.
-const RESPONSIVE_SEALER_TIMEOUT: Duration = Duration::from_secs(3);
-const SEALER_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// For each seal that it has in progress, up to the limit, a node lets other watchers go first.
+/// For each seal that it has in progress, a node lets other watchers go first.
 const BUSY_SEALER_DELAY: Duration = Duration::from_millis(60);
-const MAX_BUSY_SEALER_DELAY: Duration = Duration::from_millis(180);
-/// A slow node lets even the busy watchers go first.
-const SLOW_SEALER_DELAY: Duration = Duration::from_millis(300);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Sealer {
     runtime: Runtime,
@@ -59,7 +49,7 @@ impl Sealer {
         let takeover = async move {
             if let Err(error) = sealer.seal_member(target, &sealed).await {
                 tracing::error!(%target, %error, "cannot seal a failed member");
-                return sealer.runtime.sleep(RETRY_DELAY).await;
+                return sealer.runtime.sleep(MIN_TIMEOUT).await;
             }
             sealer.directory.record_seal(target);
             sealer.announcer.announce_seal(target);
@@ -86,7 +76,7 @@ impl Sealer {
             return;
         };
         while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Reply(None) {
-            self.runtime.sleep(SEALER_POLL_INTERVAL).await;
+            self.runtime.sleep(HEALTH_INTERVAL).await;
         }
     }
 
@@ -124,9 +114,12 @@ impl Sealer {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
         if self.directory.own.get_capacity().is_limited() {
-            self.runtime.sleep(SLOW_SEALER_DELAY).await;
+            // A slow node lets even the busy watchers go first.
+            self.runtime.sleep(CHECK_TIME).await;
         } else if seal_count > 0 {
-            self.runtime.sleep(MAX_BUSY_SEALER_DELAY.min(BUSY_SEALER_DELAY * seal_count)).await;
+            self.runtime
+                .sleep((BUSY_SEALER_DELAY * seal_count).min(CHECK_TIME - BUSY_SEALER_DELAY))
+                .await;
         }
         // A freeze counts as a seal in progress, but the wait for another sealer does not.
         let seal_marker = self.seal_marker.clone();
@@ -135,16 +128,18 @@ impl Sealer {
             FreezeOutcome::AlreadyFrozen(record) => {
                 drop(seal_marker);
                 let lease = Duration::from_millis(record.value.read_lease_ms);
-                let timeout = SEALER_TIMEOUT + lease;
+                let timeout = MIN_TIMEOUT + lease;
                 let wait_for_sealer = async {
                     while self.directory.read_member(target).await != Some(NodeStatus::Sealed) {
-                        self.runtime.sleep(SEALER_POLL_INTERVAL).await;
+                        self.runtime.sleep(HEALTH_INTERVAL).await;
                     }
                 };
+                // The sealer may have died. While it answers pings, its seal is limited by the store, and
+                // further sealers would only delay it.
                 let sealer_timeout = async {
                     self.runtime.sleep(timeout).await;
                     let sealer_failure = self.wait_until_unresponsive(record.value.writer);
-                    self.runtime.run_with_timeout(RESPONSIVE_SEALER_TIMEOUT, sealer_failure).await;
+                    self.runtime.run_with_timeout(MAX_TIMEOUT, sealer_failure).await;
                 };
                 if let Either::Left(_) = select(pin!(wait_for_sealer), pin!(sealer_timeout)).await {
                     return Ok(None);

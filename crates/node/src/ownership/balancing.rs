@@ -113,11 +113,8 @@ impl Balancer {
     }
 
     async fn balance_shards(self: Arc<Self>) {
-        let mut start_time = self.runtime.get_monotonic_time();
         loop {
             self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
-            let interval = self.runtime.get_elapsed_time(start_time);
-            start_time += interval;
             let own = self.compute_usage(&self.list_shard_loads());
             let is_recent = |time: &Duration| self.runtime.get_elapsed_time(*time) < CLAIM_TIMEOUT;
             let expects_claims = self.cluster.get_view().get_orphans().values().any(is_recent);
@@ -141,7 +138,7 @@ impl Balancer {
                     .get_member(donor)
                     .is_some_and(|donor| is_recent(&donor.get_state_time()))
             };
-            let requests = placement.plan_requests(&own, is_fresh, interval, seed).into_iter();
+            let requests = placement.plan_requests(&own, is_fresh, seed).into_iter();
             let calls = requests.map(|(donor, request)| self.request_shards(donor, request));
             let counts = join_all(calls).await;
             if !counts.is_empty() && counts.iter().all(Option::is_none) {

@@ -6,6 +6,7 @@ pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
+pub const PROBE_PREFIX: &str = "probes/";
 
 pub fn format_node_key(incarnation: IncarnationId) -> String {
     format!("{NODE_PREFIX}{incarnation}")

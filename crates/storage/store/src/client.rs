@@ -12,6 +12,7 @@ use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 
+pub(crate) use self::hedging::MAX_RETRY_DELAY;
 use self::limits::{Method, RequestLimits};
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;

@@ -13,9 +13,9 @@ use crate::{Store, StoreError};
 const MAX_KEYS_PER_REQUEST: usize = 250;
 /// About 25 MB. Further keys are dropped, and the sweeps for orphans find them again.
 const MAX_QUEUED_KEY_COUNT: usize = 200_000;
-const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 /// Requests overlap only after one took this long, because a burst could exceed the store's rate limit.
+/// It is also the first backoff.
 const SLOW_REQUEST_TIME: Duration = Duration::from_millis(250);
 const MAX_CONCURRENCY: usize = 8;
 
@@ -60,9 +60,9 @@ impl DeletionQueue {
     /// Returns the delay before the next request. S3 fails single keys, which is no reason to back off.
     fn record_result(&mut self, key_count: usize, failed_keys: Vec<String>) -> Duration {
         self.backoff = match 2 * failed_keys.len() < key_count {
-            true if self.backoff <= MIN_BACKOFF => Duration::ZERO,
+            true if self.backoff <= SLOW_REQUEST_TIME => Duration::ZERO,
             true => self.backoff / 4,
-            false => (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF),
+            false => (self.backoff * 2).clamp(SLOW_REQUEST_TIME, MAX_BACKOFF),
         };
         self.keys.extend(failed_keys);
         self.backoff

@@ -6,8 +6,6 @@ const SAMPLES_PER_UPDATE: usize = 16;
 /// A longer request has met an outage or a pause, and is no measure of the store's speed.
 const MAX_PERCENTILE: Duration = Duration::from_secs(1);
 const INITIAL_PERCENTILE: Duration = Duration::from_millis(50);
-/// The percentiles stay at `INITIAL_PERCENTILE` until this many samples exist.
-const MIN_SAMPLE_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Latencies {
@@ -40,7 +38,7 @@ impl LatencyTracker {
         self.samples.truncate(SAMPLE_COUNT - 1);
         self.samples.push_front(latency);
         self.recorded_count += 1;
-        if (MIN_SAMPLE_COUNT..SAMPLES_PER_UPDATE).contains(&self.samples.len())
+        if self.samples.len() < SAMPLES_PER_UPDATE
             || self.recorded_count.is_multiple_of(SAMPLES_PER_UPDATE)
         {
             self.update_percentiles();

@@ -3,20 +3,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_format::keys::PROBE_PREFIX;
 use futures::future::join_all;
 
+use crate::client::MAX_RETRY_DELAY;
 use crate::{PutCondition, PutOutcome, Store, StoreError};
 
-const PROBE_PREFIX: &str = "probes/";
 const RACING_WRITER_COUNT: u8 = 8;
 /// How long each step waits for a store that is overloaded or does not answer.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A store that is starting or restarting briefly refuses connections, as a wrong endpoint does.
 const MAX_MISCONFIGURED_COUNT: u32 = 8;
 const MAX_REJECTION_COUNT: u32 = 32;
-const ATTEMPTS_PER_WARNING: u32 = 16;
 
 /// Returns a description of the first defect found.
 pub async fn check_store(store: &Store) -> Result<(), String> {
@@ -69,7 +68,7 @@ async fn wait_for_answer<T, F: Future<Output = Result<T, StoreError>>>(
 ) -> Result<Option<T>, String> {
     let runtime = store.get_runtime();
     let start_time = runtime.get_monotonic_time();
-    let (mut attempt_count, mut misconfigured_count) = (0, 0);
+    let (mut attempt_count, mut misconfigured_count) = (0u32, 0);
     loop {
         let error = match runtime.run_with_timeout(ATTEMPT_TIMEOUT, send_request()).await {
             Some(Ok(output)) => return Ok(Some(output)),
@@ -87,10 +86,10 @@ async fn wait_for_answer<T, F: Future<Output = Result<T, StoreError>>>(
             return Err(format!("{operation}: {error}"));
         }
         attempt_count += 1;
-        if !is_misconfigured && attempt_count % ATTEMPTS_PER_WARNING == 1 {
+        if !is_misconfigured && attempt_count.is_power_of_two() {
             tracing::warn!(operation, attempt_count, %error, "waiting for the store");
         }
-        runtime.sleep_with_jitter(RETRY_DELAY).await;
+        runtime.sleep_with_jitter(MAX_RETRY_DELAY).await;
     }
 }
 

@@ -3,7 +3,19 @@
 use flotilla_runtime::Pool;
 
 /// In order of priority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    strum::EnumCount,
+    strum::EnumIter,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "lowercase", const_into_str)]
 pub enum TrafficClass {
     /// Small objects on which ownership depends: heartbeats, node records, a hand-over's manifest.
     Control,
@@ -24,22 +36,6 @@ pub enum TrafficClass {
 }
 
 impl TrafficClass {
-    pub(crate) const ALL: [Self; 8] = [
-        Self::Control,
-        Self::Log,
-        Self::Recovery,
-        Self::Awaited,
-        Self::Move,
-        Self::Segment,
-        Self::Checkpoint,
-        Self::Deferrable,
-    ];
-
-    pub(crate) fn get_name(self) -> &'static str {
-        ["control", "log", "recovery", "awaited", "move", "segment", "checkpoint", "deferrable"]
-            [self as usize]
-    }
-
     /// Returns the share of the link that a class gets while others wait too. None gets nothing, because
     /// a client can come to wait for any of them.
     pub(crate) fn get_weight(self) -> u64 {

@@ -9,17 +9,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use strum::IntoEnumIterator;
 
 use super::delays::{DelayWindow, Delays, Resource, WINDOW_DURATION};
 
-/// A resource is slow if the samples above the limit stand for this time, and for a third of the latest ones.
-/// Peers report their 95th percentile, so the reports rise first if the store slows down.
-const SLOW_DURATION: Duration = Duration::from_millis(800);
-/// The same for `Resource::Store`, without a fast sample in between. It covers the time in which the socket
-/// buffers drain once the node has suspended its own bulk transfers.
-pub(crate) const SLOW_STORE_DURATION: Duration = Duration::from_millis(1200);
+/// A resource is slow once the samples above the limit stand for this time. It covers the time in which the
+/// socket buffers drain after the node has suspended its own bulk transfers.
+pub(crate) const SLOW_DURATION: Duration = Duration::from_millis(1200);
 pub(crate) const SUSPICION_DURATION: Duration = Duration::from_millis(200);
-const MIN_MARGIN: Duration = Duration::from_millis(1);
 /// Peers with a longer processor delay have no room for more load, so the rest of it widens the margin
 /// by the factor.
 const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
@@ -108,18 +105,13 @@ impl PeerReport {
 }
 
 /// Returns the delay of `resource` above which a sample is slow. The margin grows with the network's
-/// and the processors' delays, since those of all resources vary more on such machines.
+/// and the processors' delays, since those of all resources vary more on such machines. Peers report
+/// their 95th percentile, so the reports rise first if the store slows down.
 pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
     let [store, processor, network] = reference.0;
     let busy_delay = BUSY_PEER_FACTOR * processor.saturating_sub(IDLE_PROCESSOR_DELAY);
-    let margin = store / 3 + 2 * (processor + network) + busy_delay + MIN_MARGIN;
+    let margin = store / 2 + 2 * (processor + network) + busy_delay;
     reference.get_delay(resource) + margin
-}
-
-/// Returns how many samples of `resource` must be slow.
-fn get_slow_count(resource: Resource) -> usize {
-    let duration = if resource == Resource::Store { SLOW_STORE_DURATION } else { SLOW_DURATION };
-    duration.div_duration_f64(resource.get_sample_interval()).round() as usize
 }
 
 #[derive(Default)]
@@ -197,8 +189,10 @@ impl CapacityController {
     /// Returns a resource that is slow compared with `reference`, if that would change the capacity.
     pub fn find_slowness(&self, reference: &Delays, now: Duration) -> Option<Resource> {
         // The entry's resources come first, since they delay the log too.
-        Resource::ALL.into_iter().rev().find(|&resource| {
-            let (limit, min_count) = (compute_limit(reference, resource), get_slow_count(resource));
+        Resource::iter().rev().find(|&resource| {
+            let limit = compute_limit(reference, resource);
+            let min_count =
+                SLOW_DURATION.div_duration_f64(resource.get_sample_interval()).round() as usize;
             let count_slow_samples = |count| {
                 self.list_delays(resource, now).take(count).filter(|delay| *delay > limit).count()
             };
@@ -224,7 +218,7 @@ impl CapacityController {
     /// Returns whether the newest samples of a resource are all slow. Such a node takes no shards, since
     /// it may be about to shed them, as when several nodes slow down together.
     pub fn is_slowing_down(&self, reference: &Delays, now: Duration) -> bool {
-        (Resource::ALL.into_iter())
+        Resource::iter()
             .any(|resource| self.get_slow_time(reference, resource, now) >= SUSPICION_DURATION)
     }
 
@@ -286,7 +280,7 @@ impl CapacityController {
 
     /// Returns whether three quarters of the recent samples of each resource are within their limit.
     pub fn is_fast(&self, reference: &Delays, now: Duration) -> bool {
-        Resource::ALL.into_iter().all(|resource| {
+        Resource::iter().all(|resource| {
             let limit = compute_limit(reference, resource);
             let slow_count = self.list_delays(resource, now).filter(|delay| *delay > limit).count();
             4 * slow_count <= self.list_delays(resource, now).count()
@@ -375,26 +369,27 @@ mod tests {
 
     #[test]
     fn lasting_delay_removes_all_load_for_good() {
-        let changes =
-            Resource::ALL.map(|resource| list_changes(resource, 600, |_, _| true, |_| true));
-        assert_eq!(changes, [[(1150, 0.0, false)], [(750, 0.0, true)], [(700, 0.0, true)]]);
+        let changes: Vec<_> = Resource::iter()
+            .map(|resource| list_changes(resource, 600, |_, _| true, |_| true))
+            .collect();
+        assert_eq!(changes, [[(1150, 0.0, false)], [(1150, 0.0, true)], [(1100, 0.0, true)]]);
     }
 
     #[test]
     fn peers_with_busy_processors_get_load_only_from_a_much_slower_node() {
         let mut reference = REFERENCE;
-        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(18_333_333));
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(19));
         reference.0[Resource::Processor as usize] = Duration::from_millis(7);
-        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_nanos(120_333_333));
+        assert_eq!(compute_limit(&reference, Resource::Store), Duration::from_millis(121));
     }
 
     #[test]
     fn load_returns_in_steps_and_the_entry_last() {
         let changes = list_changes(Resource::Processor, 600, |time, _| time < 2000, |_| true);
-        let steps = [(28_750, 0.03125), (33_750, 0.125), (38_750, 0.25), (43_750, 0.5)];
-        assert_eq!(changes[0], (750, 0.0, true));
+        let steps = [(29_150, 0.03125), (34_150, 0.125), (39_150, 0.25), (44_150, 0.5)];
+        assert_eq!(changes[0], (1150, 0.0, true));
         assert_eq!(changes[1..5], steps.map(|(time, weight)| (time, weight, true)));
-        assert_eq!(changes[5..], [(83_750, 1.0, false)]);
+        assert_eq!(changes[5..], [(84_150, 1.0, false)]);
     }
 
     #[test]

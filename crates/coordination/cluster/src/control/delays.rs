@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::{HEALTH_INTERVAL, PING_INTERVAL};
+
 pub(crate) const WINDOW_DURATION: Duration = Duration::from_secs(8);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter, strum::IntoStaticStr)]
+#[strum(serialize_all = "lowercase", const_into_str)]
 pub(crate) enum Resource {
     /// The latency of the log, or of heartbeats on a node without commits.
     Store,
@@ -18,20 +21,14 @@ pub(crate) enum Resource {
 }
 
 impl Resource {
-    pub const ALL: [Self; 3] = [Self::Store, Self::Processor, Self::Network];
-
-    pub fn get_name(self) -> &'static str {
-        ["store", "processor", "network"][self as usize]
-    }
-
     /// Returns whether the resource also delays the requests that the node only forwards.
     pub fn is_entry(self) -> bool {
         matches!(self, Self::Processor | Self::Network)
     }
 
     /// Returns the mean time between two samples on a busy node.
-    pub const fn get_sample_interval(self) -> Duration {
-        Duration::from_millis(if matches!(self, Self::Network) { 100 } else { 50 })
+    pub fn get_sample_interval(self) -> Duration {
+        if self == Self::Network { PING_INTERVAL } else { HEALTH_INTERVAL }
     }
 }
 
@@ -57,7 +54,7 @@ impl From<Delays> for EncodedDelays {
 
 impl Delays {
     pub fn from_fn(get_delay: impl FnMut(Resource) -> Duration) -> Self {
-        Self(Resource::ALL.map(get_delay))
+        Self([Resource::Store, Resource::Processor, Resource::Network].map(get_delay))
     }
 
     pub fn get_delay(&self, resource: Resource) -> Duration {

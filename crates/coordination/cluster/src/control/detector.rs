@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use flotilla_format::Heartbeat;
 
-use super::delays::{DelayWindow, Resource};
+use super::delays::DelayWindow;
 use super::health::{HEARTBEAT_INTERVAL, Impairment};
 
-pub(crate) const PING_INTERVAL: Duration = Resource::Network.get_sample_interval();
-const MIN_TIMEOUT: Duration = Duration::from_millis(600);
+pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// The bounds of the time for which a node waits for a peer or a store request before it acts without it.
+pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(600);
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that is late already can stall for much longer, and its takeover would load the next one.
 const TIMEOUT_PER_DELAY: u32 = 24;
-/// The last part of each timeout, in which the failure is confirmed.
+/// The last part of each timeout, in which the failure is confirmed. No check repeats sooner.
 pub(crate) const CHECK_TIME: Duration = Duration::from_millis(300);
 
 /// Returns how long an operation may make no progress before a check starts, if it has recently taken

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use strum::IntoEnumIterator;
 
 use super::delays::DelayWindow;
 use super::detector::{CHECK_TIME, MAX_TIMEOUT, compute_suspicion_delay};
@@ -17,7 +18,10 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const THROTTLING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What has made no progress for longer than its timeout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::EnumIter, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "lowercase", const_into_str)]
 pub enum Impairment {
     /// Neither heartbeats nor log uploads succeed.
     Writes,
@@ -26,15 +30,6 @@ pub enum Impairment {
     Blobs,
     /// No watched peer answers.
     Peers,
-}
-
-impl Impairment {
-    pub(crate) const ALL: [Self; 5] =
-        [Self::Writes, Self::Log, Self::Reads, Self::Blobs, Self::Peers];
-
-    pub(crate) fn get_name(self) -> &'static str {
-        ["writes", "log", "reads", "blobs", "peers"][self as usize]
-    }
 }
 
 /// The state of the log at one time.
@@ -122,7 +117,7 @@ impl Health {
             self.last_write_time = now.saturating_sub(log.stalled_time);
         }
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
-        self.impairment = Impairment::ALL.into_iter().find(|&kind| {
+        self.impairment = Impairment::iter().find(|&kind| {
             let timeout = match kind {
                 Impairment::Peers => MAX_TIMEOUT,
                 _ if log.is_throttled => THROTTLING_TIMEOUT,

@@ -4,7 +4,6 @@
 //! So an idle cluster has even shard counts, and a busy one even load. See `journal/placement.md`.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use flotilla_format::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -14,10 +13,8 @@ use crate::view::compute_score;
 /// A member's cost may differ from its share by these fractions of the constant part and of the load.
 const COUNT_TOLERANCE: f64 = 0.06;
 const LOAD_TOLERANCE: f64 = 0.15;
-/// A member gains this fraction of its share as load in a second, since new shards are not cached.
-const LOAD_PER_SECOND: f64 = 1.0 / 8.0;
-/// A round that follows a longer one makes up for this much of its time.
-const MAX_ROUND_SECONDS: f64 = 3.0;
+/// A member gains this fraction of its share as load in a round, whose shards must warm within one timeout.
+const LOAD_PER_ROUND: f64 = 1.0 / 4.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
 
 /// A shard and its requests per second.
@@ -190,13 +187,11 @@ impl Placement {
     }
 
     /// Returns the requests of `receiver` for one round, each with its donor. A receiver within its
-    /// tolerance asks only donors that exceed theirs, and whose figures satisfy `is_fresh`. Its previous
-    /// round began `interval` ago.
+    /// tolerance asks only donors that exceed theirs, and whose figures satisfy `is_fresh`.
     pub fn plan_requests(
         &self,
         receiver: &Usage,
         is_fresh: impl Fn(IncarnationId) -> bool,
-        interval: Duration,
         seed: u64,
     ) -> Vec<(IncarnationId, ShardRequest)> {
         let mut missing_cost = -self.get_excess_cost(receiver);
@@ -210,8 +205,7 @@ impl Placement {
         };
         let mut donors: Vec<_> = self.members.iter().filter(is_donor).collect();
         donors.sort_by_cached_key(|donor| Reverse(self.draw_priority(donor, seed)));
-        let mut remaining_load =
-            self.fair_cost * LOAD_PER_SECOND * interval.as_secs_f64().min(MAX_ROUND_SECONDS);
+        let mut remaining_load = self.fair_cost * LOAD_PER_ROUND;
         let mut expected_usage = *receiver;
         let create_request = |donor: &Usage| {
             (missing_cost > 0.0 && remaining_load > 0.0).then_some(())?;

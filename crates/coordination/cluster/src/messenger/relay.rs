@@ -16,7 +16,6 @@ use crate::Member;
 use crate::control::{CHECK_TIME, PingResult};
 use crate::protocol::{ControlRequest, PingReply};
 
-const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// Frees a relayed call whose sender has long given up.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -51,7 +50,7 @@ impl Messenger {
         let Some(target) = self.directory.get_member(target) else { return };
         while !target.sealed.is_cancelled() {
             let start_time = self.runtime.get_monotonic_time();
-            self.runtime.sleep(LINK_CHECK_INTERVAL).await;
+            self.runtime.sleep(CHECK_TIME).await;
             let relay = {
                 let mut link = target.link.lock();
                 if !std::mem::take(&mut link.has_new_calls) && Arc::strong_count(&link.path) == 1 {

@@ -16,7 +16,7 @@ use crate::{StoreError, TrafficClass};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A transfer without progress for this time has stalled. Only one that a client awaits is repeated sooner.
 /// Others get it for each MiB, since socket buffers hide their progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flotilla_runtime::Runtime;
 use parking_lot::Mutex;
+use strum::IntoEnumIterator;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::MAX_SMALL_BYTES;
@@ -41,7 +42,7 @@ pub(super) struct OperationLimits {
     pub spacing_lock: tokio::sync::Mutex<()>,
 }
 
-pub(super) struct RequestLimits([[OperationLimits; 3]; TrafficClass::ALL.len()]);
+pub(super) struct RequestLimits(Vec<[OperationLimits; 3]>);
 
 impl Default for RequestLimits {
     fn default() -> Self {
@@ -52,12 +53,13 @@ impl Default for RequestLimits {
             refill_time: Mutex::default(),
             spacing_lock: Default::default(),
         };
-        Self(TrafficClass::ALL.map(|class| match class {
+        let limits = TrafficClass::iter().map(|class| match class {
             TrafficClass::Recovery | TrafficClass::Awaited => {
                 MAX_AWAITED_OPERATIONS.map(create_limits)
             }
             _ => MAX_OTHER_OPERATIONS.map(create_limits),
-        }))
+        });
+        Self(limits.collect())
     }
 }
 

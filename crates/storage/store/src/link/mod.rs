@@ -11,10 +11,11 @@ use bytes::Bytes;
 use flotilla_runtime::Runtime;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
+use strum::{EnumCount, IntoEnumIterator};
 use tokio::sync::watch;
 
 pub use self::pacer::Backlog;
-use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, Pacer};
+use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, CHUNK_TIME, Pacer};
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::TrafficClass;
 
@@ -23,8 +24,6 @@ const UPLOAD_WINDOW_TIME: Duration = Duration::from_millis(200);
 /// A receiver cannot pace a response, and each one has its own TCP connection that ends within slow start,
 /// so nothing else limits the sum of the downloads in flight.
 const DOWNLOAD_WINDOW_BYTES: u64 = 8 << 20;
-/// A chunk has at most the bytes of this time at the paced rate. A log upload can wait behind one chunk.
-const CHUNK_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 struct ClassUploads {
@@ -36,7 +35,7 @@ struct ClassUploads {
 pub(crate) struct Link {
     runtime: Runtime,
     pacer: Mutex<Pacer>,
-    uploads: [ClassUploads; TrafficClass::ALL.len()],
+    uploads: [ClassUploads; TrafficClass::COUNT],
     download_queue: TransferQueue,
     /// Their holders start the next deferrable download, and that of a move.
     download_locks: [tokio::sync::Mutex<()>; 2],
@@ -74,8 +73,7 @@ impl Link {
     fn get_upload_rate(&self, class: TrafficClass) -> (f64, TrafficClass) {
         let has_upload =
             |other: &TrafficClass| self.uploads[*other as usize].queue.get_bytes_in_flight() > 0;
-        let first_class =
-            TrafficClass::ALL.into_iter().find(has_upload).unwrap_or(class).min(class);
+        let first_class = TrafficClass::iter().find(has_upload).unwrap_or(class).min(class);
         let now = self.runtime.get_monotonic_time();
         (self.pacer.lock().get_upload_rate(first_class == TrafficClass::Awaited, now), first_class)
     }
@@ -187,7 +185,7 @@ impl Link {
         use TrafficClass::{Awaited, Checkpoint, Deferrable, Segment};
         let paced_classes = [Awaited, Segment, Checkpoint, Deferrable].iter();
         let uploads =
-            paced_classes.map(|class| (class.get_name(), &self.uploads[*class as usize].queue));
+            paced_classes.map(|class| (class.into_str(), &self.uploads[*class as usize].queue));
         for (name, queue) in uploads.chain([("download", &self.download_queue)]) {
             gauge!("flotilla_link_in_flight_bytes", "queue" => name)
                 .set(queue.get_bytes_in_flight() as f64);

@@ -11,8 +11,8 @@ pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
 const DEMAND_FACTOR: f64 = 1.25;
 /// The rate of all paced uploads while a client awaits one, at first, and the least rate of the downloads of moves.
 pub(super) const BURST_RATE: f64 = 32e6;
-/// Unused time accumulates up to this, which covers a late wake-up.
-const MAX_BURST_TIME: Duration = Duration::from_millis(2);
+/// A chunk has at most the bytes of this time at the paced rate. A log upload can wait behind one chunk.
+pub(super) const CHUNK_TIME: Duration = Duration::from_millis(1);
 /// Other downloads delay a deferrable one by at most this time.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
 
@@ -60,7 +60,8 @@ pub(super) struct Pacer {
 
 /// Returns the delay until the bytes may be transferred.
 fn reserve_time(end_time: &mut Duration, byte_count: u64, rate: f64, now: Duration) -> Duration {
-    let start_time = now.saturating_sub(MAX_BURST_TIME).max(*end_time);
+    // A late wake-up is made up for, by two chunks at most.
+    let start_time = now.saturating_sub(2 * CHUNK_TIME).max(*end_time);
     *end_time = start_time + Duration::from_secs_f64(byte_count as f64 / rate);
     start_time.saturating_sub(now)
 }

@@ -40,12 +40,8 @@ impl Model {
     fn run_round(&mut self, seed: u64) -> usize {
         let (placement, usages, mut move_count) = (self.create_placement(), self.list_usages(), 0);
         for (index, receiver) in usages.iter().enumerate() {
-            for (donor, request) in placement.plan_requests(
-                receiver,
-                |_| true,
-                Duration::from_millis(500),
-                seed + index as u64,
-            ) {
+            for (donor, request) in placement.plan_requests(receiver, |_| true, seed + index as u64)
+            {
                 let donor = donor.0 as usize;
                 let shards = self.0[donor].1.clone();
                 let usage = self.get_usage(donor);
