@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_checker::WorkloadConfig;
-use flotilla_testkit::Node;
+use flotilla_testkit::{CacheState, Node};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::fixture::{Fixture, configure_cluster, get_metric};
@@ -40,6 +40,46 @@ async fn run_with_broken_cache(break_cache: fn(&Node, &File) -> Result<()>) -> R
     fixture.require_no_errors().await?;
     fixture.verify().await?;
     ensure!(read_fingerprint(&node.client, "new").await? == expected_new);
+    Ok(())
+}
+
+/// Calls `change_cache` between a drain and a restart. Returns the fetches of a full read after that.
+async fn count_fetches_after_restart(change_cache: fn(&File) -> Result<()>) -> Result<f64> {
+    let fixture = Fixture::start_single_request(configure_cluster(1)).await?;
+    let node = fixture.cluster.get_node(0);
+    create_items(&node.client, "old", 8000).await?;
+    fixture.wait_for_snapshots().await?;
+    let expected = read_fingerprint(&node.client, "old").await?;
+    ensure!(node.terminate().await?.success());
+    change_cache(&File::options().write(true).open(node.cache_directory.join(CACHE_FILE_NAME))?)?;
+    node.start(CacheState::Kept).await?;
+    node.wait_until_healthy().await?;
+    // Its blocks must not get the slots of restored ones.
+    create_items(&node.client, "new", 8000).await?;
+    fixture.wait_for_snapshots().await?;
+    ensure!(read_fingerprint(&node.client, "old").await? == expected);
+    get_metric(&node, "flotilla_cache_fetches_total").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drained_node_restarts_with_its_cache() -> Result<()> {
+    let fetch_count = count_fetches_after_restart(|_| Ok(())).await?;
+    ensure!(fetch_count == 0.0, "{fetch_count} fetches");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_a_saved_cache_changes_no_result() -> Result<()> {
+    let damages: [fn(&File) -> Result<()>; 2] = [
+        |file| Ok(file.write_all_at(&vec![1; file.metadata()?.len() as usize * 9 / 10], 4096)?),
+        |file| Ok(file.write_all_at(b"index", file.metadata()?.len() - 5)?),
+    ];
+    for (index, damage_cache) in damages.into_iter().enumerate() {
+        ensure!(
+            count_fetches_after_restart(damage_cache).await? > 0.0,
+            "damage {index} had no effect"
+        );
+    }
     Ok(())
 }
 
