@@ -238,6 +238,7 @@ impl CapacityMonitor {
         self.update_capacity(|controller, now| {
             let resource = controller.find_slowness(&reference, now)?;
             if resource == Resource::Store && controller.has_load_surge(&reference) {
+                tracing::info!("a surge of commits delays the log, so this node keeps its shards");
                 controller.ignore_delays(now + RECOVERY_DURATION);
                 return None;
             }

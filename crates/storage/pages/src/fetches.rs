@@ -115,7 +115,7 @@ impl PageStore {
         class: TrafficClass,
     ) -> Result<Bytes, PageError> {
         match class {
-            TrafficClass::Deferrable => {
+            TrafficClass::Move | TrafficClass::Deferrable => {
                 metrics::counter!("flotilla_cache_prefetches_total").increment(1)
             }
             _ => metrics::counter!("flotilla_cache_fetches_total").increment(1),

@@ -85,7 +85,7 @@ impl PageStore {
         let layers = get_region_layers(layers, 0);
         let mut blocks = self.remove_cached_blocks(list_blocks(layers));
         let max_bytes =
-            if self.store.has_transfer_burst() { MIN_WHOLE_FETCH_BYTES } else { WHOLE_FETCH_BYTES };
+            if self.store.has_download_burst() { MIN_WHOLE_FETCH_BYTES } else { WHOLE_FETCH_BYTES };
         if blocks.is_empty() {
             return None;
         } else if blocks.iter().map(Block::get_length).sum::<usize>() > max_bytes {

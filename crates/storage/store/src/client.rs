@@ -11,8 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 pub(crate) use self::hedging::MAX_RETRY_DELAY;
+use self::hedging::STALL_TIMEOUT;
 use self::limits::{Method, RequestLimits};
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
@@ -43,6 +45,8 @@ pub(crate) struct SharedState {
     link: Arc<Link>,
     limits: RequestLimits,
     throttle: Mutex<Throttle>,
+    /// The time of the last success. Receivers are notified only if it has ended an outage.
+    success_time: watch::Sender<Duration>,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
 }
@@ -67,6 +71,7 @@ impl Store {
             link: Arc::new(Link::new(runtime.clone())),
             limits: RequestLimits::default(),
             throttle: Mutex::default(),
+            success_time: watch::Sender::new(runtime.get_monotonic_time()),
             latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
@@ -116,9 +121,14 @@ impl Store {
         self.shared.link.suspend_transfers(duration);
     }
 
-    /// Returns whether an import, a scan or a recovery may be filling the link.
+    /// Returns whether an import, a scan, a move or a recovery adds much to the usual traffic.
     pub fn has_transfer_burst(&self) -> bool {
         self.shared.link.has_burst()
+    }
+
+    /// Returns whether such downloads may be filling the link.
+    pub fn has_download_burst(&self) -> bool {
+        self.shared.link.has_download_burst()
     }
 
     /// Returns the minimum time between log uploads, or `None` unless the store is throttling.
@@ -193,8 +203,15 @@ impl Store {
         request: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let result = request.await;
+        let now = self.runtime.get_monotonic_time();
         let is_refused = matches!(result, Err(StoreError::Throttled(_)));
-        self.shared.throttle.lock().record_response(is_refused, self.runtime.get_monotonic_time());
+        self.shared.throttle.lock().record_response(is_refused, now);
+        if result.is_ok() {
+            // Heartbeats succeed more often than this.
+            self.shared
+                .success_time
+                .send_if_modified(|time| now > std::mem::replace(time, now) + STALL_TIMEOUT);
+        }
         result
     }
 

@@ -19,7 +19,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A transfer without progress for this time has stalled. Only one that a client awaits is repeated sooner.
 /// Others get it for each MiB, since socket buffers hide their progress.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The store itself takes up to this long for each byte, apart from the link.
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 
@@ -66,8 +66,14 @@ impl Store {
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
                 let hedge = pin!(async {
+                    let mut outage_end = self.shared.success_time.subscribe();
                     self.wait_until_sent(body_receiver).await;
-                    self.wait_until_overdue(limits, size, hedge_delay).await;
+                    // A delay that has grown during an outage would leave the link idle after it.
+                    select(
+                        pin!(self.wait_until_overdue(limits, size, hedge_delay)),
+                        pin!(outage_end.changed()),
+                    )
+                    .await;
                     if hedge_permit.is_none() {
                         hedge_permit = limits.acquire_hedge_permit(size).await;
                     }

@@ -61,8 +61,13 @@ impl Link {
 
     pub fn has_burst(&self) -> bool {
         let (pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-        pacer.awaited_uploads.get_rate(now) > pacer.demand.get_rate(now).max(BASE_UPLOAD_RATE) / 3.0
-            || pacer.awaited_downloads.get_rate(now) > BURST_RATE / 2.0
+        pacer.awaited_uploads.get_rate(now).max(pacer.awaited_downloads.get_rate(now))
+            > pacer.demand.get_rate(now).max(BASE_UPLOAD_RATE) / 3.0
+    }
+
+    pub fn has_download_burst(&self) -> bool {
+        self.pacer.lock().awaited_downloads.get_rate(self.runtime.get_monotonic_time())
+            > BURST_RATE / 2.0
     }
 
     pub fn is_backlog_awaited(&self) -> bool {
