@@ -135,13 +135,11 @@ impl CapacityMonitor {
     }
 
     /// An outlier suspends its bulk transfers for a bounded time. If its log then recovers, they were the
-    /// cause and it keeps its shards. If not, the shards' last records need the link.
+    /// cause and it keeps its shards.
     fn needs_idle_link(&self, now: Duration) -> bool {
         let Some(reference) = self.get_watched_delays() else { return false };
         let slow_time = self.controller.lock().get_slow_time(&reference, Resource::Store, now);
-        let is_shedding = self.directory.get_own_weight() == 0.0;
-        let max_time = SLOW_DURATION * if is_shedding { 4 } else { 1 } + SUSPICION_DURATION;
-        (SUSPICION_DURATION..max_time).contains(&slow_time)
+        (SUSPICION_DURATION..SLOW_DURATION + SUSPICION_DURATION).contains(&slow_time)
             && self.may_shed()
             && self.has_cluster_load()
     }
@@ -243,6 +241,10 @@ impl CapacityMonitor {
                 return None;
             }
             controller.record_slowness(resource, weight_floor, now);
+            if resource == Resource::Store {
+                // The shards' last records need the link.
+                self.store.suspend_paced_transfers(MAX_TIMEOUT);
+            }
             tracing::warn!(
                 ?resource, delays = ?controller.get_delays().0, peer_delays = ?reference.0,
                 "this node is slower than its peers in store, processor or network delay"

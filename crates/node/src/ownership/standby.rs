@@ -26,7 +26,7 @@ const ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 /// The time between updates of the standbys, and the longest wait for the reply to a `Warming`.
 const WARMING_INTERVAL: Duration = Duration::from_secs(1);
 /// For each `Purpose`.
-const MAX_CONCURRENT_SHARDS: usize = 2;
+const MAX_CONCURRENT_SHARDS: usize = 4;
 /// Enough for about 4 GB. It keeps a `Warming` below 400 KB.
 const MAX_LAYER_COUNT: usize = 8192;
 
@@ -41,6 +41,7 @@ pub(crate) struct Warming {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Standby,
+    Move,
     Claim,
 }
 
@@ -49,7 +50,7 @@ pub(super) struct WorkingSets {
     /// Each with the time of its last update.
     sets: Mutex<BTreeMap<ShardId, (Duration, WorkingSet)>>,
     /// By `Purpose`.
-    permits: [Permits<MAX_CONCURRENT_SHARDS>; 2],
+    permits: [Permits<MAX_CONCURRENT_SHARDS>; 3],
 }
 
 impl Node {
@@ -118,7 +119,11 @@ impl Node {
             self.start_prefetch(id, Purpose::Standby);
             return Some(false);
         }
-        let fetch = page_store.fetch_working_set(&working_set, TrafficClass::Move);
+        let fetch = async {
+            let _permit =
+                self.ownership.working_sets.permits[Purpose::Move as usize].0.acquire().await;
+            page_store.fetch_working_set(&working_set, TrafficClass::Move).await;
+        };
         Some(self.runtime.run_with_timeout(WARMING_INTERVAL, fetch).await.is_some())
     }
 

@@ -26,7 +26,7 @@ const MAX_READ_AHEAD_BLOCKS: usize = 64;
 /// The limits on the requests of prefetches that are deferrable, of moves, and that a scan awaits (up to 1 GB/s).
 pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 3] = [8, 16, 48];
 /// The same for one caller. The layers of a shard may be in one slow part of the store.
-const MAX_PREFETCHES_PER_CALL: [usize; 3] = [4, 8, 48];
+const MAX_PREFETCHES_PER_CALL: [usize; 3] = [4, 4, 48];
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.

@@ -143,9 +143,9 @@ impl Link {
     pub fn suspend_transfers(&self, duration: Duration) {
         let (mut pacer, end_time) =
             (self.pacer.lock(), self.runtime.get_monotonic_time() + duration);
-        pacer.upload_resume_time = end_time;
+        pacer.upload_resume_time = pacer.upload_resume_time.max(end_time);
         // No write waits for these, so on a link below their rate they run only a part of the time.
-        pacer.download_resume_time = end_time + Duration::from_secs(1);
+        pacer.download_resume_time = pacer.upload_resume_time + Duration::from_secs(1);
     }
 
     async fn wait_for_resumption(&self, get_time: impl Fn(&Pacer) -> Duration) {
