@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 pub(crate) use self::hedging::MAX_RETRY_DELAY;
 use self::hedging::STALL_TIMEOUT;
@@ -45,8 +45,8 @@ pub(crate) struct SharedState {
     link: Arc<Link>,
     limits: RequestLimits,
     throttle: Mutex<Throttle>,
-    /// The time of the last success. Receivers are notified only if it has ended an outage.
-    success_time: watch::Sender<Duration>,
+    last_success_time: Mutex<Duration>,
+    outage_end_signal: Notify,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
 }
@@ -71,7 +71,8 @@ impl Store {
             link: Arc::new(Link::new(runtime.clone())),
             limits: RequestLimits::default(),
             throttle: Mutex::default(),
-            success_time: watch::Sender::new(runtime.get_monotonic_time()),
+            last_success_time: runtime.get_monotonic_time().into(),
+            outage_end_signal: Notify::new(),
             latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
@@ -206,11 +207,12 @@ impl Store {
         let now = self.runtime.get_monotonic_time();
         let is_refused = matches!(result, Err(StoreError::Throttled(_)));
         self.shared.throttle.lock().record_response(is_refused, now);
-        if result.is_ok() {
-            // Heartbeats succeed more often than this.
-            self.shared
-                .success_time
-                .send_if_modified(|time| now > std::mem::replace(time, now) + STALL_TIMEOUT);
+        // Heartbeats succeed more often than this.
+        if result.is_ok()
+            && now
+                > std::mem::replace(&mut *self.shared.last_success_time.lock(), now) + STALL_TIMEOUT
+        {
+            self.shared.outage_end_signal.notify_waiters();
         }
         result
     }

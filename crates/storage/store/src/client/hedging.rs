@@ -66,12 +66,12 @@ impl Store {
             let result = {
                 let first_result = pin!(take_first_result(&mut attempts));
                 let hedge = pin!(async {
-                    let mut outage_end = self.shared.success_time.subscribe();
+                    let outage_end = self.shared.outage_end_signal.notified();
                     self.wait_until_sent(body_receiver).await;
                     // A delay that has grown during an outage would leave the link idle after it.
                     select(
                         pin!(self.wait_until_overdue(limits, size, hedge_delay)),
-                        pin!(outage_end.changed()),
+                        pin!(outage_end),
                     )
                     .await;
                     if hedge_permit.is_none() {
