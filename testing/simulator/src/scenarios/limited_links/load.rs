@@ -32,7 +32,7 @@ pub struct LoadConfig {
     pub database_bytes: usize,
     /// The other commits are updates.
     pub insert_share: f64,
-    /// Divides the standard commit rate and import size, and the nodes' default limits on memory.
+    /// Divides the standard commit rate and import size, and the nodes' default limits on memory and `base_load`.
     pub scale_divisor: usize,
     /// The rate of each link as a multiple of a node's demand.
     pub link_ratio: f64,
@@ -55,6 +55,7 @@ impl LoadConfig {
         let mut config = ClusterConfig::new(self.node_count, shard_count, self.node_count);
         config.node.max_backlog_bytes /= self.scale_divisor as u64;
         config.node.memory_cache_bytes /= self.scale_divisor as u64;
+        config.node.base_load /= self.scale_divisor as u32;
         config
     }
 }
