@@ -278,7 +278,10 @@ impl CapacityMonitor {
     pub async fn create_peer_report(&self) -> Option<PeerReport> {
         let start_time = self.runtime.get_monotonic_time();
         (start_time >= self.first_report_time).then_some(())?;
-        self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.write_probe()).await?;
+        // This node's link may be slow too, and every suspect asks several times a second.
+        self.runtime
+            .run_with_timeout(MAX_TIMEOUT, self.health_monitor.write_probe(PROBE_BYTES.slice(..1)))
+            .await?;
         let mut report = self.directory.own.state.lock().report;
         let store_delay = &mut report.delays.0[Resource::Store as usize];
         *store_delay = self.runtime.get_elapsed_time(start_time).max(*store_delay);

@@ -68,7 +68,7 @@ impl HealthMonitor {
                 });
                 if log.get_blob_upload_time() > HEARTBEAT_INTERVAL {
                     self.start_operation(Impairment::Blobs, |monitor| async move {
-                        monitor.write_probe().await;
+                        monitor.write_probe(PROBE_BYTES).await;
                     });
                 }
             }
@@ -137,7 +137,7 @@ impl HealthMonitor {
 
     /// Completes once this node has shown that it can read, and write a blob.
     pub async fn probe_store(&self) {
-        join(self.read_own_record(), self.write_probe()).await;
+        join(self.read_own_record(), self.write_probe(PROBE_BYTES)).await;
     }
 
     /// Unlike `Log::confirm_read`, this is not satisfied by a log upload or a lease.
@@ -145,9 +145,9 @@ impl HealthMonitor {
         self.directory.read_member(self.directory.own.incarnation).await;
     }
 
-    pub async fn write_probe(&self) {
+    pub async fn write_probe(&self, bytes: Bytes) {
         let (store, key) = (&self.store, self.generate_probe_key());
-        store.put(&key, PROBE_BYTES).await;
+        store.put(&key, bytes).await;
         store.enqueue_deletion(vec![key]);
     }
 

@@ -26,7 +26,7 @@ const ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 /// The time between updates of the standbys, and the longest wait for the reply to a `Warming`.
 const WARMING_INTERVAL: Duration = Duration::from_secs(1);
 /// For each `Purpose`.
-const MAX_CONCURRENT_SHARDS: usize = 4;
+const MAX_CONCURRENT_SHARDS: usize = 2;
 /// Enough for about 4 GB. It keeps a `Warming` below 400 KB.
 const MAX_LAYER_COUNT: usize = 8192;
 
@@ -57,8 +57,7 @@ impl Node {
     /// Sends each shard's working set to its standby, after a snapshot or a change of the standby.
     pub(crate) async fn update_standbys(self: Arc<Self>) {
         let mut sent_updates = BTreeMap::new();
-        loop {
-            self.runtime.sleep_with_jitter(WARMING_INTERVAL).await;
+        while !self.cluster.is_draining() {
             let successors = self.cluster.get_view().predict_successors(self.incarnation);
             sent_updates.retain(|id, _| successors.contains_key(id));
             let updates = successors.into_iter().filter_map(|(id, successor)| {
@@ -72,6 +71,7 @@ impl Node {
             });
             let updates = stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(16);
             sent_updates.extend(updates.collect::<Vec<_>>().await.into_iter().flatten());
+            self.runtime.sleep_with_jitter(WARMING_INTERVAL).await;
         }
     }
 

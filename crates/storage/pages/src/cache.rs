@@ -85,7 +85,7 @@ pub struct PageStore {
     /// One for each byte of `SNAPSHOT_BUFFER_BYTES`.
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
     pub(crate) load_permits: Arc<Semaphore>,
-    pub(crate) prefetch_permits: [Arc<Semaphore>; 3],
+    pub(crate) prefetch_permits: [Arc<Semaphore>; 2],
     /// For the databases that have missed last.
     pub(crate) miss_histories: Cache<DatabaseId, Arc<Mutex<MissHistory>>>,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_runtime::Pool;
-use flotilla_store::TrafficClass::{self, Awaited, Deferrable, Move};
+use flotilla_store::TrafficClass::{self, Awaited};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -23,10 +23,10 @@ const WHOLE_FETCH_BYTES: usize = 1536 << 10;
 const MIN_WHOLE_FETCH_BYTES: usize = 4 * BLOCK_BYTES;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
 const MAX_READ_AHEAD_BLOCKS: usize = 64;
-/// The limits on the requests of prefetches that are deferrable, of moves, and that a scan awaits (up to 1 GB/s).
-pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 3] = [8, 16, 48];
+/// The limits on the requests of prefetches that are paced, and that a scan awaits (up to 1 GB/s).
+pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 2] = [8, 48];
 /// The same for one caller. The layers of a shard may be in one slow part of the store.
-const MAX_PREFETCHES_PER_CALL: [usize; 3] = [4, 4, 48];
+const MAX_PREFETCHES_PER_CALL: [usize; 2] = [4, 48];
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
@@ -125,19 +125,15 @@ impl PageStore {
     /// Fetches those of `blocks` that are not cached by their turn. A fetch starts only once it has a
     /// permit and is due, so a read never waits in these queues.
     pub(crate) async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<Block>, class: TrafficClass) {
-        let queue_index = match class {
-            Deferrable => 0,
-            Move => 1,
-            _ => 2,
-        };
+        let queue_index = usize::from(class == Awaited);
         let store = &self.store.with_class(class);
         let prefetch = |blocks: Vec<Block>| async move {
-            let permit = self.prefetch_permits[queue_index].clone().acquire_owned().await.ok();
             let blocks = self.remove_cached_blocks(blocks);
             if !blocks.is_empty() {
                 let size: usize = blocks.iter().map(Block::get_length).sum();
                 store.pace_download(size as u64).await;
             }
+            let permit = self.prefetch_permits[queue_index].clone().acquire_owned().await.ok();
             join_all(self.fetch_blocks(self.remove_cached_blocks(blocks), class, permit)).await;
         };
         stream::iter(split_into_requests(self.remove_cached_blocks(blocks), |block| block))

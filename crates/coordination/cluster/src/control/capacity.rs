@@ -229,16 +229,16 @@ impl CapacityController {
         self.lsns.push_front(lsn);
     }
 
-    /// Returns whether the commit rate has risen by half within `WINDOW_DURATION`. A queue then shows no
+    /// Returns whether the commit rate has risen by a third within `WINDOW_DURATION`. A queue then shows no
     /// fault of the link, and peers with equal links could not carry this node's load either.
     pub fn has_load_surge(&self, reference: &Delays) -> bool {
         let Some(last_index) = self.lsns.len().checked_sub(1) else { return false };
-        let count_commits = |newest: usize, oldest: usize| self.lsns[newest] - self.lsns[oldest];
+        let count_commits = |index: usize| self.lsns[index] - self.lsns[index + last_index / 4];
         let has_queue = self.get_delays().get_delay(Resource::Store)
             > 4 * compute_limit(reference, Resource::Store);
         has_queue
             && !self.capacity.is_limited()
-            && 8 * count_commits(0, last_index / 8) > 3 * count_commits(last_index / 2, last_index)
+            && 3 * count_commits(0) > 4 * count_commits(last_index - last_index / 4)
     }
 
     /// Returns the time for which all of the newest samples of `resource` have been slow.
