@@ -215,11 +215,17 @@ impl CapacityController {
         })
     }
 
-    /// Returns whether the newest samples of a resource are all slow. Such a node takes no shards, since
+    /// Returns whether several recent samples of a resource are slow. Such a node takes no shards, since
     /// it may be about to shed them, as when several nodes slow down together.
     pub fn is_slowing_down(&self, reference: &Delays, now: Duration) -> bool {
-        Resource::iter()
-            .any(|resource| self.get_slow_time(reference, resource, now) >= SUSPICION_DURATION)
+        Resource::iter().any(|resource| {
+            let (limit, interval) =
+                (compute_limit(reference, resource), resource.get_sample_interval());
+            let delays = self
+                .list_delays(resource, now)
+                .take(SLOW_DURATION.div_duration_f64(interval) as usize);
+            interval * delays.filter(|delay| *delay > limit).count() as u32 >= SUSPICION_DURATION
+        })
     }
 
     pub fn record_last_lsn(&mut self, lsn: u64) {
@@ -229,7 +235,7 @@ impl CapacityController {
         self.lsns.push_front(lsn);
     }
 
-    /// Returns whether the commit rate has risen by a third within `WINDOW_DURATION`. A queue then shows no
+    /// Returns whether the commit rate has risen by half within `WINDOW_DURATION`. A queue then shows no
     /// fault of the link, and peers with equal links could not carry this node's load either.
     pub fn has_load_surge(&self, reference: &Delays) -> bool {
         let Some(last_index) = self.lsns.len().checked_sub(1) else { return false };
@@ -238,7 +244,7 @@ impl CapacityController {
             > 4 * compute_limit(reference, Resource::Store);
         has_queue
             && !self.capacity.is_limited()
-            && 3 * count_commits(0) > 4 * count_commits(last_index - last_index / 4)
+            && 2 * count_commits(0) > 3 * count_commits(last_index - last_index / 4)
     }
 
     /// Returns the time for which all of the newest samples of `resource` have been slow.
