@@ -101,3 +101,6 @@ impl PageStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
