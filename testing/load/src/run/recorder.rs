@@ -26,6 +26,8 @@ pub enum Class {
     BusyCommit,
     HotCommit,
     FloodCommit,
+    HeavyCommit,
+    HeavyRead,
     ColdCommit,
     ColdQuery,
     ColdLargeQuery,

@@ -67,7 +67,7 @@ pub enum Scenario {
     Scans(interference::Scans),
     /// Database creation at a high rate
     Creations(interference::Creations),
-    /// Twice the capacity, then recovery
+    /// A multiple of the capacity, then recovery
     Overload(overload::Overload),
     /// Tenants that send endless, huge, abandoned, slow and malformed requests
     Misbehaving(misbehaving::Misbehaving),
@@ -131,7 +131,9 @@ impl Scenario {
     /// Returns the most commits a second that the scenario adds on the workload's own workers.
     pub fn get_added_commit_rate(&self, run: &Run) -> f64 {
         match self {
-            Self::Overload(scenario) => scenario.get_added_rate(run),
+            Self::Overload(scenario) if scenario.uses_workload_connections() => {
+                scenario.get_added_rate(run)
+            }
             Self::Faults(scenario) => scenario.get_added_rate(run),
             _ => 0.0,
         }
@@ -144,6 +146,7 @@ impl Scenario {
             Self::ColdBurst(scenario) => vec![scenario.databases.get_group()],
             Self::Hot(_) => vec![hot::Hot::get_group()],
             Self::Flood(_) => vec![interference::Flood::get_group()],
+            Self::Overload(scenario) => Vec::from_iter(scenario.get_group()),
             Self::Scans(scenario) => vec![scenario.get_group()],
             Self::MemoryPressure(_) => vec![memory_pressure::MemoryPressure::get_group()],
             Self::Misbehaving(scenario) => vec![scenario.get_group()],
