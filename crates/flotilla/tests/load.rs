@@ -56,6 +56,22 @@ async fn application_scenario_commits_interactive_transactions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn overload_scenario_reports_heavy_and_light_databases_apart() {
+    for (flags, class) in [("--share-connections", "heavy_commit"), ("--reads", "heavy_read")] {
+        let arguments = format!(
+            "overload --local 1 --capacity 50 --factor 5 --heavy-databases 3 {flags} \
+             --node-flags=--shard-count=32"
+        );
+        let report = execute_load(&arguments, ["--binary", BINARY]).await;
+        assert_eq!(report.violations.count, 0, "{report}");
+        assert!(report.figures["overload_goodput_per_s"] > 0.0, "{report}");
+        let [heavy, light] = [class, "commit.during"].map(|name| report.latencies[name].count);
+        assert!(heavy > 2 * light, "{report}");
+        assert_eq!(report.verification.unwrap().commit_count, report.commit_count + 13);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn final_check_reports_each_damaged_database() {
     let cluster = Cluster::start(ClusterConfig::new_small(BINARY, 1)).await.unwrap();
     let client = cluster.get_client(0);

@@ -12,6 +12,7 @@ mod exporter;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod limits;
+mod refusals;
 pub mod responses;
 mod routes;
 mod selection;

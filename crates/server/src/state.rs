@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
@@ -12,6 +13,7 @@ use crate::budget::MemoryBudget;
 use crate::error::ApiError;
 use crate::exporter::RequestMetrics;
 use crate::limits::{ABORT_TIMEOUT, CHUNK_BYTES};
+use crate::refusals::RefusalQueue;
 use crate::{Authenticator, MetricsExporter};
 
 /// The settings and services of the client port, which outlive an incarnation.
@@ -26,6 +28,8 @@ pub struct ServerConfig {
     pub tls_acceptor: Option<TlsAcceptor>,
     /// At this count, further connections wait in the listen backlog.
     pub max_connection_count: usize,
+    /// The longest time for which a saturated node delays a response with status 429.
+    pub max_refusal_delay: Duration,
     /// Cancelled by `POST /v1/drain`.
     pub drain_request: CancellationToken,
 }
@@ -37,6 +41,7 @@ pub struct ServerState {
     /// Cancelling it closes all connections at once.
     pub runtime: Runtime,
     pub budget: Arc<MemoryBudget>,
+    pub refusal_queue: RefusalQueue,
     pub metrics: RequestMetrics,
     /// Once cancelled, no connection is accepted, and each one closes after its next response.
     pub stop_accepting: CancellationToken,

@@ -98,6 +98,10 @@ pub struct ClientPortArguments {
     /// Require the admin token for /metrics
     #[arg(long)]
     pub private_metrics: bool,
+
+    /// How long a saturated node may delay a response with status 429, to slow its client down
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
+    pub max_refusal_delay: DurationText,
 }
 
 #[derive(clap::Args)]

@@ -141,6 +141,7 @@ async fn serve_node(
         tls_acceptor,
         // Clients must not take the descriptors that the store and the peers need.
         max_connection_count: (descriptor_limit / 4 * 3).min(MAX_CONNECTION_COUNT) as usize,
+        max_refusal_delay: client_port.max_refusal_delay.into(),
         drain_request: drain_request.clone(),
     };
     let supervisor = Supervisor {

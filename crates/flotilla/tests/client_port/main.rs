@@ -8,6 +8,7 @@ mod http;
 mod lifecycle;
 mod monitoring;
 mod options;
+mod overload;
 mod oversized_requests;
 mod restrictions;
 mod revoked_tokens;

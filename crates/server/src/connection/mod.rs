@@ -18,12 +18,18 @@ use tokio::time::sleep;
 pub use tls::load_tls_acceptor;
 
 use crate::exporter::RequestMetrics;
+use crate::refusals::RefusalQueue;
 use crate::routes::build_routes;
 use crate::state::{ServerConfig, ServerState};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Waiting SQL jobs run between batches of new connections. Otherwise clients that time out and reconnect
+/// would take the whole processor of an overloaded node (journal/admission.md).
+const ACCEPT_BATCH_SIZE: u64 = 4;
+/// Health checks must also be accepted while no thread is free for a job.
+const MAX_ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
 /// Call it on the foreground pool, whose threads then poll the listener.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -52,6 +58,7 @@ impl Server {
             node,
             runtime: runtime.create_child(),
             budget: Arc::default(),
+            refusal_queue: RefusalQueue::new(),
             metrics: RequestMetrics::register(),
             stop_accepting: Default::default(),
             close_idle: Default::default(),
@@ -79,7 +86,7 @@ impl Server {
 
 async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>) {
     let router = build_routes().with_state(state.clone());
-    loop {
+    for accepted_count in 1_u64.. {
         // Connections in the backlog come first, since closing the listener would reset them.
         let stream = tokio::select! {
             biased;
@@ -92,6 +99,10 @@ async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>)
                 tracing::debug!(%error, "a client connection failed");
             }
         });
+        if accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE) {
+            let earlier_jobs = state.runtime.run_blocking(|| ());
+            state.runtime.run_with_timeout(MAX_ACCEPT_PAUSE, earlier_jobs).await;
+        }
     }
 }
 

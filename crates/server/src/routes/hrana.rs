@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
@@ -122,8 +122,16 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
                 None => error.into_response(),
             }
         }
-        (Err(error), SqlRoute::Stateless(_)) => error.into_response(),
+        (Err(error), SqlRoute::Stateless(_)) => {
+            // A delayed refusal must not hold its database's buffers.
+            drop(body);
+            error.into_response()
+        }
     };
+    match response.status() {
+        StatusCode::TOO_MANY_REQUESTS => Box::pin(state.delay_refusal()).await,
+        _ => state.refusal_queue.add_credit(),
+    }
     if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
 }
 
