@@ -40,7 +40,7 @@ too slowly for the first trigger, and their total was below the second. The slow
 
 ## Two to five times a node's capacity
 
-The target was 80% of the peak goodput, and a p99 under 50 ms for light tenants. **It is missed.** One node on one core got
+The target was 80% of the peak goodput, and a p99 under 50 ms for light tenants. This first attempt missed it, and [the second](#backpressure) comes close. One node on one core got
 open-loop load on 500 equal databases over at most 10,000 connections, beside 200 light ones with 100 requests/s. Its capacity
 varied with the machine's other work (load average 20 to 45): about 4,000 to 5,000 commits/s, or 8,000 to 9,000 reads/s.
 
@@ -71,13 +71,73 @@ A stall of the store for 5 s, at 1,500 commits/s on two cores, refused nothing i
 | Other option | Result |
 |---|---|
 | 64 or 1,000 tasks for each job, not 16, so that sockets are read sooner | One run each: 558 and 568 commits/s of 22,000, and a light p99 of 1.1 and 3.0 s. Rejected |
-| Delay each refusal, so that a client's pool of connections limits its rate | Not built. Clients without such a limit would take all of the node's connections |
+| Delay each refusal, so that a client's pool of connections limits its rate | Built later: see below. Clients without such a limit would take all of the node's connections |
 
 At five times the capacity, 80% needs a refusal that costs a twentieth of a commit, about 10 µs. At 10,000 requests/s on
-loopback, `writev` alone took 22% of the core, or 22 µs per response. Only a limit in front of the node can meet that target.
+loopback, `writev` alone took 22% of the core, or 22 µs per response. So no node that answers every request at once can meet that target.
+
+## Backpressure
+
+`docs/performance.md` has the command: one core, 7,000 commits/s or 12,000 reads/s of capacity, 500 heavy databases over at most 10,000
+connections, and 200 light ones. The cores were idle, but the host was not, and equal runs differ by up to a third.
+
+The busy machine was not the cause of the miss. Goodput fell to 1,087 of 10,000 commits/s, and to 3,349 of 16,000 reads/s. Each refusal brought the
+client's next request at once, so 10,000 tasks stayed runnable, and every step of every request waited 0.3 s behind them.
+A refusal costs about 35 µs, nearly half of it in the kernel, and the rest of the profile is flat. With a refusal at `r` times the cost of a request,
+goodput at `k` times the capacity is `(1 - k r) / (1 - r)`. The kernel's part alone gives 48% for commits at `k` = 5, so cheaper refusals were not built.
+
+Backpressure has a second phase, which a short run hides. Once the client's queue reaches its timeout, it sends requests with 0.2 to 0.7 s
+left, and each timeout closes a connection. A new connection costs more than a refusal. So these runs last well past the timeout.
+One run each; a cell has the goodput per second, and the p50 and p99 of light commits in ms.
+
+| Option | Timeout | 35,000 commits/s | 24,000 reads/s |
+|---|---|---|---|
+| Before | 10 s | 1,387; 692, 1,360 | |
+| Hold each refusal for 3 s | 10 s | 3,537; 50, 1,061 | |
+| 64 refusals for each turn of the low-priority jobs | 5 s | 1,548; 811, 1,626 | 9,915; 11, 1,034 |
+| Only: jobs run after 16 accepts, and reset connections are dropped unread | 5 s | 1,311; 655, 1,077 | 3,449; 420, 791 |
+| 64 refusals, and 16 accepts | 5 s | 5,807; 34, 199 | 6,402; 12, 461 |
+| The same, and reset connections are dropped | 5 s | 5,212; 24, 922 | 6,748; 12, 1,401 |
+| One refusal for two responses, 16 accepts | 5 s | 6,009; 29, 157 | 11,347; 10, 25 |
+| One for two, 4 accepts | 5 s | 6,286; 18, 229 | 10,594; 10, 20 |
+| One for one, 4 accepts | 5 s | 6,023; 19, 161 | 6,824; 11, 43 |
+| **One for two, 4 accepts, a pause of at most 2 ms** | 3 s | 5,578; 39, 569 | 10,069; 11, 29 |
+| The same with 1 accept | 3 s | 6,442; 35, 3,006 | 10,082; 10, 19 |
+
+Neither half suffices for commits. A share of the jobs' turns sent only 200 refusals a second, so that nearly all of the excess timed out, and it depends on the
+number of busy databases. Credits from responses do not. With 16 accepts, 14,000 commits/s got 3,932 and 60,000 reads/s got 6,981; with 4 they got 7,358 and 10,268.
+The pause is bounded because jobs do not run at a thread limit. The delay belongs to a response and not to a connection, since
+a load balancer's next request on it may be another tenant's. A lower priority for connections was not built for that reason.
+
+Three alternating runs of 20 s, with a timeout of 10 s:
+
+| Offered | Goodput before | After | Light p99 before (ms) | After |
+|---|---|---|---|---|
+| 14,000 commits/s | 3,745; 3,985; 4,500 | 6,112; 5,815; 5,279 | 1,081; 616; 188 | 118; 135; 132 |
+| 35,000 commits/s | 1,412; 1,146; 1,187 | 7,788; 6,130; 5,150 | 1,221; 1,499; 1,376 | 140; 176; 1,114 |
+| 24,000 reads/s | 2,451; 2,236; 2,274 | 9,266; 8,100; 9,911 | 946; 1,073; 901 | 22; 66; 69 |
+| 60,000 reads/s | 2,197; 2,654; 2,302 | 12,515; 13,015; 8,943 | 1,018; 924; 1,085 | 185; 8,110; 220 |
+
+Seven of twelve runs reach 80%, and one has a light p99 under 50 ms. Light requests now time out in some runs at five times the
+capacity (47 of 24,000), and none did before. The probable cause, also of the worst p99s, is a light client that needs a further connection and finds
+the listen backlog full. The node cannot know a tenant before it accepts. Under commits, single seconds also have a p99 of 100 to 300 ms, whose cause was not found.
+
+The costs, from one run each:
+
+| Case | Before | After |
+|---|---|---|
+| 14,000 commits/s: median of the heavy tenants' accepted requests, in the runs above | 38 to 136 ms | 4.7 to 5.7 s |
+| The same with `--share-connections`: goodput; light p50 | 3,680; 22 ms | 5,970; 2,449 ms. With `--max-refusal-delay 0s`: 3,523; 262 ms |
+| 18,000 skewed commits/s over one pool, on two cores: goodput; accepted p50; recovery | 9,410; 28 ms; 0.08 s | 10,332; 946 ms; 2.1 s |
+| 21,000 commits/s to 10 databases: goodput; light p50 | 530; 82 ms | 6,529; 17 ms |
+| 14,000 commits/s, with a pool as large as the node's connection limit: goodput; light p99 | | 2,662; 2.9 s |
+
+So the delay is a flag. It is on by default, because without it a node can lose most of its throughput just above its capacity.
 
 ## Known limits
 
+- Clients that open connections without a limit get no backpressure, and neither do WebSockets.
+- An overload can persist at the capacity: one run at 12,000 reads/s fell behind, and then served 7,516.
 - A queue that does not move, behind a transaction or an outage, sheds nothing. Its bounds are 30 s and 16,384 requests.
 - A fixed number of clients can be refused if another database is shed while the node is saturated.
 - A processor that is starved for over 2 s is an overload.

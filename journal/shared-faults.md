@@ -28,6 +28,7 @@ With the map bypassed, the test fails at the first reconnection. NSS modules no 
 
 A node ran in its own network and mount namespaces, with a name server on loopback that stopped answering, and one sequential writer.
 Before, 376 writes succeeded and 4 timed out in 20 s. Now all 60,759 writes of ten minutes succeeded.
+After the first lookup had moved to `getaddrinfo`, a repetition had 64,235 writes, no failure and 392 unanswered queries. The slowest write took 33 ms.
 
 ## Deletions
 

@@ -35,3 +35,6 @@ Refused deletions do not count towards the share. A bulk deletion can exceed a l
 
 The one move was ordinary balancing, which the last build pauses. In the last run, 2 of 60 steps of 5 s had a p99 above 100 ms (116 and 120),
 both near the end; the cause was not found. The steps after it had 36, 28 and 21 ms, against 36 ms before it.
+
+A repetition of the 300 s on ten idle cores, at 518 of 2,074 requests/s, had 1,416,789 commits with a p50 of 14 ms and a p99 of 38 ms, and no failure, fence or
+move. No step had a p99 above 46 ms. The first step after it had 14.7 ms, as before it.
