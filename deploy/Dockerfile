@@ -4,11 +4,11 @@ WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
 COPY testing testing
-RUN cargo build --release --locked --package flotilla && mkdir /cache
+RUN cargo build --profile production --locked --package flotilla && mkdir /cache
 
 # This image has the C library and the CA certificates, and no shell.
 FROM gcr.io/distroless/cc-debian12:nonroot
-COPY --from=build /source/target/release/flotilla /usr/local/bin/flotilla
+COPY --from=build /source/target/production/flotilla /usr/local/bin/flotilla
 COPY --from=build --chown=nonroot:nonroot /cache /var/cache/flotilla
 EXPOSE 8080 7070
 ENTRYPOINT ["/usr/local/bin/flotilla"]
