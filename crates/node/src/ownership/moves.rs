@@ -46,7 +46,7 @@ impl MoveReason {
     pub(super) const fn get_warming_timeout(self) -> Duration {
         Duration::from_millis(match self {
             Self::Balance => 30_000,
-            Self::Drain => 2000,
+            Self::Drain => 1000,
             Self::Shed => 0,
         })
     }
