@@ -124,7 +124,7 @@ impl Store {
 
     /// Returns whether an import, a scan, a move or a recovery adds much to the usual traffic.
     pub fn has_transfer_burst(&self) -> bool {
-        self.shared.link.has_burst()
+        self.shared.link.has_burst() || self.has_download_burst()
     }
 
     /// Returns whether such downloads may be filling the link.

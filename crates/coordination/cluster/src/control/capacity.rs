@@ -18,9 +18,10 @@ use super::delays::{DelayWindow, Delays, Resource, WINDOW_DURATION};
 pub(crate) const SLOW_DURATION: Duration = Duration::from_millis(1200);
 pub(crate) const SUSPICION_DURATION: Duration = Duration::from_millis(200);
 /// Peers with a longer processor delay have no room for more load, so the rest of it widens the margin
-/// by the factor.
+/// by `SEVERITY_FACTOR`.
 const IDLE_PROCESSOR_DELAY: Duration = Duration::from_micros(2500);
-const BUSY_PEER_FACTOR: u32 = 20;
+/// No load explains a delay that is this many times the usual one.
+const SEVERITY_FACTOR: u32 = 20;
 /// The weights by level.
 const WEIGHTS: [f64; 6] = [0.0, 1.0 / 32.0, 1.0 / 8.0, 1.0 / 4.0, 1.0 / 2.0, 1.0];
 const FULL_LEVEL: u8 = WEIGHTS.len() as u8 - 1;
@@ -109,7 +110,7 @@ impl PeerReport {
 /// their 95th percentile, so the reports rise first if the store slows down.
 pub(crate) fn compute_limit(reference: &Delays, resource: Resource) -> Duration {
     let [store, processor, network] = reference.0;
-    let busy_delay = BUSY_PEER_FACTOR * processor.saturating_sub(IDLE_PROCESSOR_DELAY);
+    let busy_delay = SEVERITY_FACTOR * processor.saturating_sub(IDLE_PROCESSOR_DELAY);
     let margin = store / 2 + 2 * (processor + network) + busy_delay;
     reference.get_delay(resource) + margin
 }
@@ -211,8 +212,21 @@ impl CapacityController {
                 }
                 _ => count_slow_samples(3 * min_count) >= min_count,
             };
-            is_change && count_slow_samples(1) == 1 && is_slow
+            is_change
+                && (count_slow_samples(1) == 1 && is_slow
+                    || self.is_severely_slow(resource, limit, now))
         })
+    }
+
+    /// It covers the ignored samples too, since such a link would fail commits before a recovery has ended.
+    fn is_severely_slow(&self, resource: Resource, limit: Duration, now: Duration) -> bool {
+        let delays = self.outlier_windows[resource as usize]
+            .list_delays(now.saturating_sub(WINDOW_DURATION));
+        let severe_count = delays
+            .take_while(|delay| *delay > limit)
+            .filter(|delay| *delay > SEVERITY_FACTOR * limit)
+            .count();
+        resource.get_sample_interval() * severe_count as u32 >= WINDOW_DURATION / 2
     }
 
     /// Returns whether several recent samples of a resource are slow. Such a node takes no shards, since
@@ -366,6 +380,20 @@ mod tests {
         };
         let step_ms = resource.get_sample_interval().as_millis() as usize;
         (0..seconds * 1000).step_by(step_ms).filter_map(run_step).collect()
+    }
+
+    #[test]
+    fn only_a_severe_delay_counts_during_a_recovery() {
+        let find_time_ms = |delay| {
+            let mut controller = CapacityController::default();
+            controller.ignore_delays(Duration::from_secs(60));
+            (0..20_000).step_by(50).find(|time_ms| {
+                let now = Duration::from_millis(*time_ms);
+                controller.record_delay(Resource::Store, delay, now);
+                controller.find_slowness(&REFERENCE, now).is_some()
+            })
+        };
+        assert_eq!([5 * SLOW, 10 * SLOW].map(find_time_ms), [None, Some(3950)]);
     }
 
     #[test]

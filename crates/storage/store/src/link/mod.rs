@@ -61,7 +61,7 @@ impl Link {
 
     pub fn has_burst(&self) -> bool {
         let (pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-        pacer.awaited_uploads.get_rate(now).max(pacer.awaited_downloads.get_rate(now))
+        pacer.awaited_uploads.get_rate(now).max(pacer.move_downloads.get_rate(now))
             > pacer.demand.get_rate(now).max(BASE_UPLOAD_RATE) / 3.0
     }
 

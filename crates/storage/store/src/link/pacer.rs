@@ -53,6 +53,7 @@ pub(super) struct Pacer {
     pub download_resume_time: Duration,
     pub awaited_uploads: AverageRate<1>,
     pub awaited_downloads: AverageRate<1>,
+    pub move_downloads: AverageRate<1>,
     /// When the transfers so far will have ended at the paced rate.
     upload_end_time: Duration,
     download_end_times: [Duration; 2],
@@ -93,6 +94,9 @@ impl Pacer {
         let end_time = &mut self.download_end_times[usize::from(is_move)];
         reserve_time(end_time, byte_count, rate, now);
         *end_time = (now + MAX_DEBT_TIME).min(*end_time);
+        if is_move {
+            self.move_downloads.add_bytes(byte_count, now);
+        }
     }
 
     /// Delays deferrable downloads for another one. Those of moves go on, which bounds the time of a drain.
