@@ -73,7 +73,12 @@ impl MemoryBudget {
         body_bytes: usize,
     ) -> Result<Reservation, ApiError> {
         let reservation = if body_bytes <= LARGE_REQUEST_BYTES {
-            self.try_reserve(database, body_bytes + OVERHEAD_BYTES, SMALL_REQUEST)
+            self.try_reserve(
+                database,
+                body_bytes + OVERHEAD_BYTES,
+                SMALL_REQUEST,
+                get_memory_pressure(),
+            )
         } else {
             tokio::time::timeout(WAIT_TIMEOUT, self.reserve_large(database, body_bytes)).await.ok()
         };
@@ -96,7 +101,10 @@ impl MemoryBudget {
         if body.len() <= OVERHEAD_BYTES {
             return Ok(body);
         }
-        let Some(reservation) = self.try_reserve(database, body.len(), RESPONSE) else {
+        // Discarding an ordinary response would free little, and lose the outcome of a commit.
+        let is_ordinary = body.len() <= FAIRNESS_TIERS[0].database_bytes;
+        let pressure = if is_ordinary { MemoryPressure::Normal } else { get_memory_pressure() };
+        let Some(reservation) = self.try_reserve(database, body.len(), RESPONSE, pressure) else {
             let message = format!(
                 "the request was executed, but no buffer is free for its response of {} bytes: \
                  too many unread responses are in progress",
@@ -114,7 +122,7 @@ impl MemoryBudget {
     ) -> Reservation {
         loop {
             let release = self.large_release.notified();
-            match self.try_reserve(database, byte_count, LARGE_REQUEST) {
+            match self.try_reserve(database, byte_count, LARGE_REQUEST, get_memory_pressure()) {
                 Some(reservation) => return reservation,
                 // Small releases are too frequent to signal, so they are polled.
                 None => drop(tokio::time::timeout(Duration::from_secs(1), release).await),
@@ -127,6 +135,7 @@ impl MemoryBudget {
         database: &DatabaseName,
         byte_count: usize,
         limit: UsageLimit,
+        pressure: MemoryPressure,
     ) -> Option<Reservation> {
         let mut usage = self.usage.lock();
         let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
@@ -134,7 +143,7 @@ impl MemoryBudget {
             database_bytes + byte_count <= limit.database_bytes
                 && usage.node_bytes + byte_count <= limit.node_bytes
         };
-        let tier_count = match get_memory_pressure() {
+        let tier_count = match pressure {
             MemoryPressure::Normal => FAIRNESS_TIERS.len(),
             MemoryPressure::High => 2,
             MemoryPressure::Critical => 0,
