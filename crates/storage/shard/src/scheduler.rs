@@ -11,7 +11,9 @@ use flotilla_store::Backlog;
 use parking_lot::{Mutex, RwLock};
 
 use crate::pins::revoke_largest_pins;
-use crate::snapshot_policy::{BudgetStatus, Reason, ShardStatus, SnapshotPolicy};
+use crate::snapshot_policy::{
+    BudgetStatus, Reason, ShardStatus, SnapshotPolicy, get_max_shard_record_bytes,
+};
 use crate::{Shard, ShardContext};
 
 const TICK: Duration = Duration::from_millis(25);
@@ -22,8 +24,8 @@ const MAX_RUNNING_COUNT: usize = 48;
 const RUNNING_BYTES_DIVISOR: u64 = 4;
 /// Below one part in this many of the backlog limit, the share no longer covers the busiest databases.
 const LOW_SHARE_DIVISOR: u64 = 12;
-/// Segments that are behind catch up in about this time, also while writes wait for them.
-const SEGMENT_TIME: Duration = Duration::from_secs(2);
+/// Segments, and shards with too many records, catch up in about this time, also while writes wait for them.
+const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// The search for pins to revoke visits every shard.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -139,9 +141,12 @@ impl OwnedShards {
             page_store.estimate_layer_bytes(new_page_bytes.swap(0, Ordering::Relaxed));
         let backlog_bytes: u64 = shards.iter().map(|shard| shard.backlog_bytes).sum();
         let snapshot_time = (config.snapshot_period * 3 / 4).max(TICK);
+        let max_record_bytes = get_max_shard_record_bytes(config);
+        let excess_bytes: u64 =
+            shards.iter().map(|shard| shard.record_bytes.saturating_sub(max_record_bytes)).sum();
         let backlog = Backlog {
             min_rate: backlog_bytes as f64 / snapshot_time.as_secs_f64()
-                + log.get_unsegmented_bytes() as f64 / SEGMENT_TIME.as_secs_f64(),
+                + (log.get_unsegmented_bytes() + excess_bytes) as f64 / CATCH_UP_TIME.as_secs_f64(),
             is_awaited: budget.shortage_bytes > 0
                 || budget.share_bytes < config.max_backlog_bytes / LOW_SHARE_DIVISOR,
         };

@@ -14,6 +14,10 @@ const MIN_BACKLOG_DIVISOR: u64 = 16;
 /// pass the link of a single successor.
 const MAX_SHARD_RECORDS_DIVISOR: u64 = 64;
 
+pub(crate) fn get_max_shard_record_bytes(config: &ShardConfig) -> u64 {
+    (config.max_backlog_bytes / MAX_SHARD_RECORDS_DIVISOR).max(1 << 20)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct ShardStatus {
     pub id: ShardId,
@@ -76,8 +80,7 @@ impl SnapshotPolicy {
         budget: BudgetStatus,
     ) -> Vec<(ShardId, Reason)> {
         let idle_shards = || shards.iter().filter(|shard| !shard.is_running);
-        let max_record_bytes =
-            (self.config.max_backlog_bytes / MAX_SHARD_RECORDS_DIVISOR).max(1 << 20);
+        let max_record_bytes = get_max_shard_record_bytes(&self.config);
         // A database waits once it uses more than the share, so its shard cannot wait for its order.
         let is_urgent = |shard: &ShardStatus| {
             shard.backlog_bytes > budget.share_bytes / 2 || shard.record_bytes > max_record_bytes
