@@ -247,7 +247,14 @@ mod tests {
         }
         assert!(budget.get_used_bytes() <= 576 << 20);
         let other_reservations: Vec<_> = (100..1100)
-            .map(|index| budget.try_reserve(&build_name(index), 32 << 10, SMALL_REQUEST))
+            .map(|index| {
+                budget.try_reserve(
+                    &build_name(index),
+                    32 << 10,
+                    SMALL_REQUEST,
+                    MemoryPressure::Normal,
+                )
+            })
             .collect();
         assert!(other_reservations.iter().all(Option::is_some));
         assert!(budget.reserve_request(&build_name(1100), LARGE_REQUEST_BYTES).await.is_ok());
