@@ -149,7 +149,7 @@ and a waiting commit is never admitted. Two or more have a budget of 64 KiB. Wha
 
 ## With pacing by demand and standbys
 
-`docs/fleet.md` has three runs in turn with 0.2.0 on one set of machines, with the faults injected into the continuing load. That settles
+Three runs took turns with 0.2.0 on one set of machines, with the faults injected into the continuing load. That settles
 items 1, 2 and 5 above. On these machines 0.2.0 itself had a p99 of 63 ms and took 1.5 s after a kill, so most of its earlier figures (109 ms, over 10 s)
 may have come from the machines, the longer run and the cold second run. The gain in p99 is a quarter, from one pair of runs, which is within what machines vary.
 
@@ -162,3 +162,17 @@ Open:
 2. CPU per commit is 15% higher than in 0.2.0, peak memory 0.4-0.8 GB higher, and an import a third slower. `--no-standbys` would show their share.
 3. Six nodes still lower their weight, and moves are 1.2 a second.
 4. No cut was injected, and no run lasted ten minutes.
+
+## With paced moves and a cache that survives a restart
+
+`docs/fleet.md` has the last four of five runs on one set of machines. The first, at `9915cc2`, had a p99 of 77 ms (bare PUT 32 ms), 2.5 moves a second, 2.5 s after
+13 kills, and drains of 4.8-5.4 s. Its single kill hit a node that had shed all shards. The 8.3 s after 13 kills did not recur in three runs. Since then, a replay no longer
+stops all prefetches, and cancelled prefetches no longer delay others ([pacing.md](pacing.md#cancelled-downloads)), but no run shows that either was the cause.
+
+The two releases' p99 do not differ here. The nodes that shed had 4 to 12 times their peers' delays, and often shared a store machine. So a higher threshold
+would meet the target for moves only by keeping load on slow nodes. A drain spent 2 s on warming and 1.5 s in the process's exit, which takes 0.3 s on the 32-core machine.
+With 1 s of warming, four of six drains took under 5 s.
+
+The runs were meant to alternate, but two set-ups of the new build failed, and an old build ran meanwhile. The set-up is closed-loop, so its large requests gather
+on the slowest node. One reached 3.6 GB, and discarded responses of 5-35 KB to executed writes, as memory pressure then made it do. Ordinary responses now ignore that pressure, and the next two set-ups passed.
+What held that memory was not measured; requests that 39 peers had forwarded are the likely holder.
