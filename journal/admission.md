@@ -132,6 +132,9 @@ The costs, from one run each:
 | 21,000 commits/s to 10 databases: goodput; light p50 | 530; 82 ms | 6,529; 17 ms |
 | 14,000 commits/s, with a pool as large as the node's connection limit: goodput; light p99 | | 2,662; 2.9 s |
 
+An independent check opened 6,000 connections a second to a saturated node on two cores. `/health` took 0.6-2.1 s, and once 11 s, where it had taken 3 ms. HAProxy's
+fallback check therefore waits 15 s, and `0s` now also turns off the pacing of accepts. The row above with `0s` still had that pacing.
+
 So the delay is a flag. It is on by default, because without it a node can lose most of its throughput just above its capacity.
 
 ## Known limits

@@ -99,7 +99,9 @@ async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>)
                 tracing::debug!(%error, "a client connection failed");
             }
         });
-        if accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE) {
+        if accepted_count.is_multiple_of(ACCEPT_BATCH_SIZE)
+            && !state.config.max_refusal_delay.is_zero()
+        {
             let earlier_jobs = state.runtime.run_blocking(|| ());
             state.runtime.run_with_timeout(MAX_ACCEPT_PAUSE, earlier_jobs).await;
         }
