@@ -215,7 +215,7 @@ impl CapacityMonitor {
         {
             return false;
         }
-        self.has_cluster_load()
+        self.has_cluster_load() && !self.store.is_throttled()
     }
 
     fn may_shed(&self) -> bool {
