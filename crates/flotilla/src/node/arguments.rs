@@ -99,7 +99,8 @@ pub struct ClientPortArguments {
     #[arg(long)]
     pub private_metrics: bool,
 
-    /// How long a saturated node may delay a response with status 429, to slow its client down
+    /// How long a saturated node may delay a response with status 429, to slow its client down.
+    /// 0s also turns off the pacing of new connections
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     pub max_refusal_delay: DurationText,
 }
