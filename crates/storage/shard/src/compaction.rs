@@ -31,7 +31,7 @@ pub(crate) struct Compaction {
 }
 
 impl Shard {
-    /// Call it after a snapshot that has written `flushed_bytes`.
+    /// Call it after a snapshot that has written `flushed_bytes`, and after a claim.
     pub(crate) fn start_compaction(self: &Arc<Self>, flushed_bytes: u64) {
         let mut compaction = self.compaction.lock();
         compaction.allowance_bytes += flushed_bytes / ALLOWANCE_DIVISOR;

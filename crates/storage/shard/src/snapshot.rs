@@ -31,6 +31,8 @@ pub(crate) struct StoredSnapshot {
     checkpoint: Sequence,
     packs: BTreeSet<PackId>,
     snapshots_until_sweep: u32,
+    /// Since the claim.
+    maintenance_count: u32,
 }
 
 impl StoredSnapshot {
@@ -41,6 +43,7 @@ impl StoredSnapshot {
             checkpoint: manifest.value.checkpoint,
             packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
             snapshots_until_sweep,
+            maintenance_count: 0,
         }
     }
 }
@@ -81,11 +84,18 @@ impl Shard {
         let keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
         self.context.store.enqueue_deletion(keys);
+        // A paced upload of the previous owner can end after the claim's sweep, and the shard may stay idle.
+        stored.maintenance_count = stored.maintenance_count.saturating_add(1);
+        if self.epoch > 1 && stored.maintenance_count == SNAPSHOTS_PER_SWEEP {
+            stored.snapshots_until_sweep = 0;
+        }
         // A slow listing must not delay snapshots, so the sweep has its own task.
         if stored.snapshots_until_sweep == 0
             && let Ok(permit) = self.context.sweep_permits.clone().try_acquire_owned()
         {
             stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
+            // The previous owner's compaction is lost, and an idle shard has no snapshot to start another.
+            self.start_compaction(0);
             let shard = self.clone();
             self.context.runtime.spawn(Pool::Background, async move {
                 shard.stopped.run_until_cancelled(shard.delete_orphans()).await;
@@ -132,7 +142,10 @@ impl Shard {
         }
         match context.store.swap_value(&key, Some(&stored.object_version), manifest).await? {
             SwapOutcome::Stored(manifest) => {
-                *stored = StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1);
+                *stored = StoredSnapshot {
+                    maintenance_count: stored.maintenance_count,
+                    ..StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1)
+                };
             }
             SwapOutcome::Superseded(_) => {
                 // The next owner of a stopped shard has used its grant.
