@@ -31,3 +31,10 @@ follows every change of its latest version.
 
 One of 100,000 seeds (2002988) then showed another holder: a request that waited for the budget still referred to a shard that had moved,
 and so kept that shard's charges. A move now frees the shard's contents itself.
+
+## Idle shards after a claim
+
+`collection_keeps_stored_bytes_flat` failed once, with 9.3 MB stored for 2 MB of rows, and then hung in 25 of 60 simultaneous runs. My first guess was a compaction that
+died with its owner, since only a snapshot started one. A claim now starts one too, but 23 of 60 still hung. Those held exactly one merged pack after the database's deletion.
+A paced upload of the previous owner had evidently ended after the new owner's sweep, and sweeps counted snapshots, of which an idle shard has none. With a second sweep
+30 maintenances after a claim, 60 of 60 passed. The state with 9.3 MB did not recur, so either cause or both may explain it.

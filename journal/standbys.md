@@ -35,5 +35,21 @@ Links of 60 MB/s. Each pair ran at the same time, with and without `--no-standby
 Standbys are the default: without them, a kill among three nodes misses 3 s as soon as most commits are updates. Downloads use the idle
 direction of the link.
 
-A returning node at first spent half of its downloads on standbys, and took too long to get its own shards back. Standbys now wait while a
-move does, a receiver prefers the shards whose standby it is, and a giver keeps the blocks of a shard whose standby it may become.
+A returning node at first spent half of its downloads on standbys, and took too long to get its own shards back. Standbys now get only what
+moves leave, a receiver prefers the shards whose standby it is, and a giver keeps the blocks of a shard whose standby it may become.
+
+## Restarts
+
+A rolling restart of three nodes erased all caches within 35 s. Reloading 1.3 GB each takes over 20 s on 60 MB/s, so the p99 stayed near 30 ms for half a minute after it, and drains
+reached their limit of 15 s. No pacing can fix that. Cached bytes were already checked against the manifest's hashes, so a drained node now saves the list of its blocks.
+
+The list is in the cache file and not beside it, so the simulator's faulty disk covers it. Rendezvous hashing had to use the address: with a new incarnation id, one of 40 nodes would
+get back a twentieth of its shards. While 0.2.0 runs in the same cluster, the two disagree on successors, and idle shards took 2.3-3.4 s to get an owner.
+
+| Rolling restart after 100 s of load, two runs | p99 (ms) | p99 from 15 s after it |
+|---|---|---|
+| Before | 73; 89 | 28; 29 |
+| Saved cache | 47; 67 | 27; 38 |
+| With [paced moves](pacing.md#cancelled-downloads), one run | 34 | 22 |
+
+Saving the list periodically would also help after a crash. It was not built, since slots are reused, and each stale entry would count as a disk error.
