@@ -1,7 +1,11 @@
 //! The process's memory allocator.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use flotilla_runtime::{MemoryPressure, set_memory_pressure};
 use flotilla_system::ThreadCache;
 use mimalloc::MiMalloc;
@@ -28,6 +32,8 @@ const MAX_HUGE_PAGE_PERCENT: u64 = 60;
 const HUGE_PAGE_KIB: i64 = 2048;
 const ALLOCATOR_SLICE_KIB: i64 = 64;
 const CHECK_PERIOD: Duration = Duration::from_millis(50);
+/// Its second field is the resident size, in pages.
+const STATISTICS_PATH: &str = "/proc/self/statm";
 
 /// Keeps freed memory in the process. Returning it to the kernel and faulting it in again stalls
 /// threads for milliseconds, above all in a virtual machine: see `journal/commit-path.md`.
@@ -42,10 +48,16 @@ pub fn configure_allocator() {
 
 /// Starts a thread that keeps the resident size below `max_bytes`. It returns freed memory to the kernel,
 /// or the peaks of different pools would add up. If that is not enough, it raises the memory pressure.
-pub fn start_memory_monitor(max_bytes: u64) -> std::io::Result<()> {
+pub fn start_memory_monitor(max_bytes: u64) -> anyhow::Result<()> {
+    // It stays open, because the process may have no free descriptor when it is short of memory.
+    let statistics = File::open(STATISTICS_PATH)
+        .and_then(|file| read_resident_bytes(&file).map(|_| file))
+        .with_context(|| format!("cannot read {STATISTICS_PATH}"))?;
     let monitor_memory = move || {
         let (mut purge_time, mut purged_bytes) = (Instant::now(), 0);
-        while let Some(mut resident_bytes) = read_resident_bytes() {
+        loop {
+            std::thread::sleep(CHECK_PERIOD);
+            let Ok(mut resident_bytes) = read_resident_bytes(&statistics) else { continue };
             let percent = resident_bytes * 100 / max_bytes;
             let is_large = percent >= MAX_HUGE_PAGE_PERCENT;
             let is_due = (is_large && resident_bytes > purged_bytes + MAX_GROWTH_BYTES)
@@ -53,17 +65,17 @@ pub fn start_memory_monitor(max_bytes: u64) -> std::io::Result<()> {
                 || MemoryPressure::from_usage(resident_bytes, max_bytes) > MemoryPressure::Normal;
             if is_due && percent >= MIN_PURGED_PERCENT {
                 purge_memory(is_large);
-                resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
+                resident_bytes = read_resident_bytes(&statistics).unwrap_or(resident_bytes);
                 (purge_time, purged_bytes) = (Instant::now(), resident_bytes);
             }
             let pressure = MemoryPressure::from_usage(resident_bytes, max_bytes);
             set_memory_pressure(pressure);
             metrics::gauge!("flotilla_memory_pressure").set(f64::from(pressure as u8));
             metrics::gauge!("flotilla_memory_bound_bytes").set(max_bytes as f64);
-            std::thread::sleep(CHECK_PERIOD);
         }
     };
-    std::thread::Builder::new().name("memory".to_owned()).spawn(monitor_memory).map(drop)
+    std::thread::Builder::new().name("memory".to_owned()).spawn(monitor_memory)?;
+    Ok(())
 }
 
 fn purge_memory(splits_huge_pages: bool) {
@@ -73,9 +85,10 @@ fn purge_memory(splits_huge_pages: bool) {
     metrics::counter!("flotilla_allocator_purges_total").increment(1);
 }
 
-/// Returns `None` on a system other than Linux.
-fn read_resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+fn read_resident_bytes(statistics: &File) -> io::Result<u64> {
+    let mut buffer = [0; 256];
+    let length = statistics.read_at(&mut buffer, 0)?;
+    let text = String::from_utf8_lossy(&buffer[..length]);
+    let page_count = text.split(' ').nth(1).and_then(|field| field.parse::<u64>().ok());
+    Ok(page_count.ok_or(io::ErrorKind::InvalidData)? * rustix::param::page_size() as u64)
 }

@@ -42,12 +42,12 @@ enum Command {
 }
 
 /// Each command builds the tokio runtime that it needs.
-fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let result = match command {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Node(arguments) => {
             allocator::start_memory_monitor(arguments.tuning.compute_memory_bound())?;
-            node::run_node(*arguments)
+            return node::run_node(*arguments);
         }
         Command::Client(command) => commands::run_client_command(command),
         Command::Export(arguments) => commands::export_from_bucket(&arguments),
@@ -55,13 +55,11 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Repair(arguments) => commands::repair_bucket(&arguments),
         Command::Completions { shell } => commands::print_completions(shell, Arguments::command()),
         Command::TestStore(arguments) => dev::run_test_store(arguments),
-    }
+    };
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
-    match run_command(Arguments::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => commands::report_error(&error),
-    }
+    run_command(Arguments::parse().command).unwrap_or_else(|error| commands::report_error(&error))
 }

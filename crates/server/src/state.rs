@@ -32,6 +32,8 @@ pub struct ServerConfig {
     pub max_refusal_delay: Duration,
     /// Cancelled by `POST /v1/drain`.
     pub drain_request: CancellationToken,
+    /// Returns false while too many audit entries wait for the reader of the log.
+    pub has_audit_capacity: fn() -> bool,
 }
 
 /// What the requests of one incarnation share.

@@ -170,6 +170,16 @@ impl Node {
         String::from_utf8_lossy(&std::fs::read(&self.log_path).unwrap_or_default()).into_owned()
     }
 
+    /// Returns the log once it contains `text`. The node writes its log asynchronously.
+    pub async fn wait_for_log(&self, text: &str) -> Result<String> {
+        let read_log = || async {
+            let log = self.read_log();
+            ensure!(log.contains(text), "the log is:\n{log}");
+            Ok(log)
+        };
+        wait_until(&format!("node {} logs {text:?}", self.index), read_log).await
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) {
         if let Some(process) = self.process.lock().as_mut() {
             process.send_signal(signal);

@@ -29,9 +29,10 @@ pub fn exit_with_parent() -> Result<()> {
 }
 
 /// Tells the parent process the client URL, whose port the system may have chosen.
-pub fn announce_url(url: &str) {
-    // The node serves even if nothing reads its output.
-    drop(writeln!(std::io::stdout(), "{URL_PREFIX}{url}"));
+pub fn announce_url(url: String) -> std::io::Result<()> {
+    // The node serves even if the reader of its output has gone or stalls.
+    let write_url = move || drop(writeln!(std::io::stdout(), "{URL_PREFIX}{url}"));
+    std::thread::Builder::new().name("stdout".to_owned()).spawn(write_url).map(drop)
 }
 
 pub struct ChildProcess {

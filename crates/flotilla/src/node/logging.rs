@@ -3,6 +3,8 @@ use std::io::{IsTerminal, stderr};
 use anyhow::{Context, Result};
 use tracing_subscriber::EnvFilter;
 
+use super::log_queue::LOG_QUEUE;
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
     Text,
@@ -21,12 +23,24 @@ pub struct LogArguments {
     log_filter: String,
 }
 
+/// Call it after `abort_on_panic`, so that the last lines precede the abort.
 pub fn start_logging(arguments: &LogArguments) -> Result<()> {
     let filter = EnvFilter::try_new(&arguments.log_filter).context("--log-filter is invalid")?;
-    // Reporting a failed write to standard error would panic if its reader has gone.
+    let write_lines = || {
+        loop {
+            LOG_QUEUE.write_next_line(&mut stderr());
+        }
+    };
+    std::thread::Builder::new().name("stderr".to_owned()).spawn(write_lines)?;
+    let handle_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic_info| {
+        LOG_QUEUE.flush_lines();
+        handle_panic(panic_info);
+    }));
+    // The subscriber would report its own errors directly to standard error.
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(stderr)
+        .with_writer(&LOG_QUEUE)
         .log_internal_errors(false);
     match arguments.log_format {
         LogFormat::Text => builder.with_ansi(stderr().is_terminal()).init(),

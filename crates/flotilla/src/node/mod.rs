@@ -2,11 +2,13 @@
 
 mod arguments;
 mod cache_file;
+mod log_queue;
 mod logging;
 mod secrets;
 mod supervisor;
 
 use std::net::SocketAddr;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +23,7 @@ use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
 use tokio::net::TcpListener;
 
 pub use arguments::NodeArguments;
+use log_queue::LOG_QUEUE;
 use supervisor::Supervisor;
 
 use crate::signals::StopSignals;
@@ -31,10 +34,20 @@ pub const ADMIN_TOKEN_VARIABLE: &str = "FLOTILLA_ADMIN_TOKEN";
 /// An idle connection takes about 20 KB.
 const MAX_CONNECTION_COUNT: u64 = 32_768;
 
-pub fn run_node(arguments: NodeArguments) -> Result<()> {
+pub fn run_node(arguments: NodeArguments) -> Result<ExitCode> {
     abort_on_panic();
     crate::dev::exit_with_parent()?;
     logging::start_logging(&arguments.log)?;
+    let result = run_until_drained(arguments);
+    // A direct write to standard error could block the exit.
+    if let Err(error) = &result {
+        LOG_QUEUE.push_line(format!("error: {error:#}\n").into_bytes(), false);
+    }
+    LOG_QUEUE.flush_lines();
+    Ok(result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS))
+}
+
+fn run_until_drained(arguments: NodeArguments) -> Result<()> {
     let platform = match arguments.core_count {
         Some(core_count) => SystemPlatform::with_core_count(core_count.into()),
         None => SystemPlatform::new(),
@@ -120,7 +133,7 @@ async fn serve_node(
         shard_count = cluster.shard_count,
         "opened the cluster"
     );
-    crate::dev::announce_url(&url);
+    crate::dev::announce_url(url)?;
 
     let peer_key = PeerKey::derive(&secrets.peer_secret.derive_key_material(&cluster));
     let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
@@ -143,6 +156,7 @@ async fn serve_node(
         max_connection_count: (descriptor_limit / 4 * 3).min(MAX_CONNECTION_COUNT) as usize,
         max_refusal_delay: client_port.max_refusal_delay.into(),
         drain_request: drain_request.clone(),
+        has_audit_capacity: || LOG_QUEUE.has_audit_capacity(),
     };
     let supervisor = Supervisor {
         services: NodeServices {

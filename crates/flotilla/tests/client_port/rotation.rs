@@ -49,7 +49,7 @@ async fn old_and_new_tokens_overlap_until_the_old_secrets_are_removed() {
     let new_token = create_token(&client, "app", access).await;
     let tokens = [&old_token, &new_token, ADMIN_TOKEN, NEW_ADMIN_TOKEN];
     assert_eq!(find_accepted_tokens(&client, tokens).await, [true; 4]);
-    let log = cluster.get_node(0).read_log();
+    let log = cluster.get_node(0).wait_for_log("audit").await.unwrap();
     let entries: Vec<_> = log.lines().filter(|line| line.contains("audit")).collect();
     let expected =
         r#"method=POST path="/v1/namespaces/app/tokens" token_name="secondary" status=200"#;

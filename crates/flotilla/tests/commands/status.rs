@@ -31,7 +31,7 @@ async fn check_warning(fault: Fault, warning: &str) {
     wait_until("the warning appears", || check_warnings(&expected)).await.unwrap();
     let table = harness.run_command(&format!("status --url {}", peer.get_url())).await;
     assert!(table.expect_success().contains(warning));
-    let log = owner.read_log();
+    let log = owner.wait_for_log(warning).await.unwrap();
     assert_eq!(log.lines().filter(|line| line.contains(warning)).count(), 1, "{log}");
     let alerts = include_str!("../../../../deploy/monitoring/alerts.yaml");
     assert!(alerts.contains(&format!("cause=\"{warning}\"")));

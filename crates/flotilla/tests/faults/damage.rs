@@ -84,9 +84,8 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let message = wait_until(&format!("the node answers after {context}"), read).await?;
     let message =
         message.unwrap_or_else(|rows| panic!("the database was served after {context}: {rows:?}"));
-    let log = node.read_log();
     let object_text = format!("object {directory}/");
-    assert!(log.contains(&object_text), "{context}: {message}");
+    node.wait_for_log(&object_text).await.expect(&message);
     if has_undamaged_database {
         assert!(message.contains(&object_text), "{context}: the error names no layer: {message}");
         insert_items(&node.client, "undamaged", 1).await?;

@@ -277,3 +277,25 @@ fn panic_in_a_task_aborts_the_process() {
         .unwrap();
     assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()));
 }
+
+#[test]
+fn panic_ends_the_process_while_standard_error_is_not_read() {
+    const CHILD_VARIABLE: &str = "FLOTILLA_TEST_STALLED_PANIC_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        abort_on_panic();
+        panic!("{}", "x".repeat(2 << 20));
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["panic_ends_the_process_while_standard_error_is_not_read", "--nocapture"])
+        .env(CHILD_VARIABLE, "1")
+        .stdout(std::process::Stdio::null())
+        .stderr(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    child.kill().unwrap();
+    assert_eq!(child.wait().unwrap().signal(), Some(Signal::ALARM.as_raw()));
+}

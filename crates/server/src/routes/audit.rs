@@ -2,8 +2,11 @@
 
 use axum::extract::Request;
 use axum::http::{Method, Uri};
+use flotilla_node::ErrorCode;
 
-use crate::auth::{Authenticator, get_bearer_token};
+use crate::auth::get_bearer_token;
+use crate::error::ApiError;
+use crate::state::ServerConfig;
 
 /// Logs when it is dropped, since a request may take effect even if its client has left.
 pub(super) struct AuditEntry {
@@ -15,15 +18,21 @@ pub(super) struct AuditEntry {
 }
 
 impl AuditEntry {
-    pub fn begin(authenticator: &Authenticator, request: &Request) -> Option<Self> {
+    /// Returns `None` if `request` needs no entry, and an error if the log cannot take its entry.
+    pub fn begin(config: &ServerConfig, request: &Request) -> Result<Option<Self>, ApiError> {
         let (method, uri) = (request.method(), request.uri());
         let is_admin_route = uri.path().starts_with("/v1/namespaces/") || uri.path() == "/v1/drain";
         if !is_admin_route || method.is_safe() && !uri.path().ends_with("/export") {
-            return None;
+            return Ok(None);
         }
-        let index = authenticator.find_admin_token(get_bearer_token(request.headers()))?;
+        let token = get_bearer_token(request.headers());
+        let Some(index) = config.authenticator.find_admin_token(token) else { return Ok(None) };
+        if !(config.has_audit_capacity)() {
+            let message = "the node's audit log is full, because its standard error is not read";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         let token_name = if index == 0 { "primary" } else { "secondary" };
-        Some(Self { method: method.clone(), uri: uri.clone(), token_name, status: None })
+        Ok(Some(Self { method: method.clone(), uri: uri.clone(), token_name, status: None }))
     }
 }
 

@@ -37,7 +37,10 @@ pub async fn route_request(state: &ServerState, router: &Router, mut request: Re
     if request.method() == Method::POST && hrana::is_pipeline_path(request.uri().path()) {
         return hrana::handle_pipeline(state, request).await;
     }
-    let audit_entry = audit::AuditEntry::begin(&state.config.authenticator, &request);
+    let audit_entry = match audit::AuditEntry::begin(&state.config, &request) {
+        Ok(entry) => entry,
+        Err(error) => return error.into_response(),
+    };
     let Ok(response) = router.clone().oneshot(request).await;
     if let Some(mut entry) = audit_entry {
         entry.status = Some(response.status().as_u16());
