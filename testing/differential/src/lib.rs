@@ -1,8 +1,10 @@
 //! A differential test: one stream of seeded random SQL must give the same results over Hrana as on plain
 //! SQLite. The caller sends the requests, and causes evictions and takeovers between them.
 
+pub mod concurrent;
 mod generator;
 mod reference;
+mod template;
 pub mod tenants;
 
 use anyhow::{Context, Result, ensure};
@@ -96,8 +98,12 @@ impl Comparison {
     }
 
     fn build_request(&self) -> Value {
-        let build_execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
-        let requests: Value = self.statements.iter().map(build_execute).collect();
-        json!({"baton": self.baton, "requests": requests})
+        build_pipeline(&self.baton, &self.statements)
     }
+}
+
+fn build_pipeline(baton: &Value, statements: &[String]) -> Value {
+    let build_execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+    let requests: Value = statements.iter().map(build_execute).collect();
+    json!({"baton": baton, "requests": requests})
 }

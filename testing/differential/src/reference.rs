@@ -20,16 +20,25 @@ impl Reference {
         Ok(Self(connection))
     }
 
-    pub fn open_file(path: &Path) -> rusqlite::Result<Self> {
+    pub fn open_file(path: &Path, journal_mode: &str) -> rusqlite::Result<Self> {
         let connection = Connection::open(path)?;
-        connection.execute_batch(
-            "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA foreign_keys = ON",
-        )?;
+        connection.execute_batch(&format!(
+            "PRAGMA synchronous = OFF; PRAGMA journal_mode = {journal_mode}; PRAGMA foreign_keys = ON"
+        ))?;
         Ok(Self(connection))
     }
 
     pub fn is_in_transaction(&self) -> bool {
         !self.0.is_autocommit()
+    }
+
+    pub fn begin_read_transaction(&self) -> rusqlite::Result<()> {
+        self.0.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema WHERE 0")
+    }
+
+    /// After a failed write to an R-Tree, SQLite keeps a read transaction until the end of the next query.
+    pub fn end_implicit_transaction(&self) -> rusqlite::Result<()> {
+        self.0.execute_batch("SELECT 1 FROM sqlite_schema WHERE 0")
     }
 
     /// Parses the schema as a new connection would.

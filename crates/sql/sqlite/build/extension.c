@@ -132,6 +132,23 @@ void flotilla_clear_interrupt(sqlite3 *db){
   AtomicStore(&db->u1.isInterrupted, 0);
 }
 
+/*
+** A rollback keeps the read transaction for the blob handle of an R-Tree, and closes that handle only
+** afterwards. SQLite would end the transaction with the next statement, which would still read its state.
+*/
+void flotilla_end_implicit_transaction(sqlite3 *db){
+  if( !db->autoCommit || db->nVdbeActive ) return;
+  for(int index = 0; index < db->nDb; index++){
+    Btree *btree = db->aDb[index].pBt;
+    if( sqlite3BtreeTxnState(btree)==SQLITE_TXN_READ ) sqlite3BtreeCommit(btree);
+  }
+}
+
+/* A blob handle counts as an active statement. */
+int flotilla_is_idle(sqlite3 *db){
+  return db->autoCommit && !db->nVdbeActive && sqlite3_txn_state(db, 0)==SQLITE_TXN_NONE;
+}
+
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
   db->nChange = changeCount;
   db->nTotalChange = totalChangeCount;

@@ -224,6 +224,12 @@ pub const PATCHES: &[Patch] = &[
         "flotillaHooks.recordStatisticsLoad(); $0",
     ),
     patch("\ncase OP_VOpen:", "pModule = pVtab->pModule;", "$0 flotillaOpenVirtualTable(pModule);"),
+    // Unlike a query, the integrity check does not notice that another connection has changed the FTS5 index.
+    patch(
+        "static int fts5IntegrityMethod(",
+        "rc = sqlite3Fts5StorageIntegrity(",
+        "rc = fts5NewTransaction(pTab); if( rc==SQLITE_OK ) $0",
+    ),
     // Pragmas whose answer would depend on the connection's previous users. FTS5, which prepares with
     // SQLITE_PREPARE_NO_VTAB, needs the connection's own `data_version`.
     patch(

@@ -19,7 +19,8 @@ use crate::session::{
 };
 use crate::statement::{CachedStatement, RawStatement, Statement};
 use crate::{
-    Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot, extension, scope,
+    Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot, VolumeError, extension,
+    scope,
 };
 
 const STATEMENT_CACHE_CAPACITY: usize = 1024;
@@ -105,8 +106,28 @@ impl Connection {
         self.context.file.borrow().get_snapshot().cloned()
     }
 
-    /// Sets the state that the next transaction reads. While `is_pinned`, it must equal the current one.
-    pub fn set_snapshot(&self, snapshot: Option<Arc<dyn Snapshot>>) {
+    /// Sets the state that the next transaction reads. It fails while SQLite still uses the current one.
+    pub fn set_snapshot(&self, snapshot: Arc<dyn Snapshot>) -> Result<(), Error> {
+        if self.is_pinned() || self.has_leaked_handle() {
+            let message =
+                "the snapshot cannot change while SQLite has a transaction or a handle open";
+            return Err(VolumeError::Failed(message.to_owned()).into());
+        }
+        self.replace_snapshot(Some(snapshot));
+        Ok(())
+    }
+
+    /// Ends a request. A transaction that is open keeps its snapshot, or after `take_changes` continues on
+    /// the result of `get_published_snapshot`, which has exactly those changes.
+    pub fn release_snapshot(&self, get_published_snapshot: impl FnOnce() -> Arc<dyn Snapshot>) {
+        if !self.is_pinned() {
+            self.replace_snapshot(None);
+        } else if self.get_snapshot().is_none() {
+            self.replace_snapshot(Some(get_published_snapshot()));
+        }
+    }
+
+    fn replace_snapshot(&self, snapshot: Option<Arc<dyn Snapshot>>) {
         // SQLite validates its page cache by the change counter that it last read. An empty file has
         // none, so its zeroed first page would pass as valid in the state that was seen before.
         if self.get_snapshot().is_some_and(|previous| previous.get_page_count() == 0) {
@@ -148,6 +169,18 @@ impl Connection {
     /// Returns whether the open transaction has read or written the database.
     pub fn is_pinned(&self) -> bool {
         self.context.file.borrow().get_lock_level() >= ffi::SQLITE_LOCK_SHARED
+    }
+
+    /// Returns whether SQLite has no transaction, active statement or blob handle.
+    pub(crate) fn is_idle(&self) -> bool {
+        // SAFETY: The handle is open.
+        !self.is_pinned() && unsafe { extension::flotilla_is_idle(self.get_handle()) } != 0
+    }
+
+    /// Returns whether a virtual table has kept a statement or a blob handle after its transaction. The
+    /// connection cannot leave its snapshot then, and must be closed at the end of the request.
+    pub fn has_leaked_handle(&self) -> bool {
+        self.is_autocommit() && !self.is_idle()
     }
 
     /// Returns whether the open transaction is a write transaction.

@@ -51,6 +51,8 @@ unsafe extern "C" {
     /// Returns nonzero if the running statement must stop.
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_is_idle(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);

@@ -12,7 +12,12 @@ use crate::read_set::ReadSet;
 use crate::schema::get_schema_cookie;
 use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
 
-const CHANGE_COUNTER_OFFSET: u64 = 24;
+const CHANGE_COUNTER_OFFSET: usize = 24;
+
+fn get_change_counter(first_page: &[u8]) -> u32 {
+    let bytes = first_page[CHANGE_COUNTER_OFFSET..].first_chunk().expect("a page has a header");
+    u32::from_be_bytes(*bytes)
+}
 
 #[derive(Default)]
 struct Overlay {
@@ -109,9 +114,9 @@ impl PageFile {
 
     /// Returns a number that changes with each commit of another session.
     pub fn read_data_version(&self) -> Result<u32, VolumeError> {
-        let mut change_counter = [0; 4];
-        self.read(CHANGE_COUNTER_OFFSET, &mut change_counter)?;
-        Ok(u32::from_be_bytes(change_counter).wrapping_sub(self.commit_count).wrapping_add(1))
+        let change_counter =
+            if self.get_page_count() == 0 { 0 } else { get_change_counter(&self.read_page(1)?) };
+        Ok(change_counter.wrapping_sub(self.commit_count).wrapping_add(1))
     }
 
     /// Fills `buffer`, with zeros past the end of the file. Returns whether it lies within the file.
@@ -165,12 +170,13 @@ impl PageFile {
         self.shrink_charge();
     }
 
-    pub fn commit(&mut self) {
+    pub fn commit(&mut self) -> Result<(), VolumeError> {
         let Overlay { pages, page_count: Some(page_count) } = std::mem::take(&mut self.pending)
         else {
-            return;
+            return Ok(());
         };
         if let Some(first_page) = pages.get(&1) {
+            self.check_base_version(first_page)?;
             self.commit_count = self.commit_count.wrapping_add(1);
             self.schema_cookie = Some(get_schema_cookie(first_page));
         }
@@ -181,6 +187,24 @@ impl PageFile {
         }
         self.committed.set_page_count(page_count);
         self.shrink_charge();
+        Ok(())
+    }
+
+    /// A commit increments the change counter of the state that SQLite's pager has read. If that was another
+    /// state, its page count and freelist would overwrite pages that are in use.
+    fn check_base_version(&self, first_page: &Page) -> Result<(), VolumeError> {
+        if self.get_page_count() == 0 {
+            return Ok(());
+        }
+        let actual = get_change_counter(first_page).wrapping_sub(1);
+        let expected = get_change_counter(&self.read_page(1)?);
+        if actual == expected {
+            return Ok(());
+        }
+        Err(VolumeError::Failed(format!(
+            "the commit was refused: it began at change counter {actual}, but the database is at \
+             {expected}"
+        )))
     }
 
     /// The pages stay charged until `set_snapshot`, since publishing them may wait.
@@ -272,5 +296,51 @@ impl PageFile {
 
     fn shrink_charge(&mut self) {
         self.charge.shrink(self.get_overlay_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryBudget, MemoryLimits};
+
+    const PAGE_BYTES: usize = 512;
+
+    struct SinglePageSnapshot {
+        change_counter: u32,
+    }
+
+    impl Snapshot for SinglePageSnapshot {
+        fn get_transaction_id(&self) -> u64 {
+            1
+        }
+
+        fn get_page_count(&self) -> u32 {
+            1
+        }
+
+        fn read_page(&self, _: u32) -> Result<Page, VolumeError> {
+            Ok(create_first_page(self.change_counter).into())
+        }
+    }
+
+    fn create_first_page(change_counter: u32) -> Vec<u8> {
+        let mut page = vec![0; PAGE_BYTES];
+        page[CHANGE_COUNTER_OFFSET..][..4].copy_from_slice(&change_counter.to_be_bytes());
+        page
+    }
+
+    #[test]
+    fn commit_must_continue_the_change_counter_of_its_snapshot() {
+        for (change_counter, written_counter, is_accepted) in
+            [(7, 8, true), (u32::MAX, 0, true), (7, 7, false), (7, 9, false)]
+        {
+            let account = MemoryBudget::new(MemoryLimits::default()).create_account();
+            let mut file = PageFile::new(PAGE_BYTES as u32, Meter::new(&account));
+            file.set_snapshot(Some(Arc::new(SinglePageSnapshot { change_counter })));
+            file.write(0, &create_first_page(written_counter)).unwrap();
+            assert_eq!(file.commit().is_ok(), is_accepted, "{change_counter}, {written_counter}");
+            assert_eq!(file.take_changes().is_some(), is_accepted);
+        }
     }
 }

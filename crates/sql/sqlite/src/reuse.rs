@@ -86,7 +86,11 @@ impl Connection {
             unsafe { extension::flotilla_has_temporary_database(self.get_handle()) } != 0;
         let has_initial_schema =
             self.context.file.borrow().schema_cookie == Some(self.schema.cookie);
-        match self.is_releasable() && has_initial_schema && !has_temporary_database {
+        match self.is_idle()
+            && self.is_releasable()
+            && has_initial_schema
+            && !has_temporary_database
+        {
             true => self.context.get_reuse(),
             false => Reuse::Never,
         }
@@ -114,7 +118,7 @@ impl Connection {
         self.context.runtime.replace(runtime);
         self.context.deadline.set(Duration::MAX);
         self.context.meter.set_account(account)?;
-        self.set_snapshot(Some(snapshot));
+        self.set_snapshot(snapshot)?;
         if Arc::ptr_eq(&self.schema, &schema) {
             return Ok(());
         }

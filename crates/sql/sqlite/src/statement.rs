@@ -6,7 +6,7 @@ use std::{ptr, slice};
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 
-use crate::{Connection, Error, Schema, relocation, scope};
+use crate::{Connection, Error, Schema, extension, relocation, scope};
 
 /// Owns a compiled statement. It must be dropped before its connection.
 pub(crate) struct RawStatement(pub *mut ffi::sqlite3_stmt);
@@ -219,10 +219,11 @@ pub unsafe fn read_column<'a>(
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
         let context = &self.connection.context;
-        // SAFETY: The statement is valid. The result code repeats that of the last step.
+        // SAFETY: The statement and its handle are valid. The result code repeats that of the last step.
         scope::enter(context, || unsafe {
             ffi::sqlite3_reset(self.raw.0);
             ffi::sqlite3_clear_bindings(self.raw.0);
+            extension::flotilla_end_implicit_transaction(self.connection.get_handle());
         });
         context.take_cause();
         context.has_call_committed.set(false);

@@ -266,7 +266,7 @@ unsafe extern "C" fn control_file(
         access_file(file, ffi::SQLITE_IOERR, |context, temporary| {
             if temporary.is_none() {
                 context.has_call_committed.set(true);
-                context.file.borrow_mut().commit();
+                context.file.borrow_mut().commit()?;
             }
             Ok(ffi::SQLITE_OK)
         })

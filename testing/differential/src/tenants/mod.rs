@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::stream::ReferenceStream;
 use self::templates::*;
+use crate::template::expand_template;
 
 /// The statements of one request.
 pub type Request = Vec<String>;
@@ -134,13 +135,7 @@ impl Workload {
     }
 
     fn expand_template(&mut self, template: &str) -> Request {
-        let expand_character = |character| match character {
-            '#' => self.rng.random_range('0'..='3'),
-            '~' => self.rng.random_range('0'..='1'),
-            _ => character,
-        };
-        let text: String = template.chars().map(expand_character).collect();
-        let text = text.replace('$', self.setting).replace("ENDLESS", ENDLESS_QUERY);
-        text.split(" | ").map(str::to_owned).collect()
+        let text = template.replace('$', self.setting).replace("ENDLESS", ENDLESS_QUERY);
+        expand_template(&text, &mut self.rng)
     }
 }

@@ -18,7 +18,7 @@ pub struct ReferenceStream {
 impl ReferenceStream {
     pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
-            reference: Reference::open_file(path)?,
+            reference: Reference::open_file(path, "MEMORY")?,
             keeps_connection: false,
             has_changed_statistics: false,
         })

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
-use flotilla_sqlite::Snapshot;
+use flotilla_sqlite::{Connection, Snapshot};
 
 pub(crate) use self::dry_run::{DRY_RUN_MEMORY_LIMITS, MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
@@ -243,15 +243,10 @@ impl<'a> Execution<'a> {
             if has_committed && connection.take_schema_invalidation() {
                 database.last_schema_change_id.store(outcome.transaction_id, Relaxed);
             }
-            if !connection.is_pinned() {
-                connection.set_snapshot(None);
-            } else if has_committed {
-                connection.set_snapshot(Some(volume.get_latest_snapshot()));
-            }
+            connection.release_snapshot(|| volume.get_latest_snapshot());
         }
         // The connection returns before the lock, so that the next writer can use it.
-        if let Some(connection) = stream.connection.take_if(|connection| connection.is_releasable())
-        {
+        if let Some(connection) = stream.connection.take_if(|connection| must_release(connection)) {
             engine.pool.release_connection(database.pool_key, connection, now);
         }
         let is_writing =
@@ -285,17 +280,15 @@ impl<'a> Execution<'a> {
             connection.roll_back().map_err(failure::convert_to_request_error)?;
         }
         stream.session = connection.save_session().map_err(failure::convert_to_request_error)?;
-        if self.is_closed || connection.is_releasable() {
-            stream.permit = None;
-            return Ok(());
-        }
-        if connection.get_snapshot().is_some() {
+        if !self.is_closed && !connection.is_releasable() && connection.get_snapshot().is_some() {
             // A rollback restores the temporary objects that its transaction dropped.
             stream.has_temporary_objects &= !connection.is_autocommit();
             stream.has_temporary_objects |=
                 connection.has_temporary_objects().map_err(failure::convert_to_request_error)?;
         }
-        if stream.permit.is_none() {
+        if self.is_closed || must_release(connection) {
+            stream.permit = None;
+        } else if stream.permit.is_none() {
             let permit = self.database.stream_permits.clone().try_acquire_owned().map_err(|_| {
                 let message = format!(
                     "the database already has {} streams with a transaction or temporary objects",
@@ -319,6 +312,11 @@ impl<'a> Execution<'a> {
             session: self.stream.session,
         }
     }
+}
+
+/// The pool closes a connection with a leaked handle. Its stream then loses any temporary objects.
+fn must_release(connection: &Connection) -> bool {
+    connection.is_releasable() || connection.has_leaked_handle()
 }
 
 fn get_only_statement(text: &str) -> Result<&str, Error> {

@@ -126,12 +126,6 @@ impl Execution<'_> {
                 write_empty_result(output, request);
                 Ok(())
             }
-            StatementKind::IntegrityCheck if !connection.is_writing() => {
-                // FTS5 checks its cached index structure, which may predate another connection's commit,
-                // and would report corruption.
-                connection.reset_schema()?;
-                step_statement(connection, output, sql, kind, request)
-            }
             _ if kind.may_commit(sql) => {
                 connection.recount_deferred_violations()?;
                 step_statement(connection, output, sql, kind, request)

@@ -195,8 +195,7 @@ impl Execution<'_> {
         };
         self.snapshot_choice = Some(choice);
         if let Some(connection) = &self.stream.connection {
-            connection.set_snapshot(Some(snapshot));
-            return Ok(());
+            return connection.set_snapshot(snapshot);
         }
         let (database, transaction_id) = (self.database, snapshot.get_transaction_id());
         let open_connection = || -> Result<Connection, SqliteError> {

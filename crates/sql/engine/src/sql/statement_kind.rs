@@ -20,8 +20,6 @@ pub(crate) enum StatementKind {
     AlterColumn,
     /// `PRAGMA journal_mode`, with or without a value.
     JournalMode,
-    /// `PRAGMA integrity_check` or `PRAGMA quick_check`.
-    IntegrityCheck,
     Vacuum,
     /// A schema change, a maintenance statement, or a pragma that writes.
     OtherWrite,
@@ -138,7 +136,6 @@ fn classify_pragma(mut lexer: Lexer) -> StatementKind {
     let Some((_, name)) = lexer.parse_qualified_name() else { return StatementKind::Other };
     match name.get_name().to_ascii_lowercase().as_str() {
         "journal_mode" => StatementKind::JournalMode,
-        "integrity_check" | "quick_check" => StatementKind::IntegrityCheck,
         "incremental_vacuum" | "optimize" => StatementKind::OtherWrite,
         "application_id" | "auto_vacuum" | "user_version" if lexer.next().is_some() => {
             StatementKind::OtherWrite

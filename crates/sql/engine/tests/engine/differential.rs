@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_differential::concurrent::{Server, compare_streams};
 use flotilla_differential::{Comparison, Outcome};
 use flotilla_engine::{Endpoint, Volume};
 use serde_json::Value;
@@ -9,10 +10,19 @@ use serde_json::Value;
 use crate::support::volume::MemoryVolume;
 use crate::support::*;
 
+impl Server for Client {
+    fn send_pipeline(&mut self, request: Value) -> Value {
+        let outcome = wait_for(self.start_body(Endpoint::Pipeline, request.to_string())).unwrap();
+        serde_json::from_slice(&outcome.response.unwrap()).unwrap()
+    }
+
+    fn set_uploads_paused(&mut self, is_paused: bool) {
+        self.volume.set_uploads_paused(is_paused);
+    }
+}
+
 fn compare(client: &Client, comparison: &mut Comparison, request: Value, seed: u64) -> Outcome {
-    let outcome = wait_for(client.start_body(Endpoint::Pipeline, request.to_string())).unwrap();
-    let result =
-        comparison.check_response(&serde_json::from_slice(&outcome.response.unwrap()).unwrap());
+    let result = comparison.check_response(&client.clone().send_pipeline(request));
     result.unwrap_or_else(|error| panic!("seed {seed}: {error}"))
 }
 
@@ -44,7 +54,10 @@ fn run_seed(seed: u64) {
     let request = comparison.generate_full_read();
     assert_eq!(compare(&client, &mut comparison, request, seed), Outcome::Matched);
     assert!(comparison.success_count > 4 * comparison.error_count, "most statements must succeed");
+    assert_file_is_intact(&client, seed);
+}
 
+fn assert_file_is_intact(client: &Client, seed: u64) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, client.volume.read_file()).unwrap();
     let connection = rusqlite::Connection::open(&file).unwrap();
@@ -53,10 +66,20 @@ fn run_seed(seed: u64) {
     assert_eq!(integrity, "ok", "seed {seed}");
 }
 
-/// `FLOTILLA_DIFFERENTIAL_SEEDS` sets the number of seeds.
+fn get_seed_count() -> u64 {
+    std::env::var("FLOTILLA_DIFFERENTIAL_SEEDS").map_or(8, |text| text.parse().unwrap())
+}
+
 #[test]
 fn random_sql_matches_plain_sqlite() {
-    let seed_count =
-        std::env::var("FLOTILLA_DIFFERENTIAL_SEEDS").map_or(8, |text| text.parse().unwrap());
-    (0..seed_count).for_each(run_seed);
+    (0..get_seed_count()).for_each(run_seed);
+}
+
+#[test]
+fn concurrent_streams_match_plain_sqlite() {
+    for seed in 0..get_seed_count() {
+        let (mut client, directory) = (Client::new(), tempfile::tempdir().unwrap());
+        compare_streams(&mut client, directory.path(), seed, 1000).unwrap();
+        assert_file_is_intact(&client, seed);
+    }
 }

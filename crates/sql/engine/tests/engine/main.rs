@@ -18,3 +18,4 @@ mod sql_features;
 mod streams;
 mod support;
 mod transactions;
+mod virtual_tables;

@@ -1,0 +1,79 @@
+//! The handles and caches of a virtual table do not outlive the snapshot that they belong to.
+
+use crate::support::*;
+
+/// Each writes the R-Tree, and then fails in a way that rolls back the whole transaction.
+const FAILING_REQUESTS: &[&[&str]] = &[
+    &["INSERT INTO places(name) VALUES ('second'), ('first')"],
+    &["INSERT INTO places(name, parent_id) VALUES ('second', 7)"],
+    &[
+        "BEGIN",
+        "INSERT INTO places(name) VALUES ('second')",
+        "INSERT OR ROLLBACK INTO places(id) VALUES (1)",
+    ],
+];
+
+fn create_rtree_database() -> Client {
+    let mut client = Client::with_table();
+    client.execute_all(&[
+        "CREATE TABLE notes(body)",
+        "CREATE TABLE places(id INTEGER PRIMARY KEY, name UNIQUE, parent_id REFERENCES places)",
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+        "CREATE TRIGGER index_place AFTER INSERT ON places BEGIN INSERT INTO boxes VALUES (new.id, 0, 0); END",
+        "INSERT INTO places(name) VALUES ('first')",
+    ]);
+    client
+}
+
+fn send_failing_request(client: &mut Client, statements: &[&str]) {
+    let results = client.send_statements(statements).results;
+    assert_starts_with(format_error(results.last().unwrap()), "SQLITE_CONSTRAINT");
+}
+
+#[test]
+fn failed_rtree_write_leaves_no_transaction_in_a_pooled_connection() {
+    for statements in FAILING_REQUESTS {
+        let mut client = create_rtree_database();
+        // While the reader holds the most recently used connection, the client gets the other one.
+        let mut reader = client.open_stream();
+        reader.execute_all(&["BEGIN", COUNT]);
+        send_failing_request(&mut client, statements);
+        reader.execute("COMMIT");
+        client.execute("INSERT INTO items VALUES (printf('%.*c', 20000, 'i'))");
+        reader.execute_all(&["BEGIN", COUNT]);
+        client.execute("INSERT INTO notes VALUES (printf('%.*c', 20000, 'n'))");
+        client.simulate_takeover();
+        assert_eq!(client.execute("PRAGMA integrity_check"), "ok", "{statements:?}");
+        assert_eq!(client.execute("SELECT substr(value, -1) FROM items"), "i", "{statements:?}");
+    }
+}
+
+#[test]
+fn stream_reads_later_commits_after_a_failed_rtree_write() {
+    for statements in FAILING_REQUESTS {
+        let mut client = create_rtree_database();
+        client.execute("PRAGMA secure_delete = ON");
+        send_failing_request(&mut client, statements);
+        client.open_stream().execute(INSERT);
+        assert_eq!(client.execute(COUNT), "1", "{statements:?}");
+        assert_eq!(client.execute("PRAGMA secure_delete"), "1", "{statements:?}");
+    }
+}
+
+#[test]
+fn integrity_check_uses_no_outdated_full_text_structure() {
+    for statements in [
+        &["PRAGMA integrity_check"][..],
+        &["SELECT * FROM pragma_integrity_check"],
+        &["BEGIN IMMEDIATE", "PRAGMA quick_check"],
+    ] {
+        let mut client = Client::new();
+        client.execute("CREATE VIRTUAL TABLE documents USING fts5(body)");
+        client.execute("INSERT INTO documents VALUES ('first')");
+        client.execute_all(&["BEGIN", "SELECT * FROM documents('first')"]);
+        client.open_stream().execute("INSERT INTO documents VALUES ('second')");
+        client.execute("COMMIT");
+        let results = client.open_stream().send_statements(statements).results;
+        assert_eq!(format_rows(results.last().unwrap()), "ok", "{statements:?}");
+    }
+}
