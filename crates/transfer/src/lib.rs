@@ -3,6 +3,7 @@
 //! `Transfers` runs imports, exports and forks on a node. The rest works on local files, and the
 //! command line uses it too.
 
+mod completeness;
 mod dump;
 mod error;
 mod header;
@@ -14,6 +15,7 @@ mod service;
 mod statement;
 mod vector;
 
+pub use completeness::{DumpCheck, FileCheck};
 pub use dump::{Splitter, Statement, read_text, restore_dump, write_dump};
 pub use error::TransferError;
 pub use header::create_empty_file;

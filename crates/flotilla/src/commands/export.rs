@@ -1,10 +1,12 @@
 //! The `db export` command, and the output file that it shares with `export`.
 
-use std::io::{self, IsTerminal, Write};
+use std::fs::File;
+use std::io::{self, IsTerminal, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::DatabaseName;
+use flotilla_transfer::{DumpCheck, FileCheck};
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::json;
@@ -16,6 +18,10 @@ use super::output::{
 };
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the export is incomplete")]
+struct IncompleteExport;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -46,6 +52,12 @@ pub struct Output<'a> {
     arguments: &'a ExportArguments,
     file: Option<NamedTempFile>,
     size_bytes: u64,
+    check: Check,
+}
+
+enum Check {
+    Dump(DumpCheck),
+    File(FileCheck),
 }
 
 impl ExportArguments {
@@ -65,7 +77,11 @@ impl ExportArguments {
             let context = || format!("cannot create {}", self.file.display());
             Some(self.create_temporary_file().with_context(context)?)
         };
-        Ok(Output { arguments: self, file, size_bytes: 0 })
+        let check = match self.get_format() {
+            Format::Sql => Check::Dump(DumpCheck::default()),
+            Format::Sqlite => Check::File(FileCheck::default()),
+        };
+        Ok(Output { arguments: self, file, size_bytes: 0, check })
     }
 
     fn create_temporary_file(&self) -> Result<NamedTempFile> {
@@ -94,7 +110,7 @@ impl Write for Output<'_> {
             Some(file) => file.write(bytes)?,
             None => io::stdout().write(bytes)?,
         };
-        self.size_bytes += length as u64;
+        self.record_bytes(&bytes[..length]);
         Ok(length)
     }
 
@@ -104,7 +120,33 @@ impl Write for Output<'_> {
 }
 
 impl Output<'_> {
-    pub fn can_restart(&self) -> bool {
+    fn record_bytes(&mut self, bytes: &[u8]) {
+        self.size_bytes += bytes.len() as u64;
+        match &mut self.check {
+            Check::Dump(check) => check.append_bytes(bytes),
+            Check::File(check) => check.append_bytes(bytes),
+        }
+    }
+
+    /// Lets `write` produce the whole output in a file, at any offsets.
+    pub async fn write_in_place(
+        &mut self,
+        write: impl AsyncFnOnce(&NamedTempFile) -> Result<()>,
+    ) -> Result<()> {
+        let Some(file) = &self.file else {
+            let file = NamedTempFile::new().context("cannot create a temporary file")?;
+            write(&file).await?;
+            return io::copy(&mut file.reopen()?, self).map(drop).map_err(convert_output_error);
+        };
+        write(file).await?;
+        let (mut reader, mut buffer) = (file.reopen()?, vec![0; 1 << 20]);
+        while let length @ 1.. = reader.read(&mut buffer)? {
+            self.record_bytes(&buffer[..length]);
+        }
+        Ok(())
+    }
+
+    fn can_restart(&self) -> bool {
         self.file.is_some() || self.size_bytes == 0
     }
 
@@ -116,14 +158,23 @@ impl Output<'_> {
         start_progress(total_bytes, "exporting")
     }
 
-    pub fn commit_output(mut self, is_json: bool) -> Result<()> {
+    /// Fails, and replaces nothing, if the output is not a whole dump or file.
+    pub fn commit_output(&mut self, is_json: bool) -> Result<()> {
         self.flush().map_err(convert_output_error)?;
-        let Some(file) = self.file else { return Ok(()) };
+        match &mut self.check {
+            Check::Dump(check) => check.check_end(),
+            Check::File(check) => check.check_end(),
+        }
+        .context(IncompleteExport)?;
+        let Some(file) = self.file.take() else { return Ok(()) };
         let ExportArguments { name, file: path, force, .. } = self.arguments;
         file.as_file().sync_all().map_err(convert_output_error)?;
+        let directory = File::open(file.path().with_file_name(""));
         let result = if *force { file.persist(path) } else { file.persist_noclobber(path) };
         let path = path.display().to_string();
         result.map_err(|error| error.error).with_context(|| format!("cannot create {path}"))?;
+        // Makes the name durable. Some directories cannot be opened, and some file systems cannot sync them.
+        drop(directory.and_then(|directory| directory.sync_all()));
         let summary = json!({ "name": name, "file": path, "size_bytes": self.size_bytes });
         print_result(is_json, &summary, |_| {
             format!("Exported {name} to {path} ({})", format_size(self.size_bytes))
@@ -140,10 +191,9 @@ pub async fn export_from_cluster(
     let mut attempt_count = 1;
     loop {
         let mut output = arguments.create_output()?;
-        let Err(error) = download_export(client, &mut output).await else {
-            return output.commit_output(is_json);
-        };
-        if !error.is::<reqwest::Error>()
+        let result = download_export(client, &mut output).await;
+        let Err(error) = result.and_then(|()| output.commit_output(is_json)) else { return Ok(()) };
+        if !error.is::<IncompleteExport>()
             || !output.can_restart()
             || attempt_count == MAX_ATTEMPT_COUNT
         {
@@ -162,7 +212,7 @@ async fn download_export(client: &ApiClient, output: &mut Output<'_>) -> Result<
     let mut response = client.execute_request(request).await?;
     drop(spinner);
     let progress = output.start_progress(response.content_length());
-    while let Some(chunk) = response.chunk().await.context("the export is incomplete")? {
+    while let Some(chunk) = response.chunk().await.context(IncompleteExport)? {
         output.write_all(&chunk).map_err(convert_output_error)?;
         progress.inc(chunk.len() as u64);
     }

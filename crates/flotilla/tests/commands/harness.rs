@@ -70,12 +70,31 @@ impl Harness {
 
     /// `arguments` are separated by spaces. `STORE` stands for the cluster's location.
     pub fn spawn_command(&self, arguments: &str) -> Child {
+        self.build_command(BINARY)
+            .args(self.expand_arguments(arguments).split(' '))
+            .spawn()
+            .unwrap()
+    }
+
+    /// Runs the command on a pseudo-terminal, whose input and output are those of the process.
+    pub fn spawn_on_terminal(&self, arguments: &str) -> Child {
+        let command = format!("exec '{BINARY}' {}", self.expand_arguments(arguments));
+        (self.build_command("script").args(["--quiet", "--command", &command, "/dev/null"]))
+            .env("HOME", self.directory.path())
+            .env("TERM", "dumb")
+            .spawn()
+            .expect("script, of util-linux, is installed")
+    }
+
+    fn expand_arguments(&self, arguments: &str) -> String {
+        arguments.replace("STORE", &format!("s3://{}/{STORE_PREFIX}", self.get_bucket()))
+    }
+
+    fn build_command(&self, program: &str) -> Command {
         let store = self.cluster.get_store_endpoint(STORE_CALLER);
-        let arguments =
-            arguments.replace("STORE", &format!("s3://{}/{STORE_PREFIX}", store.bucket));
         let url = self.cluster.get_nodes().first().map(|node| node.client.get_url().to_owned());
-        Command::new(BINARY)
-            .args(arguments.split(' '))
+        let mut command = Command::new(program);
+        command
             .current_dir(self.directory.path())
             .env_clear()
             .envs(url.map(|url| ("FLOTILLA_URL", url)))
@@ -86,9 +105,8 @@ impl Harness {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .unwrap()
+            .kill_on_drop(true);
+        command
     }
 
     pub async fn run_command(&self, arguments: &str) -> Outcome {

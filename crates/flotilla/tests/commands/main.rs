@@ -2,12 +2,14 @@
 
 mod admin;
 mod bucket;
+mod bucket_beside_writes;
 mod check;
 mod damage_fixture;
 mod fixture;
 mod harness;
 mod migrate;
 mod migration_formats;
+mod proxy;
 mod repair;
 mod repair_beside_nodes;
 mod shell;

@@ -4,6 +4,7 @@ use flotilla_testkit::wait_until;
 use serde_json::Value;
 
 use crate::harness::{Harness, Outcome};
+use crate::proxy::Proxy;
 
 const CREATION: &str = "CREATE TABLE counters (value); INSERT INTO counters VALUES (0);
     CREATE TRIGGER noop AFTER DELETE ON counters BEGIN SELECT 1; END; -- done";
@@ -95,4 +96,36 @@ async fn concurrent_runs_apply_each_file_once_while_a_node_dies() {
     for name in names {
         assert_eq!(client.query_integer(&name, QUERY).await.unwrap(), 1, "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn database_that_is_restored_during_a_run_gets_the_files_that_it_has_lost() {
+    let harness = Harness::start(1).await;
+    create_databases(&harness, 1).await;
+    write_migration(&harness, "1.sql", CREATION);
+    harness.run_command("db migrate .").await.expect_success();
+    harness.run_command("db export app-0 backup.db").await.expect_success();
+    write_migration(&harness, "2.sql", INCREMENT);
+    harness.run_command("db migrate .").await.expect_success();
+    write_migration(&harness, "3.sql", "UPDATE counters SET value = value * 10");
+
+    let mut proxy = Proxy::start(&harness).await;
+    let process = harness.spawn_command(&format!("db migrate . --url {}", proxy.url));
+    let forward_requests = async {
+        let mut is_restored = false;
+        loop {
+            let request = proxy.receive_request().await;
+            if !is_restored && str::from_utf8(&request.body).unwrap().contains("BEGIN") {
+                harness.run_command("db delete app-0 --yes").await.expect_success();
+                harness.run_command("db import app-0 backup.db").await.expect_success();
+                is_restored = true;
+            }
+            request.forward_with_limit(usize::MAX).await;
+        }
+    };
+    tokio::select! {
+        outcome = Outcome::wait_for_process(process) => drop(outcome.expect_success()),
+        () = forward_requests => {}
+    }
+    assert_eq!(harness.cluster.get_client(0).query_integer("app-0", QUERY).await.unwrap(), 10);
 }

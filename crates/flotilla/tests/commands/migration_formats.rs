@@ -103,6 +103,93 @@ async fn only_up_sections_run_and_other_directives_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn comments_that_resemble_directives_are_not_obeyed() {
+    check_scripts(&[
+        (
+            "-- migrate:up\n$UP;\n-- -- migrate:down\n$UP;\n-- migrate:down\n$DOWN;",
+            Ok(&[1, 2, 2, 2]),
+        ),
+        (
+            "-- migrate:up\n$UP;\n/* migrate:down */\n$UP;\n-- migrate:down\n$DOWN;",
+            Ok(&[1, 2, 2, 2]),
+        ),
+        ("-- +goose Up\n$UP;\n-- +goose Down\n--   migrate up\n$DOWN;", Ok(&[1, 2, 2])),
+        ("-- +goose Up\n$UP;\n-- +goose Down\n-- -- +goose Up\n$DOWN;", Ok(&[1, 2, 2])),
+        ("-- +goose Up\n$UP;\n-- +goose Down\n-- migrate:up\n$DOWN;", Err("different tools")),
+        (
+            "-- migrate:up\n$UP;\n-- migrate:down\n-- Migrate: up\n$DOWN;",
+            Err("is in a down section"),
+        ),
+        (
+            "-- migrate:up\n-- Migrate: down\n$UP;\n-- migrate:down\n$DOWN;",
+            Err("another down directive"),
+        ),
+        ("-- migrate:up\n$UP;\n-- -- migrate:down\n$UP;", Err("line 3: statements follow")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn down_section_under_an_unknown_heading_is_refused() {
+    let reverted = "follows a comment and removes what the file has added";
+    let helper = "CREATE TABLE t AS SELECT 2 AS id;\n-- Copy\nINSERT INTO child SELECT id FROM t;\n-- Clean\nDROP TABLE t";
+    let rebuild =
+        "CREATE TABLE t (id);\nINSERT INTO t SELECT * FROM child;\n-- Replace\nDROP TABLE child;
+        ALTER TABLE t RENAME TO child;\n-- Clean\nDROP TABLE IF EXISTS t";
+    check_scripts(&[
+        ("$UP;\n-- Rückgängig\n$DOWN;", Err(reverted)),
+        ("CREATE TABLE IF NOT EXISTS child (id);\n/* 回滚 */\nDROP TABLE IF EXISTS [Child];", Err(reverted)),
+        ("ALTER TABLE child ADD x;\nUPDATE child SET x = 1;\n-- Annuler\nALTER TABLE child DROP COLUMN x;", Err(reverted)),
+        ("CREATE INDEX i ON child (id);\n-- Deshacer\nDROP INDEX i;", Err("line 3: DROP INDEX i follows")),
+        ("SELECT 1;\n-- Down migration 0003: empties the table\n$DOWN;", Err("statements follow")),
+        ("SELECT 1;\n/*\n * To roll back\n */\n$DOWN;", Err("statements follow")),
+        ("-- +goose Up\nSELECT 1;\n-- Teardown\n$DOWN;", Err("statements follow")),
+        ("-- Revert the deletion of a row\n$UP;", Ok(&[1, 2, 2])),
+        (helper, Ok(&[1, 2, 2])),
+        (rebuild, Ok(&[1, 2])),
+    ])
+    .await;
+    check_cases(&[(&[("1.up.sql", "$UP;\n-- Reverse the order\n$DOWN;")], Ok(&[]))]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    // The versions are those that 0.3.0 records.
+    for (names, versions) in [
+        (["0001-a", "0002-2fa", "0003-c"], [1_i64, 22, 3]),
+        (["1-2024-report", "2_b", "10_c"], [12024, 2, 10]),
+        (
+            ["2025-09-01-120000-0000_a", "2025-09-01-120000-0001_b", "2025-09-02-120000_c"],
+            [202509011200000000, 202509011200000001, 20250902120000],
+        ),
+        (["0_init", "20231231120000_b", "20240101_c"], [0, 20231231120000, 20240101]),
+    ] {
+        let name = create_database(&harness).await;
+        let paths = names.map(|name| format!("{name}/up.sql"));
+        let statements = [DOWN, UP, "INSERT INTO child SELECT id - 1 FROM child"];
+        let files: Vec<_> = paths.iter().map(String::as_str).zip(statements).collect();
+        let (outcome, ids) = migrate_database(&harness, &name, &files).await;
+        outcome.expect_success();
+        assert_eq!(ids, json!([2, 1]), "{names:?}");
+        for (path, version) in paths.iter().zip(versions) {
+            let query = format!("SELECT version FROM flotilla_migrations WHERE name = '{path}'");
+            assert_eq!(client.query_integer(&name, &query).await.unwrap(), version);
+        }
+    }
+    let journal = r#"{"entries": [{"tag": "0001_b"}, {"tag": "0000_a"}]}"#;
+    check_cases(&[
+        (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("the same version")),
+        (
+            &[("0000_a.sql", UP), ("0001_b.sql", UP), ("meta/_journal.json", journal)],
+            Err("lists 0001_b.sql before 0000_a.sql"),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn temporary_objects_end_with_their_file() {
     let files = [
         "CREATE TEMP TABLE child (id)",

@@ -1,4 +1,18 @@
+use flotilla_testkit::wait_until;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::process::Child;
+
 use crate::harness::Harness;
+
+/// Types `input`, and returns the output up to the next prompt.
+async fn send_input(shell: &mut Child, input: &str) -> String {
+    shell.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
+    let mut output = Vec::new();
+    while !output.ends_with(b"app> ") && !output.ends_with(b"app*> ") {
+        output.push(shell.stdout.as_mut().unwrap().read_u8().await.unwrap());
+    }
+    String::from_utf8(output).unwrap()
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn script_prints_tables_json_and_the_schema() {
@@ -48,7 +62,7 @@ async fn failed_or_truncated_script_commits_no_open_transaction() {
         ("BEGIN;\nDELETE FROM t;\nSELECT missing;\nCOMMIT;", "line 3: no such column"),
         ("BEGIN;\nDELETE FROM t;", "no COMMIT"),
         ("\nDELETE FROM t", "line 2: the statement has no final semicolon"),
-        (".unknown\nDELETE FROM t;", "unknown command"),
+        (".unknown\nDELETE FROM t;", "line 1: unknown command"),
     ] {
         harness.run_with_input("shell app", script).await.expect_failure(1, message);
         let row_count =
@@ -69,4 +83,48 @@ async fn dump_that_the_shell_cannot_run_names_the_import_command() {
     let dump = std::fs::read(harness.get_path("app.sql")).unwrap();
     harness.run_with_input("shell copy", dump).await.expect_failure(1, "flotilla db import");
     assert_eq!(harness.run_command("shell copy .tables").await.expect_success(), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pragmas_outlast_a_refusal_and_an_interruption() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    let schema = [
+        "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE)",
+        "INSERT INTO parent VALUES (1)",
+        "INSERT INTO child VALUES (1)",
+    ];
+    client.execute_sql("app", &schema).await.unwrap();
+    let mut shell = harness.spawn_on_terminal("shell app");
+    let replacement = "REPLACE INTO parent VALUES (1);\n";
+    // The assignment in the transaction has no effect, and that of the version must not be repeated.
+    let settings = "PRAGMA foreign_keys = OFF; BEGIN; PRAGMA foreign_keys = ON; COMMIT; \
+        PRAGMA user_version = 1; CREATE TEMP TABLE t (a);\n";
+    for input in ["", settings] {
+        send_input(&mut shell, input).await;
+    }
+    client.execute_sql("app", &["PRAGMA user_version = 2"]).await.unwrap();
+    let check_replacement = async |shell: &mut Child| {
+        assert!(send_input(shell, replacement).await.contains("1 row changed"));
+        assert_eq!(client.query_integer("app", "SELECT count(*) FROM child").await.unwrap(), 1);
+        assert_eq!(client.query_integer("app", "PRAGMA user_version").await.unwrap(), 2);
+    };
+
+    harness.run_command("db config app --block-writes true").await.expect_success();
+    let refusal = send_input(&mut shell, replacement).await;
+    harness.run_command("db config app --block-writes false").await.expect_success();
+    check_replacement(&mut shell).await;
+    assert!(refusal.contains("BLOCKED") && refusal.contains("temporary tables"), "{refusal}");
+
+    let query = b"SELECT count(*) FROM generate_series(1, 1e15);\n";
+    shell.stdin.as_mut().unwrap().write_all(query).await.unwrap();
+    let check_query = || async {
+        anyhow::ensure!(harness.run_command("top").await.stdout.contains("generate_series"));
+        Ok(())
+    };
+    wait_until("the query runs", check_query).await.unwrap();
+    send_input(&mut shell, "\x03").await;
+    check_replacement(&mut shell).await;
 }

@@ -7,6 +7,7 @@ use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::{Harness, Outcome, format_items_sql, query_file};
+use crate::proxy::Proxy;
 
 const SAMPLE_SQL: &str = include_str!("../../../transfer/tests/transfer/sample.sql");
 const COUNT_SQL: &str = "SELECT count(*) FROM items";
@@ -226,4 +227,36 @@ async fn concurrent_forks_of_one_template_all_succeed() {
         assert_eq!(client.query_integer(&name, "SELECT value FROM items").await.unwrap(), 7);
     };
     stream::iter(0..300).for_each_concurrent(12, create_fork).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn truncated_export_replaces_no_file_and_is_repeated() {
+    let harness = Harness::start(1).await;
+    let view = "CREATE VIEW v AS SELECT '\nPRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n';";
+    harness.create_file("app.db", &(format_items_sql(50) + view));
+    harness.run_command("db import app app.db").await.expect_success();
+    let mut proxy = Proxy::start(&harness).await;
+    // The limits apply to successive responses, and the last to all further ones.
+    let mut run_export = async |file_name: &str, limits: &[usize]| {
+        let command = format!("db export app {file_name} --force --url {}", proxy.url);
+        let forward_requests = async {
+            for &limit in limits.iter().chain(std::iter::repeat(limits.last().unwrap())) {
+                proxy.receive_request().await.forward_with_limit(limit).await;
+            }
+        };
+        tokio::select! {
+            outcome = harness.run_command(&command) => outcome,
+            () = forward_requests => unreachable!(),
+        }
+    };
+    for file_name in ["backup.sql", "backup.db"] {
+        run_export(file_name, &[4096, usize::MAX]).await.expect_success();
+        let backup = fs::read(harness.get_path(file_name)).unwrap();
+        let in_view = backup.windows(9).position(|bytes| bytes == b"COMMIT;\n'").unwrap() + 8;
+        for limit in [0, 4096, in_view, backup.len() - 2] {
+            run_export(file_name, &[limit]).await.expect_failure(1, "the export is incomplete");
+            assert!(fs::read(harness.get_path(file_name)).unwrap() == backup, "limit {limit}");
+        }
+    }
+    run_export("-", &[4096]).await.expect_failure(1, "the export is incomplete");
 }

@@ -8,7 +8,7 @@ use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
 use flotilla_format::{
     ClusterRecord, DatabaseName, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord,
-    ShardId,
+    Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
@@ -20,6 +20,32 @@ use crate::collection::has_manifest;
 pub use crate::receipts::verify_receipt_files;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
+
+/// One state of a shard, and the manifest on which it is based.
+#[derive(Clone)]
+pub struct ShardView {
+    pub manifest_version: u64,
+    pub epoch: u64,
+    pub databases: Arc<BTreeMap<DatabaseName, DatabaseView>>,
+    shard: ShardId,
+    sequence: Sequence,
+}
+
+impl From<Replica> for ShardView {
+    fn from(Replica { id, manifest, contents, .. }: Replica) -> Self {
+        let databases = contents.databases.into_iter().map(|(name, database)| {
+            let version = database.get_logged_version().clone();
+            (name, DatabaseView { metadata: database.metadata, version })
+        });
+        Self {
+            manifest_version: manifest.value.version,
+            epoch: manifest.value.epoch,
+            databases: Arc::new(databases.collect()),
+            shard: id,
+            sequence: contents.sequence,
+        }
+    }
+}
 
 /// The records of one incarnation that may not be in snapshots.
 struct OwnerLog {
@@ -52,6 +78,23 @@ impl BucketReader {
         &self,
         shard: ShardId,
     ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
+        Ok(Arc::unwrap_or_clone(self.read_view(shard).await?.databases))
+    }
+
+    /// Returns a state that is based on the current manifest and has every record of `view`, or `None` if the
+    /// manifest has not changed.
+    pub async fn read_later_view(&self, view: &ShardView) -> Result<Option<ShardView>, PageError> {
+        let manifest = self.store.read_value::<Manifest>(&format_manifest_key(view.shard)).await?;
+        if manifest.value.version == view.manifest_version {
+            Ok(None)
+        } else if manifest.value.checkpoint >= view.sequence {
+            Ok(Some(self.create_replica(view.shard, manifest).into()))
+        } else {
+            self.read_view(view.shard).await.map(Some)
+        }
+    }
+
+    pub async fn read_view(&self, shard: ShardId) -> Result<ShardView, PageError> {
         let key = format_manifest_key(shard);
         let mut manifest = self.store.read_value::<Manifest>(&key).await?;
         // A manifest is read after its owner's log, whose segments a later snapshot may have replaced.
@@ -68,14 +111,7 @@ impl BucketReader {
                     .load_replica(shard, manifest.clone(), owner_log.as_ref().map(|log| &log.1))
                     .await
                 {
-                    Ok(replica) => {
-                        let databases =
-                            replica.contents.databases.into_iter().map(|(name, database)| {
-                                let version = database.get_logged_version().clone();
-                                (name, DatabaseView { metadata: database.metadata, version })
-                            });
-                        return Ok(databases.collect());
-                    }
+                    Ok(replica) => return Ok(replica.into()),
                     Err(cause) => error = Some(cause),
                 }
             }
@@ -100,15 +136,18 @@ impl BucketReader {
         has_manifest(&self.store, shards, needs_log).await.unwrap_or(true)
     }
 
+    fn create_replica(&self, shard: ShardId, manifest: Versioned<Manifest>) -> Replica {
+        let budget = WriteBudget::new(u64::MAX);
+        Replica::new(shard, manifest, self.store.clone(), self.page_store.clone(), &budget)
+    }
+
     async fn load_replica(
         &self,
         shard: ShardId,
         manifest: Versioned<Manifest>,
         owner_records: Option<&(InheritedLog, Vec<LogEntry>)>,
     ) -> Result<Replica, PageError> {
-        let budget = WriteBudget::new(u64::MAX);
-        let mut replica =
-            Replica::new(shard, manifest, self.store.clone(), self.page_store.clone(), &budget);
+        let mut replica = self.create_replica(shard, manifest);
         let log = owner_records.map(|(log, _)| log);
         let (entries, result) = replica.read_entries(&self.readers, log).await;
         result?;

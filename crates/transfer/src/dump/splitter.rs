@@ -45,7 +45,7 @@ impl Splitter {
             if self.scanner.is_in_statement() {
                 continue;
             }
-            let line_number = self.newline_count + 1;
+            let line_number = self.get_line_number();
             let range =
                 std::mem::replace(&mut self.start_offset, self.scan_offset)..self.scan_offset;
             self.newline_count += count_newlines(&self.text[range.clone()]);
@@ -56,9 +56,14 @@ impl Splitter {
         }
     }
 
+    /// Returns the line on which the text after the last complete statement or comment starts.
+    pub fn get_line_number(&self) -> u64 {
+        self.newline_count + 1
+    }
+
     /// Returns the unfinished statement or comment, once `split_statement` has returned `None`.
     pub fn get_pending_statement(&self) -> Option<Statement<'_>> {
-        let (sql, line_number) = (&self.text[self.start_offset..], self.newline_count + 1);
+        let (sql, line_number) = (&self.text[self.start_offset..], self.get_line_number());
         (!sql.is_empty()).then_some(Statement { sql, line_number, remainder: &[] })
     }
 }

@@ -1,23 +1,20 @@
 //! The `export` command.
 
-use std::io::{self, BufWriter, Write};
-use std::sync::Arc;
+use std::io::{BufWriter, Write};
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
-use flotilla_pages::{PageError, Version};
-use flotilla_transfer::{
-    Supervisor, VectorScan, create_empty_file, export_vector_indexes, write_dump,
-};
-use futures::{StreamExt, TryStreamExt, stream};
+use flotilla_format::{DatabaseName, REGION_BYTES};
+use flotilla_transfer::{Supervisor, VectorScan, export_vector_indexes, write_dump};
 use tempfile::NamedTempFile;
 use tokio::io::AsyncReadExt;
 use tokio_util::io::SyncIoBridge;
 
-use super::{Bucket, BucketArguments, MAX_ATTEMPT_COUNT, run_on_bucket};
+use super::download::download_database;
+use super::{Bucket, BucketArguments, run_on_bucket};
 use crate::commands::export::{ExportArguments, Format, Output};
-use crate::commands::output::{convert_output_error, start_progress};
+use crate::commands::output::convert_output_error;
 
-const CONCURRENT_REGION_COUNT: usize = 8;
 const DUMP_CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
@@ -31,45 +28,34 @@ pub struct BucketExportArguments {
 
 pub fn export_from_bucket(arguments: &BucketExportArguments) -> Result<()> {
     run_on_bucket(&arguments.bucket, async |bucket| {
-        let mut attempt_count = 1;
-        loop {
-            let mut output = arguments.export.create_output()?;
-            match write_export(&bucket, &arguments.export, &mut output).await {
-                Ok(()) => return output.commit_output(arguments.bucket.json),
-                Err(error)
-                    if error.is::<PageError>()
-                        && output.can_restart()
-                        && attempt_count < MAX_ATTEMPT_COUNT =>
-                {
-                    attempt_count += 1;
-                }
-                Err(error) => return Err(error),
+        let (name, mut output) = (&arguments.export.name, arguments.export.create_output()?);
+        match arguments.export.get_format() {
+            Format::Sqlite => {
+                output.write_in_place(async |file| export_file(&bucket, name, file).await).await?
             }
+            Format::Sql => export_dump(&bucket, name, &mut output).await?,
         }
+        output.commit_output(arguments.bucket.json)
     })
 }
 
-async fn write_export(
-    bucket: &Bucket,
-    arguments: &ExportArguments,
-    output: &mut Output<'_>,
-) -> Result<()> {
-    let name = &arguments.name;
-    let shard = name.get_shard(bucket.reader.shard_count);
-    let mut databases = bucket.read_shard(shard).await?;
-    let version =
-        databases.remove(name).with_context(|| format!("database {name} does not exist"))?.version;
-    let is_file = arguments.get_format() == Format::Sqlite;
-    let scan = VectorScan::new(version.page_size, version.page_count);
-    if is_file && !scan.find_vector_index(|region| bucket.read_region(&version, region)).await? {
-        return copy_database(bucket, &version, output).await;
-    }
-    let mut file = NamedTempFile::new().context("cannot create a temporary file")?;
-    copy_database(bucket, &version, &mut file).await?;
-    if is_file {
+async fn export_file(bucket: &Bucket, name: &DatabaseName, file: &NamedTempFile) -> Result<()> {
+    let version = download_database(bucket, name, file.as_file()).await?;
+    let read_region = |region: u32| {
+        let offset = u64::from(region) * u64::from(REGION_BYTES);
+        let mut bytes = vec![0; (version.get_size() - offset).min(REGION_BYTES.into()) as usize];
+        std::future::ready(file.as_file().read_exact_at(&mut bytes, offset).map(|()| bytes))
+    };
+    if VectorScan::new(version.page_size, version.page_count).find_vector_index(read_region).await?
+    {
         export_vector_indexes(file.path(), &Supervisor::default())?;
-        return io::copy(&mut file.reopen()?, output).map(drop).map_err(convert_output_error);
     }
+    Ok(())
+}
+
+async fn export_dump(bucket: &Bucket, name: &DatabaseName, output: &mut Output<'_>) -> Result<()> {
+    let file = NamedTempFile::new().context("cannot create a temporary file")?;
+    download_database(bucket, name, file.as_file()).await?;
 
     // Another thread writes the dump, so that this one can react to a signal.
     let (mut receiver, sender) = tokio::io::duplex(4 * DUMP_CHUNK_BYTES);
@@ -85,25 +71,4 @@ async fn write_export(
         chunk.clear();
     }
     Ok(dump.await??)
-}
-
-async fn copy_database(
-    bucket: &Bucket,
-    version: &Arc<Version>,
-    output: &mut impl Write,
-) -> Result<()> {
-    if version.page_count == 0 {
-        return output
-            .write_all(&create_empty_file(version.page_size))
-            .map_err(convert_output_error);
-    }
-    let progress = start_progress(Some(version.get_size()), "downloading");
-    let mut regions = stream::iter(0..version.get_region_count())
-        .map(|region| bucket.read_region(version, region))
-        .buffered(CONCURRENT_REGION_COUNT);
-    while let Some(bytes) = regions.try_next().await? {
-        output.write_all(&bytes).map_err(convert_output_error)?;
-        progress.inc(bytes.len() as u64);
-    }
-    Ok(())
 }

@@ -1,21 +1,22 @@
 //! The commands that read the bucket itself. They need no node, and only `repair --yes` writes.
 
+mod changes;
+mod download;
 mod export;
+mod layers;
 mod node_records;
 mod repair;
 mod verify;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use flotilla_format::ShardId;
 use flotilla_format::keys::CLUSTER_KEY;
-use flotilla_format::{DatabaseName, ShardId};
 use flotilla_pages::{PageError, Version};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::inspect::BucketReader;
-use flotilla_shard::inspect::DatabaseView;
+use flotilla_shard::inspect::{BucketReader, ShardView};
 use flotilla_store::{Store, StoreError};
 use flotilla_system::SystemPlatform;
 
@@ -28,8 +29,6 @@ use crate::store_arguments::{connect_store, describe_store};
 
 /// `Store` retries forever, so each step has a timeout.
 const READ_TIMEOUT: Duration = Duration::from_secs(300);
-/// A running node may delete the layers of a state that is being read, which is then read anew.
-const MAX_ATTEMPT_COUNT: u32 = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -57,9 +56,14 @@ struct Bucket {
 }
 
 impl Bucket {
-    async fn read_shard(&self, shard: ShardId) -> Result<BTreeMap<DatabaseName, DatabaseView>> {
+    async fn read_view(&self, shard: ShardId) -> Result<ShardView> {
         let reader = self.reader.clone();
-        self.run_read(async move { reader.read_shard(shard).await }).await
+        self.run_read(async move { reader.read_view(shard).await }).await
+    }
+
+    async fn read_later_view(&self, view: &ShardView) -> Result<Option<ShardView>> {
+        let (reader, view) = (self.reader.clone(), view.clone());
+        self.run_read(async move { reader.read_later_view(&view).await }).await
     }
 
     async fn read_region(&self, version: &Arc<Version>, region: u32) -> Result<Vec<u8>> {

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_pages::{PageError, Version};
-use flotilla_shard::inspect::verify_receipt_files;
+use flotilla_shard::inspect::{ShardView, verify_receipt_files};
 use flotilla_store::ObjectError;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
+use super::layers::{MAX_ATTEMPT_COUNT, is_pack_replaced};
 use super::node_records::{list_incarnations, verify_log};
-use super::{Bucket, BucketArguments, MAX_ATTEMPT_COUNT, run_on_bucket};
+use super::{Bucket, BucketArguments, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};
 
@@ -42,6 +43,13 @@ struct Verifier {
     bucket: Bucket,
     region_permits: Semaphore,
     progress: ProgressBar,
+}
+
+struct ShardCheck<'a> {
+    verifier: &'a Verifier,
+    shard: ShardId,
+    /// The latest state that has been read.
+    view: Mutex<ShardView>,
 }
 
 pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
@@ -99,36 +107,27 @@ impl Verifier {
 
     async fn verify_shard(&self, shard: ShardId) -> Result<Report> {
         let mut report = Report::default();
-        for attempt in 0..MAX_ATTEMPT_COUNT {
-            let previous_problems = std::mem::take(&mut report.problems);
-            let databases = match describe_damage(self.bucket.read_shard(shard).await)? {
-                Ok(databases) => databases,
-                Err(message) => {
-                    report.problems.push(Problem { shard: Some(shard), database: None, message });
-                    return Ok(report);
-                }
-            };
-            for (name, database) in databases {
-                let database_name = Some(name);
-                if attempt > 0
-                    && !previous_problems.iter().any(|problem| problem.database == database_name)
-                {
-                    continue;
-                }
-                match describe_damage(self.verify_database(&database.version).await)? {
-                    Ok(()) => {
-                        report.database_count += 1;
-                        report.size_bytes += database.version.get_size();
-                    }
-                    Err(message) => report.problems.push(Problem {
-                        shard: Some(shard),
-                        database: database_name,
-                        message,
-                    }),
-                }
+        let view = match describe_damage(self.bucket.read_view(shard).await)? {
+            Ok(view) => view,
+            Err(message) => {
+                report.problems.push(Problem { shard: Some(shard), database: None, message });
+                return Ok(report);
             }
-            if report.problems.is_empty() {
-                break;
+        };
+        let names: Vec<_> = view.databases.keys().cloned().collect();
+        let check = ShardCheck { verifier: self, shard, view: view.into() };
+        for name in names {
+            match describe_damage(check.verify_database(&name).await)? {
+                Ok(Some(size_bytes)) => {
+                    report.database_count += 1;
+                    report.size_bytes += size_bytes;
+                }
+                Ok(None) => {}
+                Err(message) => report.problems.push(Problem {
+                    shard: Some(shard),
+                    database: Some(name),
+                    message,
+                }),
             }
         }
         let store = self.bucket.store.clone();
@@ -136,16 +135,69 @@ impl Verifier {
         report.problems.extend(self.run_check(Some(shard), check).await?);
         Ok(report)
     }
+}
 
-    async fn verify_database(&self, version: &Arc<Version>) -> Result<()> {
+impl ShardCheck<'_> {
+    /// Returns the size of the database, or `None` if it has been deleted.
+    async fn verify_database(&self, name: &DatabaseName) -> Result<Option<u64>> {
+        let Some(version) = find_version(&*self.view.lock().await, name) else { return Ok(None) };
         stream::iter((0..version.get_region_count()).map(Ok))
             .try_for_each_concurrent(CONCURRENT_REGION_COUNT, async |region| {
-                let _permit = self.region_permits.acquire().await?;
-                self.progress.inc(self.bucket.read_region(version, region).await?.len() as u64);
-                Ok(())
+                let _permit = self.verifier.region_permits.acquire().await?;
+                self.verify_region(name, &version, region).await
             })
-            .await
+            .await?;
+        Ok(Some(version.get_size()))
     }
+
+    async fn verify_region(
+        &self,
+        name: &DatabaseName,
+        version: &Arc<Version>,
+        region: u32,
+    ) -> Result<()> {
+        let Verifier { bucket, progress, .. } = self.verifier;
+        let mut attempt_count = 1;
+        let latest = loop {
+            let error = match bucket.read_region(version, region).await {
+                Ok(bytes) => {
+                    progress.inc(bytes.len() as u64);
+                    return Ok(());
+                }
+                Err(error) if error.is::<PageError>() => error,
+                Err(error) => return Err(error),
+            };
+            match self.read_latest_version(name).await? {
+                None => return Ok(()),
+                Some(latest) if is_pack_replaced(&error, self.shard, &latest) => break latest,
+                Some(_) if attempt_count < MAX_ATTEMPT_COUNT => attempt_count += 1,
+                Some(_) => return Err(error),
+            }
+        };
+        // A busy owner could overtake every read of the whole region, so each layer is checked by itself.
+        let layers = latest.layers.iter().map(|layer| layer.reference);
+        for layer in layers.filter(|layer| layer.region == region) {
+            if let Err(error) = bucket.verify_layer(self.shard, layer, latest.page_size).await
+                && let Some(latest) = self.read_latest_version(name).await?
+                && !is_pack_replaced(&error, self.shard, &latest)
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_latest_version(&self, name: &DatabaseName) -> Result<Option<Arc<Version>>> {
+        let mut view = self.view.lock().await;
+        if let Some(later) = self.verifier.bucket.read_later_view(&view).await? {
+            *view = later;
+        }
+        Ok(find_version(&view, name))
+    }
+}
+
+fn find_version(view: &ShardView, name: &DatabaseName) -> Option<Arc<Version>> {
+    view.databases.get(name).map(|database| database.version.clone())
 }
 
 /// Separates damage, as the inner error, from a failure to reach the store.

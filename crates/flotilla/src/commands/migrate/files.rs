@@ -10,8 +10,10 @@ use serde::Deserialize;
 use walkdir::WalkDir;
 
 use super::checksum::compute_checksums;
-use super::directives::{DOWN_WORDS, extract_up_statements};
+use super::directives::extract_up_statements;
+use super::down_sections::DOWN_WORDS;
 use super::steps::{Step, build_steps};
+use super::versions::{parse_order_key, parse_version};
 
 const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
 /// Notes, metadata and editors' backups. Any other file with a version may be a program that migrates.
@@ -34,9 +36,11 @@ enum FileKind {
     Unrelated,
 }
 
-/// Returns the migrations in the order of their versions.
+/// Returns the migrations in the order in which they run.
 pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     let (mut migrations, mut companions) = (BTreeMap::new(), Vec::new());
+    let journal_path = directory.join(DRIZZLE_JOURNAL_PATH);
+    let has_journal = journal_path.exists();
     let entries = WalkDir::new(directory).min_depth(1).follow_links(true).sort_by_file_name();
     for entry in entries
         .into_iter()
@@ -50,10 +54,13 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
         let describe_file = || format!("cannot use {}", entry.path().display());
         match classify_file(&path).with_context(describe_file)? {
             FileKind::Up(version) => {
-                let migration =
-                    read_migration(directory, &path, version).with_context(describe_file)?;
+                let migration = read_migration(directory, &path, version, has_journal)
+                    .with_context(describe_file)?;
                 if let Some(other) = migrations.insert(version, migration) {
-                    bail!("{} and {path} have the same version", other.path);
+                    bail!(
+                        "{} and {path} have the same version, {version}; renumber the one that no database has",
+                        other.path
+                    );
                 }
             }
             FileKind::Companion(version) => companions.push((version, path)),
@@ -67,13 +74,28 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
         );
     }
     ensure!(!migrations.is_empty(), "{} is not a directory with a .sql file", directory.display());
-    let migrations: Vec<_> = migrations.into_values().collect();
-    let journal_path = directory.join(DRIZZLE_JOURNAL_PATH);
-    if journal_path.exists() {
+    let mut migrations: Vec<_> = migrations.into_values().collect();
+    if migrations.iter().any(|migration| migration.path.contains('/')) {
+        sort_subdirectories(&mut migrations)?;
+    }
+    if has_journal {
         check_journal(&journal_path, &migrations)
             .with_context(|| format!("cannot use {}", journal_path.display()))?;
     }
     Ok(migrations)
+}
+
+fn sort_subdirectories(migrations: &mut [Migration]) -> Result<()> {
+    migrations.sort_by_cached_key(|migration| parse_order_key(&migration.path));
+    for [Migration { path: first, .. }, Migration { path: second, .. }] in
+        migrations.array_windows()
+    {
+        ensure!(
+            parse_order_key(first) != parse_order_key(second),
+            "{first} and {second} have the same version; renumber the one that no database has"
+        );
+    }
+    Ok(())
 }
 
 fn classify_file(path: &str) -> Result<FileKind> {
@@ -100,25 +122,16 @@ fn classify_file(path: &str) -> Result<FileKind> {
     version.map(if is_up { FileKind::Up } else { FileKind::Companion })
 }
 
-/// `path` is in lower case.
-fn parse_version(path: &str) -> Result<i64> {
-    if let Some((version, _)) = path.strip_prefix(['v', 'u']).and_then(|rest| rest.split_once("__"))
-    {
-        return version
-            .parse()
-            .ok()
-            .with_context(|| format!("the version is {version}, expected one integer"));
-    }
-    // Diesel's directories start with a time, as in 2024-01-31-120000.
-    let characters = path.chars().filter(|character| *character != '-' || !path.contains('/'));
-    let digits: String = characters.take_while(char::is_ascii_digit).collect();
-    digits
-        .parse()
-        .ok()
-        .context("the name must start with a version number, as in 0001_users.sql or V1__users.sql")
-}
-
-fn read_migration(directory: &Path, path: &str, version: i64) -> Result<Migration> {
+fn read_migration(
+    directory: &Path,
+    path: &str,
+    version: i64,
+    has_journal: bool,
+) -> Result<Migration> {
+    let is_declared_up = has_journal
+        || path.contains('/')
+        || path.starts_with(['V', 'v'])
+        || path.to_ascii_lowercase().ends_with(".up.sql");
     let sql = read_text(fs::File::open(directory.join(path))?)?;
     let parse_steps = || {
         ensure!(!sql.contains('\0'), "it contains a NUL byte; save it as UTF-8");
@@ -127,7 +140,7 @@ fn read_migration(directory: &Path, path: &str, version: i64) -> Result<Migratio
             "Flyway's placeholders are not supported"
         );
         check_direction(path)?;
-        build_steps(&extract_up_statements(&sql)?)
+        build_steps(&extract_up_statements(&sql, is_declared_up)?)
     };
     Ok(Migration {
         version,
@@ -148,7 +161,7 @@ fn check_direction(path: &str) -> Result<()> {
     Ok(())
 }
 
-/// Drizzle applies exactly the files that its journal lists.
+/// Drizzle applies exactly the files that its journal lists, in that order.
 fn check_journal(path: &Path, migrations: &[Migration]) -> Result<()> {
     #[derive(Deserialize)]
     struct Journal {
@@ -160,11 +173,16 @@ fn check_journal(path: &Path, migrations: &[Migration]) -> Result<()> {
     }
 
     let journal: Journal = serde_json::from_str(&read_text(fs::File::open(path)?)?)?;
-    let listed: BTreeSet<_> = journal.entries.into_iter().map(|entry| entry.tag + ".sql").collect();
-    let present = migrations.iter().map(|migration| migration.path.clone()).collect();
+    let order: Vec<_> = journal.entries.into_iter().map(|entry| entry.tag + ".sql").collect();
+    let listed: BTreeSet<_> = order.iter().collect();
+    let present = migrations.iter().map(|migration| &migration.path).collect();
     match listed.symmetric_difference(&present).next() {
         Some(path) if listed.contains(path) => bail!("it lists {path}, which is missing"),
         Some(path) => bail!("it does not list {path}"),
-        None => Ok(()),
+        None => {}
     }
+    for (path, Migration { path: expected, .. }) in order.iter().zip(migrations) {
+        ensure!(path == expected, "it lists {path} before {expected}, which has a lower version");
+    }
+    Ok(())
 }

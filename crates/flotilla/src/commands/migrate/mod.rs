@@ -1,14 +1,17 @@
 //! `db migrate`: applies SQL files to many databases.
 //!
 //! Each database records its versions in the transaction that applies them. Their primary key makes a
-//! repeated or concurrent attempt fail, so the command has no state of its own.
+//! repeated or concurrent attempt fail, and an assertion one that would skip a file, so the command has no state
+//! of its own.
 
 mod checksum;
 mod directives;
+mod down_sections;
 mod files;
+mod history;
 mod steps;
+mod versions;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -17,13 +20,12 @@ use serde::Serialize;
 use serde_json::json;
 
 use self::files::{Migration, read_migrations};
+use self::history::{History, TABLE_DEFINITION, build_insertion};
 use self::steps::{ASSERTION_ERROR_PREFIX, Step};
 use super::api::ApiClient;
-use super::fleet::{BatchResult, Failures, FleetArguments, PermanentError, execute_batch};
+use super::fleet::{Failures, FleetArguments, PermanentError, execute_batch};
 use super::output::print_result;
 
-const TABLE_DEFINITION: &str = "CREATE TABLE IF NOT EXISTS flotilla_migrations (version INTEGER \
-    PRIMARY KEY, name TEXT NOT NULL, checksum TEXT NOT NULL, applied_at TEXT DEFAULT CURRENT_TIMESTAMP)";
 #[derive(clap::Args)]
 pub struct MigrateArguments {
     /// Has files whose names start with their version, such as 0001_users.sql
@@ -62,14 +64,16 @@ pub async fn migrate_databases(
     let names = fleet.select_databases(client).await?;
 
     let mut report = Report::default();
-    let check = async |name: &DatabaseName| migrator.find_pending_migrations(name).await;
-    let mut pending = fleet.run_on_all("checking", &names, &mut report.failures, check).await;
-    report.up_to_date_count = pending.extract_if(.., |_, migrations| migrations.is_empty()).count();
-    pending.values().flatten().try_for_each(|migration| get_steps(migration).map(drop))?;
+    let check = async |name: &DatabaseName| migrator.read_history(name).await;
+    let mut histories = fleet.run_on_all("checking", &names, &mut report.failures, check).await;
+    report.up_to_date_count = histories.extract_if(.., |_, history| history.is_complete()).count();
+    (histories.values().flat_map(|history| history.list_pending(&migrator.migrations)))
+        .try_for_each(|migration| get_steps(migration).map(drop))?;
 
-    let names: Vec<_> = pending.keys().cloned().collect();
+    let names: Vec<_> = histories.keys().cloned().collect();
     let (trial_names, other_names) = names.split_at(trial.min(names.len()));
-    let migrate = async |name: &DatabaseName| migrator.migrate_database(name, &pending[name]).await;
+    let migrate =
+        async |name: &DatabaseName| migrator.migrate_database(name, histories[name].clone()).await;
     report.migrated_count =
         fleet.run_on_all("trial", trial_names, &mut report.failures, migrate).await.len();
     if trial_only || report.migrated_count < trial_names.len() {
@@ -99,65 +103,30 @@ fn get_steps(migration: &Migration) -> Result<&[Step], PermanentError> {
 }
 
 impl Migrator<'_> {
-    async fn find_pending_migrations(&self, name: &DatabaseName) -> Result<Vec<&Migration>> {
-        let query = json!({"sql": "SELECT version, checksum FROM flotilla_migrations"});
-        let BatchResult { step_results, step_errors } =
-            execute_batch(self.client, name, vec![query]).await?;
-        let error = step_errors.into_iter().flatten().next();
-        if let Some(error) = error.filter(|error| !error.message.contains("no such table")) {
-            return Err(error.into());
-        }
-        let rows = step_results.first().and_then(|result| result["rows"].as_array());
-        let checksums: BTreeMap<_, _> = rows
-            .into_iter()
-            .flatten()
-            .map(|row| (row[0]["value"].as_str(), &row[1]["value"]))
-            .collect();
-        let mut pending = Vec::new();
-        for migration in &self.migrations {
-            match checksums.get(&Some(&migration.version.to_string())) {
-                Some(&checksum) if migration.checksums.iter().any(|known| checksum == known) => {}
-                Some(_) => {
-                    let (path, checksum) = (&migration.path, &migration.checksums[0]);
-                    let message = format!(
-                        "{path} has changed since it was applied; its checksum is now {checksum}"
-                    );
-                    return Err(PermanentError(message).into());
-                }
-                None => pending.push(migration),
-            }
-        }
-        Ok(pending)
+    async fn read_history(&self, name: &DatabaseName) -> Result<History> {
+        History::read_from_database(self.client, name, &self.migrations).await
     }
 
-    async fn migrate_database(&self, name: &DatabaseName, pending: &[&Migration]) -> Result<()> {
-        let mut pending = pending.to_vec();
-        while !pending.is_empty() {
-            let Err(error) = self.apply_migrations(name, &pending).await? else { break };
-            // An attempt with an unknown outcome, or another process, may have applied some.
-            let remaining = self.find_pending_migrations(name).await?;
-            if remaining.len() >= pending.len() {
+    async fn migrate_database(&self, name: &DatabaseName, mut history: History) -> Result<()> {
+        while !history.is_complete() {
+            let Err(error) = self.apply_migrations(name, &history).await? else { break };
+            // An attempt with an unknown outcome, another process or a restore may have changed it.
+            let previous = std::mem::replace(&mut history, self.read_history(name).await?);
+            if history == previous {
                 return Err(error);
             }
-            pending = remaining;
         }
         Ok(())
     }
 
-    /// Applies all of `migrations` or none. The inner error is that of a statement.
-    async fn apply_migrations(
-        &self,
-        name: &DatabaseName,
-        migrations: &[&Migration],
-    ) -> Result<Result<()>> {
+    /// Applies all pending migrations of `history` or none. The inner error is that of a statement.
+    async fn apply_migrations(&self, name: &DatabaseName, history: &History) -> Result<Result<()>> {
         let mut steps =
             Vec::from(["BEGIN IMMEDIATE", TABLE_DEFINITION].map(|sql| (None, json!({"sql": sql}))));
-        for &migration in migrations {
-            let (Migration { version, path, .. }, checksum) = (migration, &migration.checksums[0]);
-            let sql = format!(
-                "INSERT INTO flotilla_migrations (version, checksum, name) VALUES ({version}, '{checksum}', ?)"
-            );
-            steps.push((None, json!({"sql": sql, "args": [{"type": "text", "value": path}]})));
+        steps.push((None, history.build_precondition(&self.migrations)));
+        for migration in history.list_pending(&self.migrations) {
+            let path = &migration.path;
+            steps.push((None, build_insertion(migration)));
             for Step { statement_number: number, sql } in get_steps(migration)? {
                 steps.push((Some((path, number)), json!({"sql": sql, "want_rows": false})));
             }

@@ -181,7 +181,7 @@ fn build_call(name: &str, argument: Option<Token>) -> String {
 
 /// Returns a statement that fails with the first text that `query` returns. `RAISE` works only in a
 /// trigger, but the error of an invalid JSON path quotes that path.
-fn build_assertion(query: &str) -> String {
+pub fn build_assertion(query: &str) -> String {
     format!(
         "WITH problems (message) AS ({query}) SELECT json_extract('{{}}', 'assertion: ' || message) FROM problems"
     )

@@ -2,6 +2,7 @@
 
 mod render;
 mod session;
+mod stream_state;
 
 use std::io::{self, BufRead, IsTerminal};
 
@@ -168,7 +169,8 @@ impl Shell {
         let is_command =
             self.splitter.get_pending_statement().is_none() && line.trim_start().starts_with('.');
         if is_command {
-            self.run_command(line).await?;
+            let result = self.run_command(line).await;
+            self.add_line_context(result, self.splitter.get_line_number())?;
         }
         // The splitter counts the lines of commands too.
         let text = format!("{}\n", if is_command { "" } else { line });
@@ -177,12 +179,16 @@ impl Shell {
             let sql = str::from_utf8(sql)?.to_owned();
             self.is_dump |= sql == DUMP_FIRST_STATEMENT;
             let result = self.run_statement(&sql).await;
-            match self.is_interactive {
-                true => result?,
-                false => result.with_context(|| format!("line {line_number}"))?,
-            }
+            self.add_line_context(result, line_number)?;
         }
         Ok(())
+    }
+
+    fn add_line_context(&self, result: Result<()>, line_number: u64) -> Result<()> {
+        match self.is_interactive {
+            true => result,
+            false => result.with_context(|| format!("line {line_number}")),
+        }
     }
 
     async fn run_statement(&mut self, sql: &str) -> Result<()> {

@@ -1,11 +1,12 @@
 //! One Hrana stream, which keeps a transaction open between statements.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use flotilla_format::DatabaseName;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::stream_state::StreamState;
 use crate::commands::api::{ApiClient, ApiError};
 use crate::commands::exit::Failure;
 
@@ -53,19 +54,52 @@ pub struct Session {
     path: String,
     baton: Option<String>,
     is_in_transaction: bool,
+    state: StreamState,
+    /// Whether the stream may lack some of the pragmas of `state`.
+    needs_pragmas: bool,
 }
 
 impl Session {
     pub fn new(client: ApiClient, database: &DatabaseName) -> Self {
         let path = format!("db/{database}/v3/pipeline");
-        Self { client, path, baton: None, is_in_transaction: false }
+        Self {
+            client,
+            path,
+            baton: None,
+            is_in_transaction: false,
+            state: StreamState::default(),
+            needs_pragmas: false,
+        }
     }
 
     pub fn is_in_transaction(&self) -> bool {
         self.is_in_transaction
     }
 
+    /// Runs `sql` with the pragmas of all earlier statements, also if their stream has been lost.
     pub async fn execute_statement(
+        &mut self,
+        sql: &str,
+        argument: Option<&str>,
+    ) -> Result<StatementResult> {
+        if self.needs_pragmas {
+            for pragma in self.state.pragmas.clone() {
+                // The pragma writes nothing, so its outcome is not the statement's.
+                self.send_statement(&pragma, None).await.map_err(|error| {
+                    anyhow!(
+                        "the statement was not run, since {pragma:?} could not be restored: {}",
+                        error.root_cause()
+                    )
+                })?;
+            }
+            self.needs_pragmas = false;
+        }
+        let result = self.send_statement(sql, argument).await?;
+        self.state.record_statement(sql, self.is_in_transaction);
+        Ok(result)
+    }
+
+    async fn send_statement(
         &mut self,
         sql: &str,
         argument: Option<&str>,
@@ -83,6 +117,10 @@ impl Session {
         let PipelineResponse { baton, results: (execution, autocommit) } =
             response.map_err(|error| self.abandon_stream(error))?;
         self.baton = baton;
+        if self.baton.is_none() {
+            // The node has ended the stream, and its error says so.
+            (self.needs_pragmas, self.state.has_temporary_objects) = (true, false);
+        }
         // A stream whose transaction has timed out still waits for a ROLLBACK.
         let is_autocommit = autocommit.response.and_then(|response| response.is_autocommit);
         let is_open =
@@ -105,7 +143,11 @@ impl Session {
 
     /// Forgets the stream after `error`, because its baton may have been consumed.
     pub fn abandon_stream(&mut self, error: anyhow::Error) -> anyhow::Error {
-        self.baton = None;
+        (self.baton, self.needs_pragmas) = (None, true);
+        let error = match std::mem::take(&mut self.state.has_temporary_objects) {
+            true => error.context("the temporary tables, views and triggers are lost"),
+            false => error,
+        };
         match std::mem::take(&mut self.is_in_transaction) {
             true => error.context("the transaction is no longer open"),
             false => error,

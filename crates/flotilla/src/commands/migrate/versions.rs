@@ -1,0 +1,98 @@
+//! Reads the version and the order of a migration from its path.
+
+use anyhow::{Context, Result};
+
+const DATE_DIGIT_COUNT: usize = 8;
+const TIME_DIGIT_COUNT: usize = 6;
+
+/// Returns the number by which databases record the migration at `path`, which is in lower case. It must never
+/// change for a path, or they would get the file again. It does not order subdirectories.
+pub fn parse_version(path: &str) -> Result<i64> {
+    if let Some((version, _)) = path.strip_prefix(['v', 'u']).and_then(|rest| rest.split_once("__"))
+    {
+        return version
+            .parse()
+            .ok()
+            .with_context(|| format!("the version is {version}, expected one integer"));
+    }
+    // Diesel's directories start with a time, as in 2024-01-31-120000.
+    let characters = path.chars().filter(|character| *character != '-' || !path.contains('/'));
+    let digits: String = characters.take_while(char::is_ascii_digit).collect();
+    digits
+        .parse()
+        .ok()
+        .context("the name must start with a version number, as in 0001_users.sql or V1__users.sql")
+}
+
+/// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields its date
+/// and its time of day, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
+pub fn parse_order_key(path: &str) -> Vec<u128> {
+    let mut numbers = split_numbers(path.trim_start_matches(['V', 'v', '-']));
+    let lengths: Vec<_> = numbers.iter().map(String::len).collect();
+    if let [4, 2, 2, ..] = lengths[..] {
+        let date = numbers.drain(..3).collect();
+        numbers.insert(0, date);
+    }
+    if numbers
+        .first()
+        .is_some_and(|first| first.len() >= DATE_DIGIT_COUNT && !first.starts_with('0'))
+    {
+        let mut time = numbers[0].split_off(DATE_DIGIT_COUNT);
+        // A shorter number after a date is a counter.
+        if time.is_empty() && numbers.get(1).is_some_and(|number| number.len() >= 4) {
+            time = numbers.remove(1);
+        }
+        let fraction = time.split_off(time.len().min(TIME_DIGIT_COUNT));
+        let time = format!("{time:0<TIME_DIGIT_COUNT$}");
+        numbers.splice(1..1, [time, fraction].into_iter().filter(|digits| !digits.is_empty()));
+    }
+    numbers.iter().map(|digits| digits.parse().unwrap_or(u128::MAX)).collect()
+}
+
+/// Returns the leading digits of `path`, and the numbers that follow after hyphens. `2fa` is not a number.
+fn split_numbers(path: &str) -> Vec<String> {
+    let mut numbers = Vec::new();
+    for part in path.split('-') {
+        let rest = part.trim_start_matches(|character: char| character.is_ascii_digit());
+        if rest.len() == part.len() || !numbers.is_empty() && rest.starts_with(char::is_alphabetic)
+        {
+            break;
+        }
+        numbers.push(part[..part.len() - rest.len()].to_owned());
+        if !rest.is_empty() {
+            break;
+        }
+    }
+    numbers
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn times_keep_their_order_in_every_format() {
+        let mut random = StdRng::seed_from_u64(1);
+        let mut generate_path = || {
+            let [day, hour, minute] = [1..3, 0..24, 0..60].map(|range| random.random_range(range));
+            let version = match random.random_range(0..5) {
+                0 => format!("2024-01-{day:02}-{hour:02}{minute:02}00"),
+                1 => format!("2024-01-{day:02}-{hour:02}{minute:02}00-0000"),
+                2 => format!("202401{day:02}{hour:02}{minute:02}00"),
+                3 => format!("202401{day:02}{hour:02}{minute:02}"),
+                _ => format!("202401{day:02}-{hour:02}{minute:02}"),
+            };
+            let name = ["_a", "-2fa", "_7", "-b-1", ""][random.random_range(0..5)];
+            ((day, hour, minute), format!("{version}{name}/up.sql"))
+        };
+        for _ in 0..5000 {
+            let [(first_time, first), (second_time, second)] = [generate_path(), generate_path()];
+            if first_time < second_time {
+                assert!(parse_order_key(&first) < parse_order_key(&second), "{first}, {second}");
+            }
+        }
+    }
+}

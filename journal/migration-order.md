@@ -1,0 +1,17 @@
+# `db migrate` ran subdirectories out of order
+
+**Found by** an independent model tester of the data tools.
+
+**Symptom.** `0002-2fa-bonus` ran after `0003-cents`, and Diesel's `2025-09-01-120000-0000_bonus` after `2025-09-02-120000_cents`. The exit code was 0.
+
+**Cause.** One integer, the leading digits without hyphens, was both a migration's identity and its order.
+
+**Fix.** The order now has a key of its own: the name's leading numbers, with a time split into date and time of day. Equal keys are refused.
+The recorded integer is unchanged. So no database gets a file twice, also if the commands of two releases alternate, and no table needs a conversion.
+
+**Cost.** `0002-2fa` still collides with a later `0022-name`. That is refused, as before, and the message names the number.
+
+**Twins.** Prisma names of 8 and 14 digits were out of order too, and Drizzle's journal was compared as a set. Its order is now checked. A directory without
+subdirectories keeps the numeric order of its files.
+
+**Tests.** `subdirectories_run_in_order_and_keep_their_recorded_versions`, and the seeded `times_keep_their_order_in_every_format`.
