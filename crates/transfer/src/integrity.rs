@@ -1,10 +1,10 @@
-//! Checks a SQLite file before it becomes a database, and repairs what an older SQLite left in it.
+//! Checks a SQLite file before it becomes a database.
 #![allow(unsafe_code)]
 
 use std::path::Path;
 use std::ptr;
 
-use rusqlite::{OpenFlags, ffi};
+use rusqlite::{ErrorCode, OpenFlags, ffi};
 
 use crate::TransferError;
 use crate::sandbox::{Supervisor, run_in_sandbox};
@@ -21,7 +21,17 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
             let (handle, name) = (connection.handle(), c"fts4".as_ptr());
             ffi::sqlite3_create_module_v2(handle, name, ptr::null(), ptr::null_mut(), None)
         };
-        let report = query_texts(connection, "PRAGMA integrity_check(1)")?.concat();
+        let run_check = || query_texts(connection, "PRAGMA integrity_check(1)");
+        let report = match run_check() {
+            // SQLite adds a virtual column without evaluating it on the old rows, so its error is not damage.
+            // With this pragma, our SQLite evaluates only the virtual columns of indexes.
+            Err(error) if is_expression_error(&error) => {
+                connection.pragma_update(None, "ignore_check_constraints", true)?;
+                run_check()
+            }
+            result => result,
+        }?
+        .concat();
         match String::from_utf8_lossy(&report).lines().last() {
             Some("ok") => Ok(()),
             problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
@@ -35,15 +45,8 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
     })
 }
 
-/// Rebuilds the indexes on expressions, whose values can differ between versions of SQLite: see
-/// <https://sqlite.org/staleexpridx.html>.
-pub(crate) fn rebuild_expression_indexes(
-    path: &Path,
-    supervisor: &Supervisor,
-) -> Result<(), TransferError> {
-    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
-        connection.pragma_update(None, "journal_mode", "off")?;
-        connection.pragma_update(None, "synchronous", "off")?;
-        Ok(connection.execute_batch("REINDEX EXPRESSIONS")?)
-    })
+/// Returns whether `error` is that of a function or of its compilation, and not of the file or the job.
+pub(crate) fn is_expression_error(error: &rusqlite::Error) -> bool {
+    matches!(error, rusqlite::Error::SqlInputError { .. })
+        || matches!(error.sqlite_error_code(), Some(ErrorCode::Unknown | ErrorCode::TooBig))
 }

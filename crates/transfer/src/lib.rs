@@ -10,6 +10,7 @@ mod header;
 mod integrity;
 mod local;
 mod quota;
+mod repair;
 mod sandbox;
 mod service;
 mod statement;

@@ -41,6 +41,11 @@ impl<'a> RawStatement<'a> {
         }
     }
 
+    pub fn get_column_count(&self) -> usize {
+        // SAFETY: The statement is valid or null.
+        unsafe { ffi::sqlite3_column_count(self.handle) as usize }
+    }
+
     /// Returns a column of the row for which `step` has returned true.
     pub fn get_value(&self, index: usize) -> Result<ValueRef<'_>> {
         // SAFETY: The statement is valid, and `step` cannot be called while the value is borrowed.

@@ -70,6 +70,8 @@ impl ApiClient {
         let http = builder
             .default_headers(HeaderMap::from_iter([(AUTHORIZATION, authorization)]))
             .connect_timeout(CONNECT_TIMEOUT)
+            // It would also end an upload that a node does not read, because the import waits or builds an index.
+            .tcp_user_timeout(None)
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
         Ok(Self { http, url: arguments.url.clone() })
@@ -131,9 +133,16 @@ impl ApiClient {
         if is_unsent {
             return anyhow::Error::new(ConnectError { url: self.url.to_string(), cause });
         }
-        let error = anyhow!("the connection to {} failed: {cause}", self.url);
+        let error = anyhow::Error::new(BrokenConnection { url: self.url.to_string(), cause });
         if is_write { error.context(Failure::OutcomeUnknown) } else { error }
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the connection to {url} failed: {cause}")]
+pub struct BrokenConnection {
+    url: String,
+    cause: String,
 }
 
 #[derive(Debug, thiserror::Error)]

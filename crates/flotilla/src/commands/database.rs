@@ -15,7 +15,9 @@ use super::export::{ExportArguments, export_from_cluster};
 use super::fleet::FleetArguments;
 use super::import::{ImportArguments, import_database};
 use super::migrate::{MigrateArguments, migrate_databases};
-use super::output::{format_columns, format_size, format_time, print_result, start_spinner};
+use super::output::{
+    format_columns, format_size, format_time, print_change, print_result, start_spinner,
+};
 use super::run_until_signal;
 
 const LIST_PAGE_SIZE: u32 = 10_000;
@@ -59,7 +61,13 @@ pub enum DatabaseCommand {
     /// Save a consistent state of a database as a SQLite file or a SQL dump
     Export(ExportArguments),
     /// Create an independent copy of a database
-    Fork { source: DatabaseName, target: DatabaseName },
+    Fork {
+        source: DatabaseName,
+        target: DatabaseName,
+        /// Size limit of the copy, such as 500MiB [default: that of SOURCE]
+        #[arg(long, value_name = "SIZE")]
+        max_size: Option<ByteSize>,
+    },
     /// Apply versioned SQL files to all databases, once to each
     Migrate(MigrateArguments),
     /// Check the integrity and the foreign keys of all databases
@@ -90,7 +98,7 @@ pub struct Settings {
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
     let client = &ApiClient::new(api)?;
     let print_created = |database: Namespace| {
-        print_result(api.json, &database, |Namespace { name, size_bytes, .. }| {
+        print_change(api.json, &database, |Namespace { name, size_bytes, .. }| {
             let url = client.get_url(&format!("db/{name}/"));
             format!("Created {name} ({}) at {url}", format_size(*size_bytes))
         })
@@ -112,12 +120,12 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
         DatabaseCommand::Config { name, settings } => {
             let path = format!("v1/namespaces/{name}/config");
             let database = client.post_json(&path, &json!(settings)).await?;
-            print_result(api.json, &database, |database| format_details(client, database))
+            print_change(api.json, &database, |database| format_details(client, database))
         }
         DatabaseCommand::Cancel { name, statement } => {
             let (path, body) =
                 (format!("v1/namespaces/{name}/cancel"), json!({"statement_id": statement}));
-            print_result(api.json, &client.post_json(&path, &body).await?, |response: &Value| {
+            print_change(api.json, &client.post_json(&path, &body).await?, |response: &Value| {
                 format!("Cancelled statements: {}", response["cancelled_count"])
             })
         }
@@ -127,7 +135,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
             }
             let request = client.build_request(Method::DELETE, &format!("v1/namespaces/{name}"));
             let response: Value = client.fetch_json(request).await?;
-            print_result(api.json, &response, |_| format!("Deleted {name}"))
+            print_change(api.json, &response, |_| format!("Deleted {name}"))
         }
         DatabaseCommand::Import(arguments) => {
             print_created(run_until_signal(import_database(client, arguments)).await?)
@@ -139,11 +147,12 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
             run_until_signal(migrate_databases(client, arguments, api.json)).await
         }
         DatabaseCommand::Check(arguments) => check_databases(client, arguments, api.json).await,
-        DatabaseCommand::Fork { source, target } => {
+        DatabaseCommand::Fork { source, target, max_size } => {
             let spinner = start_spinner("forking");
             let path = format!("v1/namespaces/{source}/fork/{target}");
-            let database =
-                client.fetch_json(client.build_transfer_request(Method::POST, &path)).await?;
+            let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()) });
+            let request = client.build_transfer_request(Method::POST, &path).json(&settings);
+            let database = client.fetch_json(request).await?;
             drop(spinner);
             print_created(database)
         }

@@ -7,7 +7,7 @@ Exit codes:
   0  success
   1  failure; a refused request has had no effect
   2  invalid arguments
-  3  the outcome of a write is unknown
+  3  the outcome of a write is unknown, or could not be printed
   4  `verify`, `repair` or `db check` found damage";
 
 /// The errors, or their contexts, that have an exit code of their own.
@@ -15,6 +15,8 @@ Exit codes:
 pub enum Failure {
     #[error("the outcome is unknown, so check whether the change was made")]
     OutcomeUnknown,
+    #[error("the change was made, but its result is lost")]
+    ResultLost,
     #[error("the bucket is damaged; problems: {0}")]
     BucketDamaged(usize),
     #[error("{0} of the databases are damaged")]
@@ -30,7 +32,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     // The last two are the codes that a shell reports for SIGINT and SIGPIPE.
     let code = match error.downcast_ref() {
         None => 1,
-        Some(Failure::OutcomeUnknown) => 3,
+        Some(Failure::OutcomeUnknown | Failure::ResultLost) => 3,
         Some(Failure::BucketDamaged(_) | Failure::DatabasesDamaged(_)) => 4,
         Some(Failure::Interrupted) => 130,
         Some(Failure::OutputClosed) => return ExitCode::from(141),

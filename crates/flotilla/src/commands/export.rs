@@ -12,7 +12,7 @@ use reqwest::Method;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::api::ApiClient;
+use super::api::{ApiClient, BrokenConnection};
 use super::output::{
     convert_output_error, format_size, print_result, start_progress, start_spinner,
 };
@@ -193,7 +193,8 @@ pub async fn export_from_cluster(
         let mut output = arguments.create_output()?;
         let result = download_export(client, &mut output).await;
         let Err(error) = result.and_then(|()| output.commit_output(is_json)) else { return Ok(()) };
-        if !error.is::<IncompleteExport>()
+        // If the first chunk fails, the node closes the connection before it has sent the headers.
+        if !(error.is::<IncompleteExport>() || error.is::<BrokenConnection>())
             || !output.can_restart()
             || attempt_count == MAX_ATTEMPT_COUNT
         {

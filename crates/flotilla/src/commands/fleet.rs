@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::api::{ApiClient, ApiError, ConnectError};
+use super::api::{ApiClient, ApiError, BrokenConnection, ConnectError};
 use super::database::list_databases;
 use super::output::start_count;
 
@@ -60,7 +60,12 @@ pub struct BatchResult {
 impl FleetArguments {
     pub async fn select_databases(&self, client: &ApiClient) -> Result<Vec<DatabaseName>> {
         let prefix = &self.prefix;
-        let databases = list_databases(client).await?.namespaces.into_iter();
+        // A wrong URL is reported at once.
+        let is_retryable = |error: &anyhow::Error| {
+            error.is::<BrokenConnection>() || error.is::<ApiError>() && is_transient(error)
+        };
+        let list = run_with_retries(async || list_databases(client).await, is_retryable).await?;
+        let databases = list.namespaces.into_iter();
         let names: Vec<_> = databases
             .map(|database| database.name)
             .filter(|name| name.as_str().starts_with(prefix))
@@ -78,19 +83,11 @@ impl FleetArguments {
         operation: impl AsyncFn(&DatabaseName) -> Result<T>,
     ) -> BTreeMap<DatabaseName, T> {
         let progress = start_count(names.len() as u64, message);
-        let run_with_retries = async |name| {
-            let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
-            loop {
-                match operation(name).await {
-                    Err(error) if is_transient(&error) && start_time.elapsed() < RETRY_TIMEOUT => {}
-                    result => return (name, result),
-                }
-                tokio::time::sleep(delay).await;
-                delay = MAX_RETRY_DELAY.min(2 * delay);
-            }
+        let run_operation = async |name| {
+            (name, run_with_retries(async || operation(name).await, is_transient).await)
         };
         let mut results =
-            stream::iter(names).map(run_with_retries).buffer_unordered(self.concurrency.get());
+            stream::iter(names).map(run_operation).buffer_unordered(self.concurrency.get());
         let mut outputs = BTreeMap::new();
         while let Some((name, result)) = results.next().await {
             progress.inc(1);
@@ -110,6 +107,21 @@ impl FleetArguments {
             }
         }
         outputs
+    }
+}
+
+async fn run_with_retries<T>(
+    operation: impl AsyncFn() -> Result<T>,
+    is_retryable: impl Fn(&anyhow::Error) -> bool,
+) -> Result<T> {
+    let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
+    loop {
+        match operation().await {
+            Err(error) if is_retryable(&error) && start_time.elapsed() < RETRY_TIMEOUT => {}
+            result => return result,
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(2 * delay);
     }
 }
 

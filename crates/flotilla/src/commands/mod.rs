@@ -50,6 +50,9 @@ pub enum ClientCommand {
     Drain(cluster::DrainArguments),
 }
 
+/// The pragmas, besides those of `get_default_setting`, that outlast a transaction and write nothing. Each is 0 at first.
+const CONNECTION_PRAGMAS: &[&str] = &["analysis_limit", "cell_size_check", "secure_delete"];
+
 pub fn run_client_command(command: ClientCommand) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {

@@ -33,6 +33,18 @@ pub fn print_result<T: Serialize>(
     print_line(if is_json { serde_json::to_string_pretty(value)? } else { format_text(value) })
 }
 
+/// Is `print_result` after a write, whose failure must not look like a refusal.
+pub fn print_change<T: Serialize>(
+    is_json: bool,
+    value: &T,
+    format_text: impl FnOnce(&T) -> String,
+) -> Result<()> {
+    print_result(is_json, value, format_text).map_err(|error| match error.is::<Failure>() {
+        true => error,
+        false => error.context(Failure::ResultLost),
+    })
+}
+
 /// Aligns `rows` without borders, so that tools such as `awk` can split them.
 pub fn format_columns(rows: impl IntoIterator<Item: Into<Row>>) -> String {
     let mut table = Table::new();

@@ -6,7 +6,7 @@ use flotilla_server::responses::{IssuedToken, Namespace};
 use serde_json::json;
 
 use super::api::{ApiArguments, ApiClient};
-use super::output::print_result;
+use super::output::{print_change, print_result};
 
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
@@ -39,7 +39,7 @@ pub async fn run_token_command(command: TokenCommand, api: &ApiArguments) -> Res
         TokenCommand::Revoke { name } => {
             let path = format!("v1/namespaces/{name}/tokens/revoke");
             let database: Namespace = client.post_json(&path, &json!({})).await?;
-            print_result(api.json, &database, |_| format!("Revoked all tokens of {name}"))
+            print_change(api.json, &database, |_| format!("Revoked all tokens of {name}"))
         }
     }
 }

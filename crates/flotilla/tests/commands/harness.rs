@@ -90,7 +90,7 @@ impl Harness {
         arguments.replace("STORE", &format!("s3://{}/{STORE_PREFIX}", self.get_bucket()))
     }
 
-    fn build_command(&self, program: &str) -> Command {
+    pub fn build_command(&self, program: &str) -> Command {
         let store = self.cluster.get_store_endpoint(STORE_CALLER);
         let url = self.cluster.get_nodes().first().map(|node| node.client.get_url().to_owned());
         let mut command = Command::new(program);

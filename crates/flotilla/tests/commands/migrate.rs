@@ -1,5 +1,6 @@
 use std::fs;
 
+use axum::http::StatusCode;
 use flotilla_testkit::wait_until;
 use serde_json::Value;
 
@@ -128,4 +129,24 @@ async fn database_that_is_restored_during_a_run_gets_the_files_that_it_has_lost(
         () = forward_requests => {}
     }
     assert_eq!(harness.cluster.get_client(0).query_integer("app-0", QUERY).await.unwrap(), 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_is_repeated_after_a_transient_error() {
+    let harness = Harness::start(1).await;
+    create_databases(&harness, 1).await;
+    write_migration(&harness, "1.sql", CREATION);
+    let mut proxy = Proxy::start(&harness).await;
+    let command = format!("db migrate . --json --url {}", proxy.url);
+    let forward_requests = async {
+        let error = r#"{"code": "UNAVAILABLE", "message": "a shard has no owner"}"#;
+        proxy.receive_request().await.send_response((StatusCode::SERVICE_UNAVAILABLE, error));
+        loop {
+            proxy.receive_request().await.forward_with_limit(usize::MAX).await;
+        }
+    };
+    tokio::select! {
+        outcome = harness.run_command(&command) => assert_eq!(get_counts(&outcome), [1, 0, 0]),
+        () = forward_requests => {}
+    }
 }

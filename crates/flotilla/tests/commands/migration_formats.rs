@@ -196,6 +196,7 @@ async fn temporary_objects_end_with_their_file() {
         "CREATE TABLE IF NOT EXISTS \"temp\".[child] (id)",
         "CREATE TEMPORARY TRIGGER erase AFTER INSERT ON child BEGIN $DOWN; END",
         "CREATE TEMP TABLE child (id); DROP TABLE child",
+        "CREATE TEMP TABLE t (id); ALTER TABLE t RENAME TO child",
     ]
     .map(|sql| [("1.sql", sql), ("2.sql", "$UP")]);
     check_cases(&files.each_ref().map(|files| (&files[..], Ok(&[1, 2, 2][..])))).await;
@@ -228,6 +229,7 @@ async fn pragmas_take_effect_or_are_refused() {
         ("PRAGMA foreign_keys = ON; DROP TABLE IF EXISTS main.[Parent]", Err("DELETE its rows first")),
         ("PRAGMA foreign_keys = ON; DELETE FROM parent; DROP TABLE parent", Ok(&[])),
         ("PRAGMA journal_mode = WAL; PRAGMA encoding = 'UTF-8'; $UP", Ok(&[1, 2, 2])),
+        ("$UP; PRAGMA wal_checkpoint; PRAGMA wal_checkpoint(TRUNCATE)", Ok(&[1, 2, 2])),
         ("PRAGMA foreign_key = OFF; DELETE FROM parent", Err("PRAGMA foreign_key would have no effect")),
         ("PRAGMA foreign_keys = OF; DELETE FROM parent", Err("ON or OFF")),
         ("PRAGMA auto_vacuum = FULL; $UP", Err("PRAGMA auto_vacuum would have no effect")),
@@ -254,6 +256,27 @@ async fn settings_end_with_their_file_and_all_files_stay_atomic() {
             Err("FOREIGN KEY"),
         ),
         (&[("1.sql", unchecked), ("2.sql", "INSERT INTO t VALUES (0)")], Err("CHECK")),
+        (
+            &[
+                ("1.sql", "PRAGMA case_sensitive_like = ON"),
+                ("2.sql", "CREATE INDEX i ON parent (id) WHERE name LIKE 'A%'; $UP"),
+            ],
+            Ok(&[1, 2, 2]),
+        ),
+        (
+            &[
+                ("1.sql", "PRAGMA analysis_limit = 5; PRAGMA secure_delete = ON"),
+                ("2.sql", "DELETE FROM child WHERE (SELECT 1 FROM pragma_secure_delete WHERE secure_delete)"),
+            ],
+            Ok(&[1, 2]),
+        ),
+        (
+            &[
+                ("1.sql", "CREATE TEMP TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT)"),
+                ("2.sql", "UPDATE sqlite_sequence SET seq = 1000"),
+            ],
+            Err("hides sqlite_sequence"),
+        ),
     ])
     .await;
 }
@@ -262,6 +285,8 @@ async fn settings_end_with_their_file_and_all_files_stay_atomic() {
 async fn end_of_deferral_keeps_violations() {
     let (defer, stop) = ("PRAGMA defer_foreign_keys = ON", "PRAGMA defer_foreign_keys = OFF");
     let (orphan, parent) = ("INSERT INTO child VALUES (3)", "INSERT INTO parent VALUES (3, 'a')");
+    let unrelated_drop =
+        "CREATE TABLE a (id PRIMARY KEY); CREATE TABLE b (id REFERENCES a); DROP TABLE a";
     let deferrable = "CREATE TABLE t (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
         INSERT INTO t VALUES (3)";
     check_cases(&[
@@ -270,6 +295,12 @@ async fn end_of_deferral_keeps_violations() {
         (&[("1.sql", &format!("{defer}; {orphan}; {stop}"))], Err("FOREIGN KEY")),
         (&[("1.sql", defer), ("2.sql", &format!("{orphan}; {parent}"))], Err("FOREIGN KEY")),
         (&[("1.sql", &format!("{defer}; {orphan}; {parent}")), ("2.sql", stop)], Ok(&[1, 2, 3])),
+        (
+            &[("1.sql", &format!("{defer}; {orphan}")), ("2.sql", &format!("{defer}; {parent}"))],
+            Err("1.sql, statement 2: FOREIGN KEY"),
+        ),
+        (&[("1.sql", &format!("{defer}; {orphan}; {unrelated_drop}"))], Err("FOREIGN KEY")),
+        (&[("1.sql", &format!("{defer}; {orphan}; {unrelated_drop}; {parent}"))], Ok(&[1, 2, 3])),
         (&[("1.sql", "PRAGMA defer_foreign_keys = OF")], Err("ON or OFF")),
     ])
     .await;

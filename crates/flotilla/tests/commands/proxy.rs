@@ -45,6 +45,10 @@ impl Proxy {
 }
 
 impl ProxiedRequest {
+    pub fn send_response(self, response: impl IntoResponse) {
+        drop(self.sender.send(response.into_response()));
+    }
+
     /// Sends at most `max_bytes` of the node's response body, and ends it normally.
     pub async fn forward_with_limit(self, max_bytes: usize) {
         let Self { body, head, node_url, sender } = self;

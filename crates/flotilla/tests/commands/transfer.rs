@@ -5,8 +5,9 @@ use anyhow::ensure;
 use flotilla_testkit::{CacheState, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Harness, Outcome, format_items_sql, query_file};
+use crate::harness::{BINARY, Harness, Outcome, format_items_sql, query_file};
 use crate::proxy::Proxy;
 
 const SAMPLE_SQL: &str = include_str!("../../../transfer/tests/transfer/sample.sql");
@@ -259,4 +260,66 @@ async fn truncated_export_replaces_no_file_and_is_repeated() {
         }
     }
     run_export("-", &[4096]).await.expect_failure(1, "the export is incomplete");
+}
+
+/// Forwards the connections of `listener` to node 0. Never returns.
+async fn forward_connections(harness: &Harness, listener: &TcpListener) {
+    let url = reqwest::Url::parse(harness.cluster.get_client(0).get_url()).unwrap();
+    loop {
+        let (mut client, _) = listener.accept().await.unwrap();
+        let mut node = TcpStream::connect(url.authority()).await.unwrap();
+        drop(tokio::io::copy_bidirectional(&mut client, &mut node).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_is_repeated_if_its_connection_closes_before_the_headers() {
+    let harness = Harness::start(1).await;
+    harness.run_command("db create app").await.expect_success();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let command = format!("db export app app.db --url http://{}", listener.local_addr().unwrap());
+    let serve = async {
+        listener.accept().await.unwrap().0.read_u8().await.unwrap();
+        forward_connections(&harness, &listener).await;
+    };
+    tokio::select! {
+        outcome = harness.run_command(&command) => drop(outcome.expect_success()),
+        () = serve => {}
+    }
+}
+
+/// Both pauses are within the documented limits, and exceed the defaults of the client and of the client port.
+#[tokio::test(flavor = "multi_thread")]
+async fn transfers_outlast_a_peer_that_does_not_read() {
+    const PAUSE: Duration = Duration::from_secs(35);
+    let harness = Harness::start(1).await;
+    harness.create_file("app.db", &format_items_sql(20_000));
+    harness.run_command("db import app app.db").await.expect_success();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let command = format!("db import copy app.db --url http://{}", listener.local_addr().unwrap());
+    let serve = async {
+        tokio::time::sleep(PAUSE).await;
+        forward_connections(&harness, &listener).await;
+    };
+    let export = harness.spawn_command("db export app -");
+    tokio::select! {
+        outcome = harness.run_command(&command) => drop(outcome.expect_success()),
+        () = serve => {}
+    }
+    Outcome::wait_for_process(export).await.expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fork_takes_a_size_limit_and_a_lost_result_is_not_a_refusal() {
+    let harness = Harness::start(1).await;
+    harness.create_file("app.db", &format_items_sql(2000));
+    harness.run_command("db import app app.db").await.expect_success();
+    harness.run_command("db config app --max-size 1MiB").await.expect_success();
+    harness.run_command("db fork app copy").await.expect_failure(1, "above the limit");
+    let mut command = harness.build_command(BINARY);
+    command.args("db fork app copy --max-size 5MiB".split(' '));
+    let process = command.stdout(fs::File::create("/dev/full").unwrap()).spawn().unwrap();
+    Outcome::wait_for_process(process).await.expect_failure(3, "the change was made");
+    let copy = harness.run_command("db show copy --json").await.expect_json();
+    assert_eq!(copy["max_size_bytes"], 5 << 20);
 }

@@ -59,7 +59,11 @@ where
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 // The next request cannot be found behind an unread body, so the connection must end.
                 let has_unread_body = has_unread_body.load(Relaxed);
-                *phase.lock() = if has_unread_body { Phase::Refused } else { Phase::Idle };
+                *phase.lock() = match response.headers().contains_key(header::CONTENT_DISPOSITION) {
+                    _ if has_unread_body => Phase::Refused,
+                    true => Phase::Exporting,
+                    false => Phase::Idle,
+                };
                 if has_unread_body || state.stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);

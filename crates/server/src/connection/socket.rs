@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::limits::{
-    CHUNK_BYTES, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout,
+    CHUNK_BYTES, EXPORT_TIMEOUT, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout,
 };
 
 /// At the speed of the link, a few oversized requests would take the cores from other databases.
@@ -21,6 +21,8 @@ const MAX_DISCARDED_BYTES_PER_SECOND: f64 = 32e6;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Idle,
+    /// Is `Idle` after an export's response has been created.
+    Exporting,
     /// The last response has been created, and its request's body is unread.
     Refused,
     ReadingHeaders(Instant),
@@ -78,7 +80,10 @@ impl<S> ClientSocket<S> {
             self.unflushed_bytes = 0;
             Instant::now()
         });
-        let deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
+        let mut deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
+        if *self.phase.lock() == Phase::Exporting {
+            deadline += EXPORT_TIMEOUT - SOCKET_TIMEOUT;
+        }
         self.write_timer.poll_timeout(context, deadline)
     }
 }
@@ -94,13 +99,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         let mut phase = this.phase.lock();
         if result.is_ready() {
             this.last_transfer_time = Instant::now();
-            if *phase == Phase::Idle {
+            if matches!(*phase, Phase::Idle | Phase::Exporting) {
                 *phase = Phase::ReadingHeaders(this.last_transfer_time);
             }
             return result;
         }
         let deadline = match *phase {
-            Phase::Idle => this.last_transfer_time + IDLE_TIMEOUT,
+            Phase::Idle | Phase::Exporting => this.last_transfer_time + IDLE_TIMEOUT,
             Phase::ReadingHeaders(start_time) => start_time + SOCKET_TIMEOUT,
             _ => return Poll::Pending,
         };
@@ -215,6 +220,16 @@ mod tests {
     ) -> (ClientSocket<DuplexStream>, DuplexStream) {
         let (server, client) = duplex(buffer_bytes);
         (ClientSocket::new(server, Arc::new(Mutex::new(phase))), client)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reader_of_an_export_may_pause_for_longer() {
+        for (phase, expected) in [(Phase::Idle, SOCKET_TIMEOUT), (Phase::Exporting, EXPORT_TIMEOUT)]
+        {
+            let ((mut socket, _client), start_time) = (connect_socket(phase, 4096), Instant::now());
+            socket.write_all(&[0; 8192]).await.unwrap_err();
+            assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
+        }
     }
 
     /// Writes 8 MiB to a client that reads `bytes_per_second`.

@@ -261,7 +261,8 @@ pub const PATCHES: &[Patch] = &[
         "$0 if( pMod ) flotillaHooks.recordVirtualTableUse();",
     ),
     // `PRAGMA foreign_keys = SUSPEND` and `RESUME` also work inside a transaction, as this option does.
-    // `IMMEDIATE` is `defer_foreign_keys = OFF`, except that it keeps the count of violations.
+    // `IMMEDIATE` is `defer_foreign_keys = OFF`, except that it keeps the count of violations. `VERIFY` fails
+    // unless that count is 0.
     patch(
         "case PragTyp_FLAG: {",
         "if( zRight==0 ){",
@@ -271,8 +272,20 @@ pub const PATCHES: &[Patch] = &[
            }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "immediate")==0 ){
              db->flags &= ~(u64)SQLITE_DeferFKs;
              sqlite3VdbeAddOp0(v, OP_Expire);
+           }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "verify")==0 ){
+             sqlite3VdbeAddOp2(v, OP_FkIfZero, 1, sqlite3VdbeCurrentAddr(v)+2);
+             sqlite3HaltConstraint(pParse, SQLITE_CONSTRAINT_FOREIGNKEY, OE_Abort, 0, P4_STATIC, P5_ConstraintFK);
            }else $0"#,
     ),
+    // An import can check a file in which a virtual column fails on an old row. Indexes are still checked.
+    patch(
+        "case PragTyp_INTEGRITY_CHECK: {",
+        "if( j==pTab->iPKey ) continue;",
+        "$0 if( (pCol->colFlags & COLFLAG_VIRTUAL) && (db->flags & SQLITE_IgnoreChecks)
+              && sqlite3BtreeIsReadonly(db->aDb[i].pBt) ) continue;",
+    ),
+    // After `PRAGMA case_sensitive_like = OFF`, an index can use LIKE again, as on any other connection.
+    patch_unique("flags = SQLITE_FUNC_LIKE;", "flags = SQLITE_FUNC_LIKE | SQLITE_FUNC_CONSTANT;"),
     // If `PRAGMA case_sensitive_like` cannot define the connection's own function, SQLite changes the flags of
     // the previous one. That may be the built-in function of all connections.
     patch_unique(

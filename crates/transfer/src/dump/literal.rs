@@ -2,10 +2,18 @@
 
 use std::io::{self, Write};
 
-use flotilla_sqlite::MAX_VALUE_BYTES;
 use rusqlite::types::ValueRef;
 
-pub(crate) fn write_literal(output: &mut impl Write, value: ValueRef<'_>) -> io::Result<()> {
+/// Escaping can double a text, and restoring it then takes several more copies. With the texts of a larger row in
+/// hexadecimal, the largest row stays within the limits on a value and on memory.
+const MAX_ESCAPED_ROW_BYTES: usize = 4 << 20;
+
+/// `row_bytes` is the size of all texts and blobs in the row of `value`.
+pub(crate) fn write_literal(
+    output: &mut impl Write,
+    value: ValueRef<'_>,
+    row_bytes: usize,
+) -> io::Result<()> {
     match value {
         ValueRef::Null => output.write_all(b"NULL"),
         ValueRef::Integer(integer) => write!(output, "{integer}"),
@@ -14,8 +22,7 @@ pub(crate) fn write_literal(output: &mut impl Write, value: ValueRef<'_>) -> io:
         ValueRef::Real(real) => write!(output, "{real:?}"),
         ValueRef::Blob(bytes) => write_blob(output, bytes),
         ValueRef::Text(bytes) => match str::from_utf8(bytes) {
-            // Escaping can double a text, whose literal must stay within the limit on a value.
-            Ok(text) if !text.contains('\0') && text.len() <= MAX_VALUE_BYTES / 2 => {
+            Ok(text) if !text.contains('\0') && row_bytes <= MAX_ESCAPED_ROW_BYTES => {
                 write_text(output, text)
             }
             _ => {

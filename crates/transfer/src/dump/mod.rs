@@ -3,6 +3,7 @@
 mod authorizer;
 mod collations;
 mod decode;
+mod definition;
 mod literal;
 mod restore;
 mod splitter;

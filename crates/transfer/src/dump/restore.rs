@@ -15,6 +15,7 @@ use super::{Splitter, Statement};
 use crate::TransferError;
 use crate::integrity::check_integrity;
 use crate::local::append_suffix;
+use crate::repair::rebuild_stale_indexes;
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 
@@ -27,8 +28,8 @@ const ERROR_MARKER: &[u8] = b" -- due to errors";
 /// Statements that have the same effect however they are cut, so the last may lack its semicolon.
 const CLOSING_KEYWORDS: &[&str] = &["COMMIT", "END", "ROLLBACK", "VACUUM", "ANALYZE"];
 /// SQLite creates `sqlite_sequence` only with an AUTOINCREMENT table, and never drops it.
-const SEQUENCE_TABLE_SQL: &str = "
-    CREATE TABLE main.flotilla_sequence_source(id INTEGER PRIMARY KEY AUTOINCREMENT);
+pub(super) const SEQUENCE_TABLE_SQL: &str = "\
+    CREATE TABLE main.flotilla_sequence_source(id INTEGER PRIMARY KEY AUTOINCREMENT);\n\
     DROP TABLE main.flotilla_sequence_source;";
 
 /// Executes the dump `input` on the empty file `path`, which is useless after an error.
@@ -66,10 +67,17 @@ pub fn restore_dump(
     // Under an exclusive lock, SQLite closes the journal without deleting it when the mode becomes `off`.
     drop(std::fs::remove_file(append_suffix(path, "-journal")));
     result?;
-    if authorizer.has_seen_writable_schema.get() || !collations.is_empty() {
-        check_integrity(path, supervisor)?;
+    if !authorizer.has_seen_writable_schema.get() && collations.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    // A dump has the entries of full-text indexes, as its version of SQLite computed them.
+    match check_integrity(path, supervisor) {
+        Err(damage @ TransferError::Invalid(_)) => match rebuild_stale_indexes(path, supervisor) {
+            Err(TransferError::Invalid(_)) => Err(damage),
+            result => result,
+        },
+        result => result,
+    }
 }
 
 struct Restoration<'a> {

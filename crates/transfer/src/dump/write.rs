@@ -5,12 +5,16 @@ use std::path::Path;
 use std::string::FromUtf8Error;
 
 use flotilla_sqlite::lexer::quote_identifier;
+use flotilla_sqlite::{MAX_VALUE_BYTES, confine_connection};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
 use super::Splitter;
+use super::definition::{has_random_rowid, remove_expressions};
 use super::literal::write_literal;
+use super::restore::SEQUENCE_TABLE_SQL;
 use crate::TransferError;
+use crate::integrity::is_expression_error;
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 use crate::vector::find_graph_tables;
@@ -78,7 +82,8 @@ fn decode_names(names: Vec<Vec<u8>>) -> Result<Vec<String>, TransferError> {
     names.into_iter().map(|name| String::from_utf8(name).map_err(describe_error)).collect()
 }
 
-/// Runs `query`, in which `?1` stands for `table_name`.
+/// Runs `query`, in which `?1` stands for `table_name`. The prefix `temp.` keeps a table of the file from
+/// hiding the function of a pragma.
 fn query_names(
     connection: &Connection,
     query: &str,
@@ -106,26 +111,85 @@ fn write_definition(output: &mut impl Write, sql: &[u8]) -> Result<(), TransferE
 
 fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), TransferError> {
     let condition = r"rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
-    let mut has_sequence_table = false;
-    for (name, sql) in query_tables(connection, condition)? {
-        write_definition(output, &sql)?;
-        write_rows(connection, output, &name)?;
-        has_sequence_table |= has_autoincrement(connection, &name)?;
+    let tables = query_tables(connection, condition)?;
+    let has_sequence_table = connection.table_exists(None, "sqlite_sequence")?;
+    let mut has_sequence_source = false;
+    for (name, _) in &tables {
+        has_sequence_source |= has_autoincrement(connection, name)?;
     }
     // `sqlite_sequence` outlives the last AUTOINCREMENT table, but only such a table creates it.
+    if has_sequence_table && !has_sequence_source {
+        writeln!(output, "{SEQUENCE_TABLE_SQL}")?;
+    }
+    for (name, sql) in &tables {
+        write_table(connection, output, name, sql)?;
+    }
     if has_sequence_table {
         output.write_all(b"DELETE FROM sqlite_sequence;\n")?;
-        write_rows(connection, output, "sqlite_sequence")?;
+        write_rows(connection, output, "sqlite_sequence", RowOptions::default())?;
     }
     if connection.table_exists(None, "sqlite_stat1")? {
         output.write_all(b"ANALYZE sqlite_schema;\n")?;
-        write_rows(connection, output, "sqlite_stat1")?;
+        write_rows(connection, output, "sqlite_stat1", RowOptions::default())?;
     }
     Ok(())
 }
 
+/// A table with an expression that cannot be evaluated gets its rows under a definition without it.
+fn write_table(
+    connection: &Connection,
+    output: &mut impl Write,
+    name: &str,
+    sql: &[u8],
+) -> Result<(), TransferError> {
+    let options = RowOptions {
+        has_random_rowid: has_random_rowid(&String::from_utf8_lossy(sql)),
+        has_stored_columns: false,
+    };
+    let failing_columns = find_failing_columns(connection, name)?;
+    if failing_columns.is_empty() && !has_unknown_function(sql)? {
+        write_definition(output, sql)?;
+        return write_rows(connection, output, name, options);
+    }
+    let text = &decode_names(vec![sql.to_vec()])?[0];
+    write_definition(output, remove_expressions(text, &failing_columns).as_bytes())?;
+    write_rows(connection, output, name, RowOptions { has_stored_columns: true, ..options })?;
+    output.write_all(b"PRAGMA writable_schema=ON;\nUPDATE sqlite_schema SET sql=")?;
+    write_literal(output, ValueRef::Text(sql), sql.len())?;
+    output.write_all(b" WHERE type='table' AND name=")?;
+    write_literal(output, name.into(), name.len())?;
+    Ok(output.write_all(b";\nPRAGMA writable_schema=RESET;\n")?)
+}
+
+/// Returns the indexes of the virtual columns that fail on a row. `ADD COLUMN` does not evaluate them, but INSERT does.
+fn find_failing_columns(
+    connection: &Connection,
+    table_name: &str,
+) -> Result<Vec<usize>, TransferError> {
+    let query = "SELECT iif(hidden = 2, 'v' || name, '') FROM temp.pragma_table_xinfo(?1)";
+    let mut indexes = Vec::new();
+    for (index, entry) in query_names(connection, query, table_name)?.iter().enumerate() {
+        let Some(column) = entry.strip_prefix('v') else { continue };
+        let [column, table] = [column, table_name].map(quote_identifier);
+        // An index on the column would answer without evaluating it.
+        match query_texts(connection, &format!("SELECT count({column}) FROM {table} NOT INDEXED")) {
+            Err(error) if is_expression_error(&error) => indexes.push(index),
+            result => drop(result?),
+        }
+    }
+    Ok(indexes)
+}
+
+/// A file can have such a definition, which `CREATE TABLE` refuses.
+fn has_unknown_function(sql: &[u8]) -> rusqlite::Result<bool> {
+    let connection = Connection::open_in_memory()?;
+    confine_connection(&connection)?;
+    let error = RawStatement::prepare(&connection, sql).err();
+    Ok(error.is_some_and(|error| error.to_string().starts_with("no such function")))
+}
+
 fn has_autoincrement(connection: &Connection, table_name: &str) -> Result<bool, TransferError> {
-    let query = "SELECT min(name) FROM pragma_table_info(?1) WHERE pk";
+    let query = "SELECT min(name) FROM temp.pragma_table_info(?1) WHERE pk";
     let Some(column) = query_names(connection, query, table_name)?.pop() else { return Ok(false) };
     let (.., is_autoincrement) = connection.column_metadata(None, table_name, &column)?;
     Ok(is_autoincrement)
@@ -141,36 +205,61 @@ fn write_virtual_tables(
         output.write_all(b"PRAGMA writable_schema=ON;\n")?;
         let name = ValueRef::from(name.as_str());
         let values = ["table".into(), name, name, ValueRef::Integer(0), ValueRef::Text(&sql)];
-        write_insert(output, "sqlite_schema(type,name,tbl_name,rootpage,sql)", values.map(Ok))?;
+        write_insert(output, "sqlite_schema(type,name,tbl_name,rootpage,sql)", &values)?;
         output.write_all(b"PRAGMA writable_schema=OFF;\n")?;
     }
     Ok(())
+}
+
+#[derive(Clone, Copy, Default)]
+struct RowOptions {
+    has_random_rowid: bool,
+    /// Whether stored generated columns are ordinary ones while the rows are inserted.
+    has_stored_columns: bool,
 }
 
 fn write_rows(
     connection: &Connection,
     output: &mut impl Write,
     table_name: &str,
+    options: RowOptions,
 ) -> Result<(), TransferError> {
     let table = quote_identifier(table_name);
-    // `table_info` omits generated columns.
-    let names = query_names(connection, "SELECT name FROM pragma_table_info(?1)", table_name)?;
-    let mut columns: Vec<String> = names.iter().map(|name| quote_identifier(name)).collect();
-    let mut target = table.clone();
-    let mut order = String::new();
+    let kinds = if options.has_stored_columns { "0, 3" } else { "0" };
+    let query = format!("SELECT name FROM temp.pragma_table_xinfo(?1) WHERE hidden IN ({kinds})");
+    let names = query_names(connection, &query, table_name)?;
+    let columns = Vec::from_iter(names.iter().map(|name| quote_identifier(name))).join(",");
+    let prepare_query = |columns: &str, order: &str| {
+        RawStatement::prepare(
+            connection,
+            format!("SELECT {columns} FROM {table} {order}").as_bytes(),
+        )
+    };
+    let (mut target, mut order) = (table.clone(), String::new());
+    // A query of their own, since the table may have as many columns as a query can.
+    let mut rowids = None;
     if let Some(rowid) = find_implicit_rowid(connection, table_name)? {
         order = format!("ORDER BY {rowid}");
-        // Rowids 1, 2, 3, ... need not be stated. Others may be referenced, such as by FTS5.
+        // INSERT generates the rowids 1, 2, 3, ... Others may be referenced, such as by FTS5.
         let query = format!("SELECT min({rowid}) = 1 AND max({rowid}) = count(*) FROM {table}");
-        if connection.query_row(&query, [], |row| row.get::<_, Option<bool>>(0))? == Some(false) {
-            columns.insert(0, rowid);
-            target = format!("{table}({})", columns.join(","));
+        if options.has_random_rowid
+            || connection.query_row(&query, [], |row| row.get::<_, Option<bool>>(0))? == Some(false)
+        {
+            target = format!("{table}({rowid},{columns})");
+            rowids = Some(prepare_query(&rowid, &order)?);
         }
     }
-    let query = format!("SELECT {} FROM {table} {order}", columns.join(","));
-    let mut statement = RawStatement::prepare(connection, query.as_bytes())?;
-    while statement.step()? {
-        write_insert(output, &target, (0..columns.len()).map(|index| statement.get_value(index)))?;
+    let mut rows = prepare_query(&columns, &order)?;
+    while rows.step()? {
+        let mut values = Vec::with_capacity(names.len() + 1);
+        if let Some(rowids) = &mut rowids {
+            rowids.step()?;
+            values.push(rowids.get_value(0)?);
+        }
+        for index in 0..names.len() {
+            values.push(rows.get_value(index)?);
+        }
+        write_insert(output, &target, &values)?;
     }
     Ok(())
 }
@@ -184,22 +273,29 @@ fn find_implicit_rowid(
     // can take any amount of memory.
     let query = "
         SELECT min(column1) FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
-        WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?1))
-          AND NOT EXISTS (SELECT 1 FROM pragma_index_info(?1))
-          AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk)
-               OR EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk'))";
+        WHERE column1 NOT IN (SELECT lower(name) FROM temp.pragma_table_xinfo(?1))
+          AND NOT EXISTS (SELECT 1 FROM temp.pragma_index_info(?1))
+          AND (NOT EXISTS (SELECT 1 FROM temp.pragma_table_info(?1) WHERE pk)
+               OR EXISTS (SELECT 1 FROM temp.pragma_index_list(?1) WHERE origin = 'pk'))";
     Ok(query_names(connection, query, table_name)?.pop())
 }
 
-fn write_insert<'a>(
+fn write_insert(
     output: &mut impl Write,
     target: &str,
-    values: impl IntoIterator<Item = rusqlite::Result<ValueRef<'a>>>,
+    values: &[ValueRef],
 ) -> Result<(), TransferError> {
+    let row_bytes = values.iter().map(|value| value.as_bytes().map_or(0, <[u8]>::len)).sum();
+    if row_bytes > MAX_VALUE_BYTES {
+        return Err(TransferError::TooLarge(format!(
+            "a row of {target:.100} has {row_bytes} bytes, and a dump can restore {MAX_VALUE_BYTES}; \
+             export a SQLite file"
+        )));
+    }
     write!(output, "INSERT INTO {target} VALUES")?;
-    for (index, value) in values.into_iter().enumerate() {
+    for (index, &value) in values.iter().enumerate() {
         output.write_all(if index == 0 { b"(" } else { b"," })?;
-        write_literal(output, value?)?;
+        write_literal(output, value, row_bytes)?;
     }
     Ok(output.write_all(b");\n")?)
 }

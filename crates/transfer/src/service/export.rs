@@ -115,7 +115,7 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
     };
     let file = guard.run_in_background(download).await?;
     let job = guard.job.clone();
-    let chunks = spawn_producer(guard, |sender| async move {
+    let mut chunks = spawn_producer(guard, |sender| async move {
         let supervisor = job.create_supervisor(file.path().to_owned(), u64::MAX);
         let writer = ChunkWriter { job: job.clone(), sender };
         let write = move || {
@@ -127,7 +127,9 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
         };
         Ok(job.runtime.run_blocking(write).await?)
     });
-    Ok(Export { size_bytes: None, chunks })
+    // An error before the first chunk can still be a response that names it.
+    let first_chunk = chunks.try_next().await?;
+    Ok(Export { size_bytes: None, chunks: stream::iter(first_chunk).map(Ok).chain(chunks).boxed() })
 }
 
 async fn download_file(job: &Job, source: ExportSource) -> Result<NamedTempFile, NodeError> {
@@ -166,6 +168,7 @@ where
     stream::poll_fn(move |context| receiver.poll_recv(context))
         .map(Ok)
         .chain(outcome.filter_map(|result| async { result.err().map(Err) }))
+        .fuse()
         .boxed()
 }
 

@@ -21,9 +21,10 @@ use super::{RequestExecutor, Transfers};
 use crate::header::{
     FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
 };
-use crate::integrity::{check_integrity, rebuild_expression_indexes};
+use crate::integrity::check_integrity;
 use crate::local::read_prefix;
 use crate::quota::run_with_quota;
+use crate::repair::rebuild_stale_indexes;
 use crate::vector::import_vector_indexes;
 use crate::{Supervisor, TransferError, restore_dump};
 
@@ -140,15 +141,12 @@ fn get_sorter_quota(max_bytes: u64) -> u64 {
     max_bytes.saturating_mul(2)
 }
 
-/// Makes a file that has failed its integrity check pass it, if only its expression indexes are stale.
 fn repair_file(
     file: &NamedTempFile,
     max_bytes: u64,
     supervisor: &Supervisor,
 ) -> Result<Dimensions, TransferError> {
-    let rebuild = || rebuild_expression_indexes(file.path(), supervisor);
-    run_with_quota(get_sorter_quota(max_bytes), rebuild)?;
-    check_integrity(file.path(), supervisor)?;
+    run_with_quota(get_sorter_quota(max_bytes), || rebuild_stale_indexes(file.path(), supervisor))?;
     read_dimensions(file)
 }
 

@@ -16,7 +16,7 @@ pub fn find_graph_tables(connection: &Connection) -> rusqlite::Result<Vec<String
         "SELECT name FROM sqlite_schema AS object WHERE type = 'table' AND (
            name = '{METADATA_TABLE}'
            OR name COLLATE NOCASE IN (SELECT name || '_shadow' FROM {METADATA_TABLE})
-             AND 'index_key' IN (SELECT name FROM pragma_table_info(object.name)))"
+             AND 'index_key' IN (SELECT name FROM temp.pragma_table_info(object.name)))"
     );
     let names = query_texts(connection, &query)?;
     Ok(names.iter().map(|name| String::from_utf8_lossy(name).into_owned()).collect())

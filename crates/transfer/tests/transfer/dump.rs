@@ -3,6 +3,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use flotilla_transfer::{Supervisor, TransferError, write_dump};
 use proptest::prelude::*;
+use proptest::sample::select;
 use proptest::test_runner::RngSeed;
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -81,6 +82,9 @@ fn dump_restores_whatever_sql_has_stored() {
         "CREATE TABLE t(a CHECK (a > 0)); PRAGMA ignore_check_constraints = ON;
          INSERT INTO t VALUES (-1);",
         "CREATE TABLE t(a); INSERT INTO t VALUES (printf('%.*c', 17000000, char(10)));",
+        "CREATE TABLE t(a, b); INSERT INTO t VALUES (printf('%.*c', 16777000, char(10)), printf('%.*c', 16777000, char(10)));",
+        "CREATE TABLE pragma_table_info(a); CREATE TABLE pragma_table_xinfo(a); CREATE TABLE pragma_index_info(a);
+         CREATE VIEW pragma_index_list AS SELECT 1; CREATE TABLE t(a, b); INSERT INTO t VALUES (1, 2);",
     ] {
         let original = create_database(sql);
         let restored = restore_database(dump_database(original.path()).as_bytes()).expect(sql);
@@ -88,6 +92,34 @@ fn dump_restores_whatever_sql_has_stored() {
             [original, restored].map(|file| query_rows(file.path(), "SELECT * FROM t"));
         assert!(actual == expected, "{sql}");
     }
+}
+
+#[test]
+fn dump_keeps_rowids_and_sequences() {
+    let columns = Vec::from_iter((0..2000).map(|index| format!("c{index}"))).join(",");
+    for (sql, query) in [
+        ("CREATE TABLE t(a) RANDOM ROWID; INSERT INTO t(rowid, a) VALUES (1, 1), (2, 2);", "SELECT rowid, a FROM t"),
+        ("CREATE TABLE t(a INT) STRICT, random rowid; INSERT INTO t(rowid, a) VALUES (1, 1);", "SELECT rowid FROM t"),
+        (&format!("CREATE TABLE t({columns}); INSERT INTO t(rowid, c1999) VALUES (5, 1), (9, 2);"), "SELECT rowid, c1999 FROM t"),
+        (
+            "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE t;
+             INSERT INTO sqlite_sequence VALUES ('later', 1000); CREATE TABLE flotilla_sequence_source(a);",
+            "SELECT * FROM sqlite_sequence",
+        ),
+    ] {
+        let original = create_database(sql);
+        let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+        assert_eq!(query_rows(restored.path(), query), query_rows(original.path(), query), "{query}");
+    }
+}
+
+#[test]
+fn row_that_could_not_be_restored_fails_the_dump() {
+    let database =
+        create_database("CREATE TABLE t AS SELECT zeroblob(17000000), zeroblob(17000000)");
+    let error =
+        write_dump(database.path(), &mut std::io::sink(), &Supervisor::default()).unwrap_err();
+    assert!(error.to_string().contains("has 34000000 bytes"), "{error}");
 }
 
 #[test]
@@ -155,12 +187,41 @@ fn column_name_that_is_not_utf8_is_accepted() {
     assert_eq!(query_rows(restored.path(), "SELECT count(*) FROM t"), ["Integer(1)"]);
 }
 
+const COLUMN_DEFINITIONS: &[&str] = &[
+    "",
+    "DECIMAL(5, 2) DEFAULT (1 + (2)) /* , ) */",
+    "TEXT CONSTRAINT c CHECK (length(body) < 9) DEFAULT ','",
+    "AS (id * 2) UNIQUE",
+    "AS (CAST(id AS TEXT)) STORED NOT NULL",
+    "INT GENERATED ALWAYS AS (max(id, 2) + id) STORED UNIQUE -- )\n",
+];
+
 proptest! {
     #![proptest_config(ProptestConfig {
         cases: 64,
         rng_seed: RngSeed::Fixed(1),
         ..Default::default()
     })]
+
+    #[test]
+    fn table_with_a_failing_column_restores_exactly(
+        columns in prop::collection::vec(select(COLUMN_DEFINITIONS), 0..6),
+        options in select(&["", " WITHOUT ROWID", " RANDOM ROWID"][..]),
+    ) {
+        let columns = columns.iter().enumerate().map(|(index, text)| format!(", [c,({index}] {text}"));
+        let original = create_database(&format!(
+            "CREATE TABLE \"t(\"(id PRIMARY KEY, body{}, CHECK (id IN (1, 2))){options};
+             INSERT INTO \"t(\"(id, body) VALUES (1, ''), (2, '[7]');
+             ALTER TABLE \"t(\" ADD first TEXT AS (body ->> 0); ALTER TABLE \"t(\" ADD last DEFAULT 5;",
+            String::from_iter(columns)
+        ));
+        let dump = dump_database(original.path());
+        for restored in [restore_database(dump.as_bytes()).unwrap(), create_database(&dump)] {
+            for query in ["SELECT name, sql FROM sqlite_schema", "SELECT * FROM \"t(\" WHERE id = 2", "SELECT body, last FROM \"t(\""] {
+                prop_assert_eq!(query_rows(restored.path(), query), query_rows(original.path(), query));
+            }
+        }
+    }
 
     #[test]
     fn values_restore_exactly(

@@ -212,6 +212,77 @@ fn files_of_older_versions_and_their_dumps_are_imported() {
 }
 
 #[test]
+fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
+    const FAILING_COLUMN: &str = "
+        CREATE TABLE t(body); INSERT INTO t VALUES (''); ALTER TABLE t ADD first TEXT AS (body ->> 0);
+        INSERT INTO t VALUES ('[7]'); CREATE INDEX i ON t(first) WHERE json_valid(body);";
+    const UNKNOWN_FUNCTION: &str = "
+        CREATE TABLE t(a CHECK (abs(a)), b AS (abs(a)) STORED, c TEXT AS (abs(a))); INSERT INTO t VALUES (-7);
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'abs', 'missing');";
+    const STALE_PARTIAL_INDEX: &str = "
+        CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');";
+    // The index has the tokens that a version with 15 significant digits computes.
+    let build_full_text_table = |module: &str, column: &str, value: &str| {
+        format!(
+            "CREATE VIRTUAL TABLE t USING {module}(price, name); INSERT INTO t VALUES (0.3, 'pen'), ('', 'ink');
+             UPDATE t_content SET {column} = {value} WHERE rowid = 1;"
+        )
+    };
+    let search = "SELECT count(*) FROM t WHERE t MATCH '30000000000000004 pen'";
+    run_test(
+        |_| {},
+        async |fixture| {
+            for (name, sql, query, expected) in [
+                (
+                    "column",
+                    FAILING_COLUMN,
+                    "SELECT count(*) + (SELECT first FROM t WHERE rowid = 2) FROM t",
+                    9,
+                ),
+                ("function", UNKNOWN_FUNCTION, "SELECT b FROM t", 7),
+                (
+                    "partial",
+                    STALE_PARTIAL_INDEX,
+                    "SELECT count(*) FROM t INDEXED BY i WHERE a || '' != '0.3'",
+                    1,
+                ),
+                ("fts5", &build_full_text_table("fts5", "c0", "0.1 + 0.2"), search, 1),
+                ("fts3", &build_full_text_table("fts3", "c0price", "0.1 + 0.2"), search, 1),
+            ] {
+                let bytes = create_file_bytes(sql);
+                fixture.owner.0.lock().unwrap().files.insert(parse_name(name), bytes.into());
+                for (suffix, format) in
+                    [("file", ExportFormat::Sqlite), ("dump", ExportFormat::Sql)]
+                {
+                    let (export, name) =
+                        (fixture.export_bytes(name, format).await, format!("{name}-{suffix}"));
+                    let import =
+                        fixture.import_bytes(&name, export.expect(&name), Default::default());
+                    let file = save_file(&import.await.expect(&name));
+                    assert_eq!(
+                        query_rows(file.path(), query),
+                        [format!("Integer({expected})")],
+                        "{name}"
+                    );
+                }
+            }
+            let damaged_table = build_full_text_table("fts5", "c0", "'other'");
+            let damaged_index = format!(
+                "{FAILING_COLUMN} CREATE INDEX j ON t(length(body)); CREATE TABLE u(a, b); CREATE INDEX k ON u(a);
+                 INSERT INTO u VALUES (1, 2); PRAGMA writable_schema = ON;
+                 UPDATE sqlite_schema SET sql = 'CREATE INDEX k ON u(b)' WHERE name = 'k';"
+            );
+            for sql in [damaged_table, damaged_index] {
+                fixture
+                    .expect_refusal(create_file_bytes(&sql), Default::default(), "integrity_check")
+                    .await;
+            }
+        },
+    );
+}
+
+#[test]
 fn dump_export_has_a_memory_limit() {
     run_test(
         |_| {},

@@ -6,27 +6,33 @@ use anyhow::{Context, Result, bail, ensure};
 use flotilla_sqlite::get_default_setting;
 use flotilla_sqlite::lexer::{Lexer, Token};
 
+use crate::commands::CONNECTION_PRAGMAS;
 use crate::commands::check::{build_foreign_key_query, build_integrity_query};
 
 /// Starts SQLite's message for a failed assertion.
 pub const ASSERTION_ERROR_PREFIX: &str = "bad JSON path: 'assertion: ";
 
 const RESUME_FOREIGN_KEYS: &str = "PRAGMA foreign_keys = RESUME";
-/// `PRAGMA defer_foreign_keys = OFF` would also discard the violations that the commit must find.
-const END_DEFERRAL: &str = "PRAGMA foreign_keys = IMMEDIATE";
+/// `RELEASE` makes the node correct its count of violations, which it must while all keys are still deferred.
+/// `PRAGMA defer_foreign_keys = OFF` would discard that count, which the commit needs on a node that ignores `VERIFY`.
+const END_DEFERRAL: [&str; 4] = [
+    "SAVEPOINT flotilla_deferral",
+    "RELEASE flotilla_deferral",
+    "PRAGMA foreign_keys = VERIFY",
+    "PRAGMA foreign_keys = IMMEDIATE",
+];
+/// SQLite's own temporary tables cannot be dropped, and hide those of the database.
+const INTERNAL_TABLES: &[&str] = &["sqlite_sequence", "sqlite_stat1"];
 
 /// Pragmas whose argument has its effect in a transaction, or selects what they return.
 const EFFECTIVE_PRAGMAS: &[&str] = &[
-    "analysis_limit",
     "application_id",
-    "cell_size_check",
     "foreign_key_list",
     "incremental_vacuum",
     "index_info",
     "index_list",
     "index_xinfo",
     "optimize",
-    "secure_delete",
     "table_info",
     "table_list",
     "table_xinfo",
@@ -45,7 +51,6 @@ const TUNING_PRAGMAS: &[&str] = &[
     "temp_store",
     "threads",
     "wal_autocheckpoint",
-    "wal_checkpoint",
 ];
 
 pub struct Step {
@@ -58,6 +63,8 @@ pub struct Step {
 struct FileState {
     /// Whether the last assignment to `foreign_keys` was `ON`.
     has_enabled_foreign_keys: bool,
+    is_deferring: bool,
+    has_temporary_objects: bool,
     final_statements: BTreeSet<String>,
 }
 
@@ -65,19 +72,33 @@ struct FileState {
 /// on the others of its run.
 pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
     let (mut steps, mut state) = (Vec::new(), FileState::default());
+    let names: BTreeSet<_> = (statements.iter().flat_map(|statement| Lexer::new(statement)))
+        .map(|token| token.get_name().to_ascii_lowercase())
+        .filter(|name| INTERNAL_TABLES.contains(&name.as_str()))
+        .collect();
+    steps.extend(
+        names
+            .iter()
+            .map(|name| Step { statement_number: 1, sql: build_visibility_assertion(name) }),
+    );
     for (statement, statement_number) in statements.iter().zip(1..) {
         let translation = translate_statement(statement, &mut state)
             .with_context(|| format!("statement {statement_number}"))?;
         let translation = translation.unwrap_or_else(|| vec![statement.to_string()]);
         steps.extend(translation.into_iter().map(|sql| Step { statement_number, sql }));
     }
-    steps.extend(
-        state
-            .final_statements
-            .into_iter()
-            .map(|sql| Step { statement_number: statements.len(), sql }),
-    );
+    let final_statements = state.end_deferral().into_iter().chain(state.final_statements);
+    steps.extend(final_statements.map(|sql| Step { statement_number: statements.len(), sql }));
     Ok(steps)
+}
+
+impl FileState {
+    fn end_deferral(&mut self) -> Vec<String> {
+        match std::mem::take(&mut self.is_deferring) {
+            true => END_DEFERRAL.map(str::to_owned).into(),
+            false => Vec::new(),
+        }
+    }
 }
 
 /// Returns `None` if `statement` runs as it is.
@@ -90,7 +111,12 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     if state.has_enabled_foreign_keys {
         state.final_statements.extend(build_orphan_assertion(lexer.clone()));
     }
-    state.final_statements.extend(build_temporary_drop(lexer.clone()));
+    if let Some(sql) = build_temporary_drop(lexer.clone()) {
+        state.has_temporary_objects = true;
+        state.final_statements.insert(sql);
+    } else if state.has_temporary_objects {
+        state.final_statements.extend(build_renamed_table_drop(lexer.clone()));
+    }
     if !lexer.accept(&["PRAGMA"]) {
         let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
             .iter()
@@ -109,6 +135,8 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         ("integrity_check" | "quick_check", _) => {
             vec![build_assertion(&build_integrity_query(&build_call(name, argument)))]
         }
+        // It fails in a transaction, and a node has no WAL.
+        ("wal_checkpoint", _) => Vec::new(),
         (_, None) | ("encoding", Some("utf-8" | "utf8")) => return Ok(None),
         ("foreign_keys", Some("on" | "1" | "true" | "yes")) => {
             state.has_enabled_foreign_keys = true;
@@ -122,15 +150,16 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
             vec!["PRAGMA foreign_keys = SUSPEND".to_owned(), build_assertion(check)]
         }
         ("defer_foreign_keys", Some("on" | "1" | "true" | "yes")) => {
-            state.final_statements.insert(END_DEFERRAL.to_owned());
+            state.is_deferring = true;
             return Ok(None);
         }
-        ("defer_foreign_keys", Some("off" | "0" | "false" | "no")) => vec![END_DEFERRAL.to_owned()],
+        ("defer_foreign_keys", Some("off" | "0" | "false" | "no")) => state.end_deferral(),
         ("foreign_keys" | "defer_foreign_keys", Some(value)) => {
             bail!("PRAGMA {name} is set to {value}, expected ON or OFF")
         }
         _ => {
-            let default = get_default_setting(name);
+            let default =
+                get_default_setting(name).or(CONNECTION_PRAGMAS.contains(&name).then_some(false));
             ensure!(
                 default.is_some()
                     || EFFECTIVE_PRAGMAS.contains(&name)
@@ -165,6 +194,21 @@ fn build_temporary_drop(mut lexer: Lexer) -> Option<String> {
     let (schema, name) = lexer.parse_qualified_name()?;
     (has_keyword || schema?.get_name().eq_ignore_ascii_case("temp"))
         .then(|| format!("DROP {} IF EXISTS temp.{}", kind.text, name.text))
+}
+
+/// Returns the `DROP` of the table that the statement renames, which has no effect unless that is temporary.
+fn build_renamed_table_drop(mut lexer: Lexer) -> Option<String> {
+    (lexer.accept(&["ALTER"]) && lexer.accept(&["TABLE"])).then_some(())?;
+    lexer.parse_qualified_name()?;
+    (lexer.accept(&["RENAME"]) && lexer.accept(&["TO"])).then_some(())?;
+    Some(format!("DROP TABLE IF EXISTS temp.{}", lexer.next()?.text))
+}
+
+fn build_visibility_assertion(table: &str) -> String {
+    build_assertion(&format!(
+        "SELECT 'a temporary table of an earlier file hides {table}; apply that file in a run of its own' \
+         FROM sqlite_temp_schema WHERE name = '{table}'"
+    ))
 }
 
 fn quote_name(name: Token) -> String {

@@ -3,8 +3,7 @@
 use flotilla_sqlite::get_default_setting;
 use flotilla_sqlite::lexer::Lexer;
 
-/// Pragmas that outlast a transaction and write nothing, besides those of `get_default_setting`.
-const CONNECTION_PRAGMAS: &[&str] = &["analysis_limit", "cell_size_check", "secure_delete"];
+use crate::commands::CONNECTION_PRAGMAS;
 
 #[derive(Default)]
 pub struct StreamState {

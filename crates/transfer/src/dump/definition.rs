@@ -1,0 +1,63 @@
+//! Reads the text of `CREATE TABLE`, and removes the expressions that would keep a dump from restoring the table.
+
+use std::ops::Range;
+
+use flotilla_sqlite::lexer::{Lexer, Token};
+
+/// A column or a constraint: its tokens outside of parentheses, and the outermost parentheses.
+type Item<'a> = Vec<Token<'a>>;
+
+pub(super) fn has_random_rowid(sql: &str) -> bool {
+    let tokens: Vec<_> = Lexer::new(sql).collect();
+    tokens.iter().rev().take_while(|token| !token.is(")")).any(|token| token.is("RANDOM"))
+}
+
+/// Returns a definition with the same stored columns and indexes that evaluates no `CHECK`, no stored generated
+/// column, and none of the virtual columns whose indexes are `failing_columns`.
+pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String {
+    let mut edits: Vec<(Range<usize>, &str)> = Vec::new();
+    for (index, item) in split_items(sql).iter().enumerate() {
+        if let [name, .., last] = &item[..]
+            && failing_columns.contains(&index)
+        {
+            edits.push((name.get_end()..last.get_end(), " AS (NULL)"));
+            continue;
+        }
+        for offset in 0..item.len() {
+            match &item[offset..] {
+                [keyword, open, close, ..] if keyword.is("CHECK") && open.is("(") => {
+                    edits.push((open.get_end()..close.start, "1"));
+                }
+                [keyword, open, _, kind, ..]
+                    if keyword.is("AS") && open.is("(") && kind.is("STORED") =>
+                {
+                    let has_prefix = offset >= 3 && item[offset - 1].is("ALWAYS");
+                    let first = if has_prefix { &item[offset - 2] } else { keyword };
+                    edits.push((first.start..kind.get_end(), ""));
+                }
+                _ => {}
+            }
+        }
+    }
+    let mut text = sql.to_owned();
+    for (range, replacement) in edits.into_iter().rev() {
+        text.replace_range(range, replacement);
+    }
+    text
+}
+
+fn split_items(sql: &str) -> Vec<Item<'_>> {
+    let (mut items, mut item, mut depth) = (Vec::new(), Vec::new(), 0);
+    for token in Lexer::new(sql).skip_while(|token| !token.is("(")).skip(1) {
+        depth -= i32::from(token.is(")"));
+        match depth {
+            ..0 => break,
+            0 if token.is(",") => items.push(std::mem::take(&mut item)),
+            0 => item.push(token),
+            _ => {}
+        }
+        depth += i32::from(token.is("("));
+    }
+    items.push(item);
+    items
+}

@@ -1,0 +1,14 @@
+# Intact files of an older SQLite were refused as damaged
+
+**Found by** an independent model tester of the data tools.
+
+**Symptom.** A file or a dump of SQLite 3.40 with `0.1 + 0.2` in an FTS5 table failed with "fts5: checksum mismatch". A partial index on `round(a, 2)` failed too.
+
+**Cause.** Floats now become texts with 17 digits instead of 15, and some functions have changed. Only indexes on expressions were rebuilt, and only in files.
+
+**Fix.** After a failed check, files and dumps share one repair. It also rebuilds partial indexes, and each FTS3 or FTS5 table that fails its own check and has a
+float in its own content. Without a float the mismatch is damage, and is still refused. The whole check then runs again.
+
+**Twins.** Contentless tables, those with external content, and FTS4 are not compared with their content, so they were never refused. They keep their older tokens.
+
+**Test.** `both_exports_of_tables_with_failing_or_stale_expressions_are_imported`.
