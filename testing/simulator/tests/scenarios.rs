@@ -379,3 +379,23 @@ fn failures_and_moves_end_with_their_cause_at_every_link_rate() {
         assert!(seed_count > 0, "no seed has the link ratio {ratio}");
     }
 }
+
+#[test]
+fn manifest_from_before_a_move_is_an_error() {
+    assert_seeds_pass(Scenario::UndoneMove, 3);
+}
+
+#[test]
+fn claim_of_an_own_manifest_replays_the_own_log() {
+    assert_seeds_pass(Scenario::UndoneRelease, 3);
+}
+
+#[test]
+fn node_on_a_copied_bucket_sends_no_request_to_an_older_release() {
+    assert_seeds_pass(Scenario::CopyBesideOlderRelease, 3);
+}
+
+#[test]
+fn node_on_a_copied_bucket_forms_its_own_cluster() {
+    assert_seeds_pass(Scenario::CopiedBucket, 3);
+}

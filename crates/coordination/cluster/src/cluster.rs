@@ -119,7 +119,7 @@ impl Cluster {
 
     async fn join_and_list_members(self: Arc<Self>) {
         // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
-        while self.health_monitor.read_heartbeat(self.own.incarnation).await.is_none() {
+        while self.read_heartbeat(self.own.incarnation).await.is_none() {
             self.runtime.sleep(HEALTH_INTERVAL).await;
         }
         self.health_monitor.probe_store().await;
@@ -214,7 +214,7 @@ impl Cluster {
     }
 
     pub async fn receive<T: DeserializeOwned>(&self, message: &Message) -> Received<T> {
-        Received::Reply(match self.messenger.decode_request(message) {
+        Received::Reply(match self.messenger.decode_request(message).await {
             Ok((AnyRequest::Node(request), sender)) => return Received::Request(request, sender),
             // Boxed, so that these do not enlarge the task of each forwarded request.
             Ok((AnyRequest::Control(request), sender)) => {
@@ -256,6 +256,7 @@ impl Cluster {
                 seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));
                 self.record_announcement(sender, announcement);
             }
+            ControlRequest::CheckSender => {}
             ControlRequest::Failed(incarnation) => _ = self.record_failure(incarnation),
             ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),
         }

@@ -4,11 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::keys::{HEARTBEAT_PREFIX, format_node_key, parse_key_id};
-use flotilla_format::{Epoch, IncarnationId, NodeRecord, NodeStatus, ShardId};
+use flotilla_format::keys::{
+    HEARTBEAT_PREFIX, format_heartbeat_key, format_node_key, parse_key_id,
+};
+use flotilla_format::{Epoch, Heartbeat, IncarnationId, NodeRecord, NodeStatus, ShardId};
 use flotilla_log::Log;
 use flotilla_runtime::Runtime;
-use flotilla_store::{Store, TrafficClass};
+use flotilla_store::{ObjectError, Store, TrafficClass};
 use futures::future::{join_all, select};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
@@ -204,8 +206,7 @@ impl Directory {
             .collect();
         let unknown: Vec<_> = {
             let view = self.get_view();
-            let is_unknown = |id: &_| view.get_member(*id).is_none() && !view.is_sealed(*id);
-            listed.iter().copied().filter(is_unknown).collect()
+            listed.iter().copied().filter(|id| !view.is_known(*id)).collect()
         };
         join_all(unknown.into_iter().map(|incarnation| self.read_member(incarnation))).await;
         listed.retain(|incarnation| self.get_view().is_sealed(*incarnation));
@@ -234,16 +235,33 @@ impl Directory {
         self.read_member(incarnation).await;
     }
 
+    /// Returns `None` if the heartbeat is missing or unreadable.
+    pub(crate) async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
+        let key = format_heartbeat_key(incarnation);
+        Some(self.store.read_value(&key).await.ok()?.value)
+    }
+
+    /// Returns whether `incarnation` has registered in this node's store. An unreadable record counts.
+    pub(crate) async fn has_node_record(&self, incarnation: IncarnationId) -> bool {
+        self.get_view().is_known(incarnation)
+            || !matches!(self.read_node_record(incarnation).await, Err(ObjectError::Missing(_)))
+    }
+
     pub(crate) async fn read_member(&self, incarnation: IncarnationId) -> Option<NodeStatus> {
-        let key = format_node_key(incarnation);
-        let record = self.store.read_value::<NodeRecord>(&key).await;
-        let record =
-            record.inspect_err(|error| tracing::error!(%error, "cannot read a member")).ok()?;
+        let status = self.read_node_record(incarnation).await;
+        status.inspect_err(|error| tracing::error!(%error, "cannot read a member")).ok()
+    }
+
+    async fn read_node_record(
+        &self,
+        incarnation: IncarnationId,
+    ) -> Result<NodeStatus, ObjectError> {
+        let record = self.store.read_value::<NodeRecord>(&format_node_key(incarnation)).await?;
         if record.value.status == NodeStatus::Sealed {
             self.record_seal(incarnation);
         } else {
             self.add_member(incarnation, &record.value.peer_address);
         }
-        Some(record.value.status)
+        Ok(record.value.status)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::{format_blob_keys, format_heartbeat_key};
-use flotilla_format::{BlobRef, Heartbeat, IncarnationId, StoredFormat};
+use flotilla_format::{BlobRef, Heartbeat, StoredFormat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::Store;
@@ -127,12 +127,6 @@ impl HealthMonitor {
             }
             health.record_refusal();
         }
-    }
-
-    /// Returns `None` if the heartbeat is missing or unreadable.
-    pub async fn read_heartbeat(&self, incarnation: IncarnationId) -> Option<Heartbeat> {
-        let key = format_heartbeat_key(incarnation);
-        Some(self.store.read_value(&key).await.ok()?.value)
     }
 
     /// Completes once this node has shown that it can read, and write a blob.

@@ -47,6 +47,8 @@ pub(crate) enum ControlRequest {
     Sealed(IncarnationId),
     /// The sender has frozen this member's log, so its successors can start to replay its segments.
     Failed(IncarnationId),
+    /// Has no effect. Like any request, it is refused unless the member's store has the sender's record.
+    CheckSender,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub(crate) enum ReplyHeader<T> {
     TargetIsGone,
     SenderIsSealed,
     Malformed,
+    /// The target's store has no record of the sender.
+    SenderIsUnknown,
 }
 
 pub(crate) fn encode_header(header: &impl Serialize) -> Bytes {

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::{Epoch, IncarnationId, ShardId};
+use flotilla_format::{Epoch, Heartbeat, IncarnationId, ShardId};
 use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,11 @@ pub struct Member {
     pub(crate) link: Mutex<Link>,
     /// During a rolling upgrade, an older member refuses every request of a new kind.
     pub(crate) version_warning: Once,
+    /// False until it is known that this node's store is the member's, and not a copy of that.
+    pub(crate) has_same_store: AtomicBool,
+    pub(crate) store_warning: Once,
+    /// The first that this node has read. Locked while a task waits for it to change.
+    pub(crate) first_heartbeat: tokio::sync::Mutex<Option<Heartbeat>>,
     pub(crate) sealed: CancellationToken,
 }
 
@@ -173,6 +179,10 @@ impl View {
 
     pub fn is_sealed(&self, incarnation: IncarnationId) -> bool {
         self.sealed.contains(&incarnation)
+    }
+
+    pub(crate) fn is_known(&self, incarnation: IncarnationId) -> bool {
+        self.members.contains_key(&incarnation) || self.is_sealed(incarnation)
     }
 
     /// Returns whether `member` counts toward a majority. One that has never joined does not.
@@ -327,6 +337,9 @@ impl View {
             contact_times: Mutex::default(),
             link: Mutex::default(),
             version_warning: Once::new(),
+            has_same_store: AtomicBool::new(false),
+            store_warning: Once::new(),
+            first_heartbeat: None.into(),
             sealed: CancellationToken::new(),
         };
         (!self.is_sealed(incarnation)).then(|| {

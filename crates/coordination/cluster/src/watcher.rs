@@ -157,7 +157,7 @@ impl Watcher {
             }
         }
         let send_time = self.runtime.get_monotonic_time();
-        let read = self.health_monitor.read_heartbeat(watch.member.incarnation);
+        let read = self.directory.read_heartbeat(watch.member.incarnation);
         let heartbeat = self.runtime.run_with_timeout(MAX_TIMEOUT, read).await?;
         let now = self.runtime.get_monotonic_time();
         let stable_since = self.health_monitor.health.lock().get_stable_since(now);
@@ -240,6 +240,10 @@ impl Watcher {
 
     /// The receiving side of `poll_members`. Returns whether this node reaches the target.
     pub async fn cast_vote(&self, target: IncarnationId, address: &str) -> bool {
+        let lookup = self.directory.has_node_record(target);
+        if self.runtime.run_with_timeout(MAX_TIMEOUT, lookup).await != Some(true) {
+            return false;
+        }
         let Some(member) = self.directory.add_member(target, address) else { return false };
         matches!(self.messenger.ping(&member, CHECK_TIME).await, PingResult::Reply(_))
     }

@@ -194,7 +194,8 @@ impl Node {
 
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
         let replica = self.ownership.replicas.take_replica(id).await;
-        let outcome = claim_shard(&self.context, id, replica, grant).await;
+        let min_epoch = self.cluster.get_view().get_route(id).epoch;
+        let outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
         self.ownership.failures.lock().remove(&id);
         match outcome {
             Ok(ClaimOutcome::Claimed(shard)) => {

@@ -224,8 +224,8 @@ impl Node {
         shard.stop_if(|| may_abort)
     }
 
-    /// Returns a route that is newer than this node's, since the shard must never be loaded again in its
-    /// present epoch.
+    /// Returns the route in the stored manifest, once that has another owner or none. The target's reply
+    /// only tells when to look.
     async fn transfer_ownership(
         self: &Arc<Self>,
         shard: &Shard,
@@ -235,11 +235,7 @@ impl Node {
         if let Some(target) = target {
             let request = PeerRequest::ClaimShard(shard.id, grant.clone());
             let call = self.cluster.call::<Route>(target, &request, Bytes::new());
-            if let Some(Ok((route, _))) = self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await
-                && route.epoch > shard.epoch
-            {
-                return route;
-            }
+            self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await;
         }
         match shard.release(&grant).await {
             Ok((epoch, owner)) => Route { epoch, owner },

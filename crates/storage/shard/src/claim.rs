@@ -12,6 +12,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
 use futures::future::{join, try_join};
 
+use crate::release::check_epoch;
 use crate::snapshot::StoredSnapshot;
 use crate::{Grant, Replica, Shard, ShardContext};
 
@@ -80,28 +81,32 @@ pub async fn prepare_orphan(
     load_replica(context, &context.log_readers, id, manifest, None, Some(&log)).await.map(Some)
 }
 
-/// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. Call it on
-/// `Pool::Background`.
+/// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. `min_epoch`
+/// is one that the shard is known to have reached. Call it on `Pool::Background`.
 pub async fn claim_shard(
     context: &Arc<ShardContext>,
     id: ShardId,
-    mut replica: Option<Replica>,
+    min_epoch: Epoch,
+    replica: Option<Replica>,
     grant: Option<Grant>,
 ) -> Result<ClaimOutcome, PageError> {
     let (runtime, store, key) = (&context.runtime, &context.store, format_manifest_key(id));
     let start_time = runtime.get_monotonic_time();
     let find_grant =
         |manifest: &Manifest| grant.as_ref().filter(|grant| grant.is_valid_for(manifest));
+    let mut replica = replica.filter(|replica| replica.manifest.value.epoch >= min_epoch);
     // If the replica's manifest is outdated, the swap fails and returns the current one.
     let mut current = match &replica {
         Some(replica) => replica.manifest.clone(),
         None => store.read_value::<Manifest>(&key).await?,
     };
-    // This incarnation is the owner already if an earlier claim was stored but not completed.
-    while current.value.owner != Some(context.incarnation) {
+    loop {
+        check_epoch(id, &current.value, min_epoch)?;
         let reader = current.value.owner.map(|owner| context.log_readers.open_reader(owner));
         let log = match (&reader, find_grant(&current.value)) {
             (None, _) => None,
+            // An earlier claim was stored but not completed, or a release was undone.
+            _ if current.value.owner == Some(context.incarnation) => context.locate_own_records(id),
             (Some(_), Some(grant)) => Some(grant.log.clone()),
             (Some(reader), None) => match locate_sealed_records(reader, id).await? {
                 None if replica.take().is_some() => {
@@ -179,9 +184,6 @@ pub async fn claim_shard(
             }
         }
     }
-    let replica =
-        load_replica(context, &context.log_readers, id, current.clone(), replica, None).await?;
-    Ok(start_shard(context, &current, replica))
 }
 
 /// Returns `None` if the log is not sealed.

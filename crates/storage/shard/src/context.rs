@@ -1,13 +1,15 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use flotilla_budget::{Admission, Charge, Demand, WriteBudget};
-use flotilla_format::IncarnationId;
+use flotilla_format::{IncarnationId, Sequence, ShardId};
 use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::compaction::MAX_CONCURRENT_COMPACTIONS;
@@ -48,6 +50,8 @@ pub struct ShardContext {
     pub(crate) new_page_bytes: AtomicU64,
     pub(crate) sweep_permits: Arc<Semaphore>,
     pub(crate) compaction_permits: Semaphore,
+    /// For each shard that this incarnation has stopped, its last record.
+    pub(crate) stopped_shards: Mutex<BTreeMap<ShardId, Sequence>>,
 }
 
 impl ShardContext {
@@ -77,6 +81,7 @@ impl ShardContext {
             budget,
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),
             compaction_permits: Semaphore::new(MAX_CONCURRENT_COMPACTIONS),
+            stopped_shards: Mutex::default(),
             new_record_bytes: AtomicU64::new(0),
             new_page_bytes: AtomicU64::new(0),
         })

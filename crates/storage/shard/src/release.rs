@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest};
+use flotilla_format::{Epoch, FormatError, IncarnationId, InheritedLog, Manifest, ShardId};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
 use serde::{Deserialize, Serialize};
 
-use crate::Shard;
+use crate::{Shard, ShardContext};
 
 /// States that an owner has stopped a shard for good, and where its records end. It stays true, so any
 /// node may use it at any time to replace that owner's manifest.
@@ -26,6 +26,30 @@ impl Grant {
         manifest.owner == Some(self.log.incarnation)
             && (manifest.epoch == self.epoch || is_mutated(Mutation::IgnoreGrantEpoch))
     }
+}
+
+impl ShardContext {
+    /// Locates the records of shard `id` that this incarnation has logged in any epoch.
+    pub(crate) fn locate_own_records(&self, id: ShardId) -> Option<InheritedLog> {
+        let last_sequence = *self.stopped_shards.lock().get(&id)?;
+        Some(self.log.locate_records(id, last_sequence))
+    }
+}
+
+/// Refuses a manifest that an outdated copy has replaced, since it omits the logs of later owners.
+pub(crate) fn check_epoch(
+    id: ShardId,
+    manifest: &Manifest,
+    min_epoch: Epoch,
+) -> Result<(), ObjectError> {
+    if manifest.epoch >= min_epoch {
+        return Ok(());
+    }
+    let cause = format!(
+        "it is an outdated copy with epoch {}, expected {min_epoch} or later",
+        manifest.epoch
+    );
+    Err(ObjectError::Unreadable(format_manifest_key(id), FormatError::Corrupt(cause)))
 }
 
 impl Shard {
@@ -70,7 +94,9 @@ impl Shard {
         if !is_mutated(Mutation::GrantBeforeDurable) {
             self.wait_until_durable().await;
         }
-        Grant { epoch: self.epoch, log: self.locate_records() }
+        let log = self.locate_records();
+        self.context.stopped_shards.lock().insert(self.id, log.last_sequence);
+        Grant { epoch: self.epoch, log }
     }
 
     /// Returns the stopped shard's charges to the write budget. A request that still refers to the shard may be
@@ -100,6 +126,7 @@ impl Shard {
             current =
                 store.swap_value(&key, Some(&current.version), manifest).await?.into_current();
         }
+        check_epoch(self.id, &current.value, self.epoch)?;
         Ok((current.value.epoch, current.value.owner))
     }
 

@@ -3,6 +3,7 @@
 mod balancing;
 mod compaction;
 mod congestion;
+mod copied_objects;
 mod damaged_objects;
 mod degradation;
 mod fencing;
@@ -179,6 +180,14 @@ pub enum Scenario {
     LostDrainReplies,
     /// A node fails while one of its watchers seals another log.
     BusySealer,
+    /// A node starts on a copy of the bucket, beside the original cluster.
+    CopiedBucket,
+    /// The same, beside a node that accepts any sender.
+    CopyBesideOlderRelease,
+    /// A manifest is replaced by its copy from before a release.
+    UndoneRelease,
+    /// A manifest is replaced by its copy from before a move.
+    UndoneMove,
 }
 
 impl Scenario {
@@ -261,6 +270,10 @@ impl Scenario {
             Self::SlowReceiver => congestion::run_slow_receiver().await,
             Self::LostDrainReplies => congestion::run_lost_drain_replies().await,
             Self::BusySealer => congestion::run_busy_sealer().await,
+            Self::CopiedBucket => copied_objects::run_copied_bucket().await,
+            Self::CopyBesideOlderRelease => copied_objects::run_copy_beside_older_release().await,
+            Self::UndoneRelease => copied_objects::run_undone_release().await,
+            Self::UndoneMove => copied_objects::run_undone_move().await,
         }
     }
 }

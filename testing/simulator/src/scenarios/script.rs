@@ -53,6 +53,10 @@ impl Cluster {
         owner.ok_or_else(|| format!("database {database} has no owner").into())
     }
 
+    pub(super) fn list_incarnations(&self) -> Vec<Option<IncarnationId>> {
+        self.machines.iter().map(|machine| machine.get_incarnation()).collect()
+    }
+
     /// Starts an operation of `kind` on every database at once.
     pub(super) fn run_on_all_databases(
         self: &Rc<Self>,

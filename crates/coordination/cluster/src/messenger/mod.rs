@@ -1,8 +1,10 @@
 //! Sends requests to other incarnations, and checks the sender and the target of those that arrive.
 
+mod admission;
 mod relay;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +28,10 @@ pub enum CallError {
     TargetIsGone,
     /// No process listens at the address. The request was not executed.
     Refused,
+    /// The target is not known to use this node's store. The request was not executed.
+    Undelivered,
+    /// The target does not know this kind of request. The request was not executed.
+    Malformed,
     /// The request may have been executed, or may be executed later.
     Unknown,
 }
@@ -74,6 +80,25 @@ impl Messenger {
         request: AnyRequest<impl Serialize>,
         body: Bytes,
     ) -> Result<(R, Bytes), CallError> {
+        if !target.has_same_store.load(Ordering::Relaxed) {
+            // Boxed, so that it does not enlarge the future of each request.
+            Box::pin(self.check_target(target, relay)).await?;
+        }
+        let result = self.send_unchecked(target, relay, lane, request, body).await;
+        if let Err(CallError::Malformed) = result {
+            warn_of_version(target);
+        }
+        result
+    }
+
+    async fn send_unchecked<R: DeserializeOwned>(
+        &self,
+        target: &Member,
+        relay: Option<IncarnationId>,
+        lane: Lane,
+        request: AnyRequest<impl Serialize>,
+        body: Bytes,
+    ) -> Result<(R, Bytes), CallError> {
         let sender = self.directory.own.incarnation;
         let mut header =
             encode_header(&RequestHeader { sender, target: target.incarnation, request });
@@ -100,11 +125,16 @@ impl Messenger {
                 self.directory.record_seal(sender);
                 Err(CallError::Unknown)
             }
-            Ok(ReplyHeader::Malformed) | Err(_) => {
+            Ok(ReplyHeader::SenderIsUnknown) => {
                 let address = &target.address;
-                target.version_warning.call_once(|| {
-                    tracing::warn!(address, "a peer speaks another protocol version");
+                target.store_warning.call_once(|| {
+                    tracing::warn!(address, "a peer's store has no record of this node");
                 });
+                Err(CallError::Undelivered)
+            }
+            Ok(ReplyHeader::Malformed) => Err(CallError::Malformed),
+            Err(_) => {
+                warn_of_version(target);
                 Err(CallError::Unknown)
             }
         }
@@ -119,12 +149,12 @@ impl Messenger {
             }
             Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
             Some(Err(CallError::Refused)) => PingResult::Refused,
-            Some(Err(CallError::Unknown)) | None => PingResult::Unreachable,
+            Some(Err(_)) | None => PingResult::Unreachable,
         }
     }
 
     /// Returns the request and its sender, or the reply that refuses it.
-    pub fn decode_request<T: DeserializeOwned>(
+    pub async fn decode_request<T: DeserializeOwned>(
         &self,
         message: &Message,
     ) -> Result<(AnyRequest<T>, IncarnationId), Message> {
@@ -133,10 +163,14 @@ impl Messenger {
         if target != self.directory.own.incarnation || self.runtime.is_cancelled() {
             return Err(encode_refusal(ReplyHeader::TargetIsGone));
         }
-        // Otherwise a request that slept in a paused node could run after later ones.
-        if self.directory.get_view().is_sealed(sender) {
-            return Err(encode_refusal(ReplyHeader::SenderIsSealed));
-        }
+        self.admit_sender(sender).await?;
         Ok((request, sender))
     }
+}
+
+fn warn_of_version(member: &Member) {
+    let address = &member.address;
+    member.version_warning.call_once(|| {
+        tracing::warn!(address, "a peer speaks another protocol version");
+    });
 }

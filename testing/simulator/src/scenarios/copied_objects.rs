@@ -1,0 +1,159 @@
+//! Copies of a bucket beside the original, and outdated copies of a manifest in place of the current one.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use flotilla_checker::{OperationKind, Outcome};
+use flotilla_format::keys::format_manifest_key;
+use flotilla_format::{Manifest, StoredFormat};
+use flotilla_node::Operation;
+use flotilla_peer::{Message, MessageHandler};
+use parking_lot::Mutex;
+
+use super::script::{run_script, wait_for_condition, wait_for_match};
+use crate::client::{Target, create_request};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase, Store};
+use crate::executor::{ProcessId, sleep};
+use crate::failure::{Failure, require};
+use crate::machine::Machine;
+
+/// Starts a machine that shares the network of `cluster`, but has a copy of its store.
+async fn start_machine_on_copy(cluster: &Cluster) -> Result<Rc<Machine>, Failure> {
+    let store = Arc::new(Store::default());
+    for entry in cluster.store.list_objects("") {
+        store.replace_object(&entry.key, cluster.store.get_object(&entry.key).map(|o| o.bytes));
+    }
+    let ClusterConfig { machine_count, shard_count, node, .. } = cluster.config.clone();
+    let network = cluster.network.clone();
+    let machine = Rc::new(Machine::new(machine_count, node, shard_count, store, network));
+    machine.start();
+    wait_for_condition("the start of the node on the copy", || machine.is_ready()).await?;
+    Ok(machine)
+}
+
+async fn create_databases(machine: &Machine) -> Result<(), Failure> {
+    for index in 0..16 {
+        let operation = Operation::Create { max_size_bytes: None };
+        let request = create_request(&format!("extra-{index}"), operation, Bytes::new());
+        let result = machine.send_request(async |node| node.execute(request).await).await;
+        require(matches!(result, Ok(Ok(_))), || {
+            format!("creation {index} through node {} has the result {result:?}", machine.index)
+        })?;
+    }
+    Ok(())
+}
+
+/// A node on a copy of the bucket must form its own cluster, and no request may cross over.
+pub async fn run_copied_bucket() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        let incarnations = cluster.list_incarnations();
+        let copy = start_machine_on_copy(cluster).await?;
+        let check_isolation = async {
+            sleep(Duration::from_secs(5)).await;
+            cluster.write_all_databases(Target::Any).await?;
+            // The second creation of a name fails if both nodes reach the same shard.
+            create_databases(&copy).await?;
+            create_databases(&cluster.machines[0]).await
+        };
+        let result = check_isolation.await;
+        copy.shut_down().await;
+        let is_unchanged = cluster.list_incarnations() == incarnations;
+        result.and(require(is_unchanged, || "a node of the original was fenced".to_owned()))
+    })
+    .await
+}
+
+/// Records each request, and answers as release 0.3.0 answers one of an unknown kind.
+#[derive(Default)]
+struct OlderPeer(Mutex<BTreeSet<Bytes>>);
+
+#[async_trait]
+impl MessageHandler for OlderPeer {
+    async fn handle_message(&self, message: Message) -> Message {
+        const MALFORMED_REPLY: &[u8] = &[3];
+        self.0.lock().insert(message.header);
+        Message { header: Bytes::from_static(MALFORMED_REPLY), body: Bytes::new() }
+    }
+}
+
+/// An original of an older release accepts any sender, so the node on the copy may send it nothing but
+/// the one request that it does not know.
+pub async fn run_copy_beside_older_release() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 4, 4), async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        cluster.machines[0].kill();
+        let peer = Arc::new(OlderPeer::default());
+        cluster.network.set_listener(0, Some((ProcessId::ENVIRONMENT, peer.clone())));
+        let copy = start_machine_on_copy(cluster).await?;
+        let result = create_databases(&copy).await;
+        copy.shut_down().await;
+        let requests = peer.0.lock().clone();
+        result.and(require(requests.len() == 1, || format!("the original got {requests:?}")))
+    })
+    .await
+}
+
+/// A node releases a shard with records that are in no snapshot, and its next claim finds the manifest
+/// from before the release, which names it as the owner.
+pub async fn run_undone_release() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 2, 8);
+    config.node.snapshot_period = Duration::from_secs(3600);
+    run_script(config, async |cluster| {
+        cluster.machines[1].shut_down().await;
+        cluster.write_all_databases(Target::Any).await?;
+        let manifests = cluster.store.list_objects("shards/").into_iter();
+        let manifests: Vec<_> = manifests
+            .map(|entry| (cluster.store.get_object(&entry.key).map(|o| o.bytes), entry.key))
+            .collect();
+        let held_claims = cluster.hold_requests(1, Method::Put, "shards/");
+        let held_release = cluster.intercept_store(Phase::Response, Effect::Hold, |request| {
+            let is_release = || Manifest::decode(&request.body).is_ok_and(|m| m.owner.is_none());
+            request.is_request_for(Method::Put, "shards/") && is_release()
+        });
+        cluster.machines[1].start();
+        wait_for_match(&held_release).await?;
+        cluster.machines[1].kill();
+        held_claims.discard_messages();
+        let held_reads = cluster.hold_requests(0, Method::Get, "shards/");
+        drop(held_release);
+        wait_for_match(&held_reads).await?;
+        manifests.into_iter().for_each(|(bytes, key)| cluster.store.replace_object(&key, bytes));
+        drop(held_reads);
+        cluster.write_all_databases(Target::Only(0)).await
+    })
+    .await
+}
+
+/// The manifest from before a move names the giver. It must not load the shard from it, since the
+/// receiver's log has later commits.
+pub async fn run_undone_move() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 2, 8);
+    config.node.snapshot_period = Duration::from_secs(3600);
+    config.workload = config.workload.with_single_request_operations();
+    let cluster = Cluster::new(config);
+    cluster.start_machines(1).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    let get_key = |database| format_manifest_key(cluster.get_shard(database));
+    let read_manifest = |database| cluster.store.get_object(&get_key(database)).map(|o| o.bytes);
+    let manifests: Vec<_> = (0..8).map(read_manifest).collect();
+    cluster.start_machines(2).await?;
+    wait_for_condition("a move", || cluster.machines[1].get_shard_count() == 1).await?;
+    cluster.write_all_databases(Target::Any).await?;
+    let is_moved = |database: &usize| cluster.find_owner(*database).is_ok_and(|o| o.index == 1);
+    let database = (0..8).find(is_moved).ok_or("no database has moved".to_owned())?;
+    cluster.machines[1].kill();
+    cluster.store.replace_object(&get_key(database), manifests[database].clone());
+    sleep(Duration::from_secs(5)).await;
+    let outcome = cluster.run_operation(Target::Only(0), OperationKind::Read, database).await;
+    let error = cluster.first_server_error.get();
+    let is_key_named = error.is_some_and(|error| error.message.contains(&get_key(database)));
+    require(outcome != Outcome::Succeeded && is_key_named, || {
+        format!("a read has the outcome {outcome:?} and the error {error:?}")
+    })
+}
