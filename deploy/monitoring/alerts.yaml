@@ -81,7 +81,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Snapshots fail on {{ $labels.instance }}, so its backlog grows."
+          summary: "Snapshots of {{ $labels.instance }} keep finding damaged manifests."
       - alert: FlotillaWritesThrottled
         expr: increase(flotilla_write_throttles_total[2m]) > 0
         for: 10m

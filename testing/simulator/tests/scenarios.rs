@@ -399,3 +399,8 @@ fn node_on_a_copied_bucket_sends_no_request_to_an_older_release() {
 fn node_on_a_copied_bucket_forms_its_own_cluster() {
     assert_seeds_pass(Scenario::CopiedBucket, 3);
 }
+
+#[test]
+fn live_owner_replaces_its_damaged_manifest() {
+    assert_seeds_pass(Scenario::DamagedManifestOfLiveOwner, 3);
+}

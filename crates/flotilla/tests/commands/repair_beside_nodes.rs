@@ -1,7 +1,10 @@
-//! `repair` leaves alone what the shards that it skips still need.
+//! `repair` leaves alone what the shards that it skips still need, and fences the owner of one that it resets.
 
 use std::time::Duration;
 
+use flotilla_format::ShardId;
+use flotilla_format::keys::format_manifest_key;
+use flotilla_testkit::wait_until;
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 
 use crate::damage_fixture::{Fixture, LATE_UPLOAD_TIME, OTHER, VICTIM};
@@ -59,4 +62,26 @@ async fn repair_gives_up_nothing_of_a_log_that_is_sealed_while_it_runs() {
         "{report}"
     );
     fixture.expect_row_counts(&[(VICTIM, 1)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reset_fences_the_owner_that_serves_the_shard_from_memory() {
+    let fixture = Fixture::start("100ms").await;
+    fixture.insert_row(OTHER).await;
+    fixture.delete_objects(&[format_manifest_key(ShardId(0))]).await;
+    let harness = &fixture.harness;
+    harness.run_command("repair --store STORE --yes --reset-shard 0").await.expect_success();
+    let recreate_table = || async {
+        harness.run_command(&format!("db create {}", fixture.names[VICTIM])).await;
+        let statements = ["CREATE TABLE IF NOT EXISTS t(x)"];
+        harness.cluster.get_client(0).execute_sql(&fixture.names[VICTIM], &statements).await
+    };
+    wait_until("the shard serves", recreate_table).await.unwrap();
+    fixture.insert_row(VICTIM).await;
+
+    fixture.kill_node().await;
+    fixture.start_node().await;
+    fixture.expect_row_counts(&[(OTHER, 1)]).await;
+    harness.cluster.wait_until_healthy().await.unwrap();
+    assert_eq!(fixture.count_rows(VICTIM).await.unwrap(), 1);
 }

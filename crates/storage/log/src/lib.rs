@@ -3,6 +3,7 @@
 mod batcher;
 mod blobs;
 mod confirmation;
+mod incarnations;
 mod locations;
 mod log;
 mod ranges;
@@ -17,6 +18,7 @@ mod uploads;
 
 pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
+pub use incarnations::{list_incarnations, seal_all_logs};
 pub use log::{Log, LogConfig};
 pub use reader::{LogReader, LogReaders};
 pub use salvage::{SalvagedLog, salvage_log};

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, FormatError, IncarnationId, InheritedLog, Manifest, ShardId};
-use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
@@ -60,9 +59,9 @@ impl Shard {
     }
 
     /// Ends early if the shard stops. Call it on `Pool::Background`.
-    pub async fn write_last_snapshot(self: &Arc<Self>) -> Result<(), PageError> {
+    pub async fn write_last_snapshot(self: &Arc<Self>) {
         let snapshot = async { self.write_snapshot(&mut *self.stored.lock().await).await };
-        self.stopped.run_until_cancelled(snapshot).await.unwrap_or(Ok(()))
+        self.stopped.run_until_cancelled(snapshot).await;
     }
 
     /// Locates all records that are durable now, since a snapshot can make the next owner replay anew.

@@ -28,7 +28,6 @@ const LOW_SHARE_DIVISOR: u64 = 12;
 const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// The search for pins to revoke visits every shard.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct OwnedShards {
     context: Arc<ShardContext>,
@@ -200,14 +199,9 @@ impl OwnedShards {
 
     async fn maintain_shard(self: Arc<Self>, shard: Arc<Shard>) {
         let (runtime, id) = (&self.context.runtime, shard.id);
-        let maintenance = async move {
-            shard.stopped.run_until_cancelled(shard.run_maintenance()).await.unwrap_or(Ok(()))
-        };
-        if let Err(error) = runtime.run_on(Pool::Background, maintenance).await {
-            tracing::error!(shard = %id, %error, "cannot write a snapshot");
-            metrics::counter!("flotilla_snapshot_errors_total").increment(1);
-            runtime.sleep(RETRY_DELAY).await;
-        }
+        let maintenance =
+            async move { shard.stopped.run_until_cancelled(shard.run_maintenance()).await };
+        runtime.run_on(Pool::Background, maintenance).await;
         let mut schedule = self.schedule.lock();
         schedule.running.remove(&id);
         self.start_planned_snapshots(&mut schedule);

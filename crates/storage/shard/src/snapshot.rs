@@ -6,18 +6,19 @@ use std::sync::atomic::Ordering;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
-    DatabaseEntry, DatabaseMetadata, DatabaseName, Lsn, Manifest, PackId, Sequence,
+    DatabaseEntry, DatabaseMetadata, DatabaseName, FormatError, Lsn, Manifest, PackId, Sequence,
+    StoredFormat,
 };
-use flotilla_pages::{Layers, PackWriter, PageError, Version};
+use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectVersion, SwapOutcome, Versioned};
+use flotilla_store::{ObjectVersion, PutCondition, PutOutcome, Versioned};
 use futures::future::join;
 
 use crate::backlog::RecordCharges;
 use crate::compaction::Replacements;
 use crate::receipts::ReceiptCut;
-use crate::{Shard, ShardError};
+use crate::{Shard, ShardContext, ShardError};
 
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
@@ -68,19 +69,19 @@ struct DatabaseCut {
 impl Shard {
     /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
     /// shard is being moved. Call it on `Pool::Background`.
-    pub(crate) async fn run_maintenance(self: &Arc<Self>) -> Result<(), PageError> {
-        let Ok(mut stored) = self.stored.try_lock() else { return Ok(()) };
+    pub(crate) async fn run_maintenance(self: &Arc<Self>) {
+        let Ok(mut stored) = self.stored.try_lock() else { return };
         let remove_receipts = |shard: &Self| {
             let mut state = shard.lock_if_serving()?;
             Ok::<_, ShardError>(state.contents.receipts.remove_finished(&shard.context))
         };
         let Ok(stale_senders) = self.run_in_foreground(remove_receipts).await else {
-            return Ok(());
+            return;
         };
         for sender in stale_senders {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
-        self.write_snapshot(&mut stored).await?;
+        self.write_snapshot(&mut stored).await;
         let keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
         self.context.store.enqueue_deletion(keys);
@@ -102,7 +103,6 @@ impl Shard {
                 drop(permit);
             });
         }
-        Ok(())
     }
 
     /// For work under the shard's lock. A background thread can be descheduled for milliseconds, and
@@ -115,13 +115,10 @@ impl Shard {
         self.context.runtime.run_on(Pool::Foreground, async move { function(&shard) }).await
     }
 
-    pub(crate) async fn write_snapshot(
-        self: &Arc<Self>,
-        stored: &mut StoredSnapshot,
-    ) -> Result<(), PageError> {
+    pub(crate) async fn write_snapshot(self: &Arc<Self>, stored: &mut StoredSnapshot) {
         let (context, checkpoint) = (&self.context, stored.checkpoint);
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint));
-        let Some(mut cut) = cut.await else { return Ok(()) };
+        let Some(mut cut) = cut.await else { return };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
         let (flushed_bytes, _) =
@@ -136,31 +133,54 @@ impl Shard {
             ..describe_cut(&cut, &layers)
         };
         self.describe_receipts(&cut.receipts, &mut manifest);
-        let key = format_manifest_key(self.id);
-        if is_mutated(Mutation::IgnoreManifestEpoch) {
-            stored.object_version = context.store.read_value::<Manifest>(&key).await?.version;
-        }
-        match context.store.swap_value(&key, Some(&stored.object_version), manifest).await? {
-            SwapOutcome::Stored(manifest) => {
-                *stored = StoredSnapshot {
-                    maintenance_count: stored.maintenance_count,
-                    ..StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1)
-                };
-            }
-            SwapOutcome::Superseded(_) => {
-                // The next owner of a stopped shard has used its grant.
-                if self.is_serving() {
-                    context.log.stop_as_fenced("another node has claimed a shard");
-                }
-                return std::future::pending().await;
-            }
-        }
+        let manifest = self.store_manifest(stored, manifest).await;
+        *stored = StoredSnapshot {
+            maintenance_count: stored.maintenance_count,
+            ..StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1)
+        };
         // The replaced pages and layers are freed here, in the background.
         drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
         self.start_compaction(flushed_bytes);
         metrics::counter!("flotilla_snapshots_total").increment(1);
-        Ok(())
+    }
+
+    /// Never returns if the shard has another owner. It replaces a missing, corrupt or outdated manifest,
+    /// since this owner has all that the manifest listed, and could otherwise never free its backlog.
+    async fn store_manifest(
+        &self,
+        stored: &StoredSnapshot,
+        value: Manifest,
+    ) -> Versioned<Manifest> {
+        let (ShardContext { store, log, .. }, key) = (&*self.context, format_manifest_key(self.id));
+        let mut expected = Some(stored.object_version.clone());
+        if is_mutated(Mutation::IgnoreManifestEpoch) {
+            expected = store.get(&key, None).await.map(|object| object.version);
+        }
+        loop {
+            let condition = expected.map_or(PutCondition::Absent, PutCondition::Matches);
+            let object = match store.put_if(&key, value.encode(), condition).await {
+                PutOutcome::Stored(version) => return Versioned { value, version },
+                PutOutcome::Superseded(object) => object,
+            };
+            let is_damaged = match object.as_ref().map(|object| Manifest::decode(&object.bytes)) {
+                None | Some(Err(FormatError::Corrupt(_))) => true,
+                Some(current) => current.is_ok_and(|current| current.version <= stored.version),
+            };
+            if is_damaged {
+                // A claim needs a seal or a grant. Without either, the damage hides no later manifest.
+                log.confirm_read(log.begin_read()).await;
+            } else if self.is_serving() {
+                log.stop_as_fenced("another node has claimed a shard");
+            }
+            // The next owner of a stopped shard may have used its grant.
+            if !is_damaged || !self.is_serving() {
+                return std::future::pending().await;
+            }
+            tracing::error!("replacing object {key}, which is missing, corrupt or outdated");
+            metrics::counter!("flotilla_snapshot_errors_total").increment(1);
+            expected = object.map(|object| object.version);
+        }
     }
 
     /// Returns `None` if nothing has changed since `checkpoint`, or the shard has stopped, and so may have

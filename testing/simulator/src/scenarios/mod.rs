@@ -180,6 +180,8 @@ pub enum Scenario {
     LostDrainReplies,
     /// A node fails while one of its watchers seals another log.
     BusySealer,
+    /// The manifest of a busy shard is damaged.
+    DamagedManifestOfLiveOwner,
     /// A node starts on a copy of the bucket, beside the original cluster.
     CopiedBucket,
     /// The same, beside a node that accepts any sender.
@@ -270,6 +272,9 @@ impl Scenario {
             Self::SlowReceiver => congestion::run_slow_receiver().await,
             Self::LostDrainReplies => congestion::run_lost_drain_replies().await,
             Self::BusySealer => congestion::run_busy_sealer().await,
+            Self::DamagedManifestOfLiveOwner => {
+                write_budget::run_damaged_manifest_of_live_owner().await
+            }
             Self::CopiedBucket => copied_objects::run_copied_bucket().await,
             Self::CopyBesideOlderRelease => copied_objects::run_copy_beside_older_release().await,
             Self::UndoneRelease => copied_objects::run_undone_release().await,

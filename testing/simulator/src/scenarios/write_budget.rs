@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_format::keys::format_manifest_key;
 use flotilla_node::Operation;
 use serde_json::Value;
 
@@ -61,4 +62,24 @@ pub async fn run_burst_above_budget() -> Result<(), Failure> {
     config.node.max_backlog_bytes = 32 << 20;
     config.workload.payload_bytes = 100_000..100_001;
     run_script(config, async |cluster| cluster.write_all_databases(Target::Any).await).await
+}
+
+/// The manifest of a busy shard is damaged, deleted or replaced by an outdated copy. Its owner must store
+/// it again, since the shard's backlog would otherwise fill the budget of all shards.
+pub async fn run_damaged_manifest_of_live_owner() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 2, 8);
+    config.node.max_backlog_bytes = 4 << 20;
+    config.workload.payload_bytes = 20_000..20_001;
+    run_script(config, async |cluster| {
+        let key = format_manifest_key(cluster.get_shard(0));
+        let outdated_copy = cluster.store.get_object(&key).map(|object| object.bytes);
+        for content in [Some(Bytes::from_static(b"not a manifest")), None, outdated_copy] {
+            cluster.store.replace_object(&key, content);
+            for _ in 0..60 {
+                cluster.write_all_databases(Target::Any).await?;
+            }
+        }
+        cluster.require_no_fencing()
+    })
+    .await
 }

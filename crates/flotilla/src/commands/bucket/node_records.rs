@@ -1,11 +1,6 @@
 //! Checks node records with their segments and slots, including the copies that no replay would read.
 
-use std::collections::BTreeMap;
-
-use flotilla_format::keys::{
-    HEARTBEAT_PREFIX, NODE_PREFIX, format_node_key, format_segment_key, format_slot_key,
-    parse_key_id,
-};
+use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
 use flotilla_format::{
     BatchSummary, IncarnationId, NodeRecord, NodeStatus, Section, SegmentIndex, SegmentRef,
     SlotContent, StoredFormat,
@@ -13,18 +8,6 @@ use flotilla_format::{
 use flotilla_log::read_slots;
 use flotilla_shard::inspect::BucketReader;
 use flotilla_store::{ObjectError, Store, decode_object};
-
-/// Returns the incarnations that have a record, or must have one because they have a heartbeat, and
-/// whether the log of each has been collected.
-pub async fn list_incarnations(store: &Store) -> BTreeMap<IncarnationId, bool> {
-    let mut incarnations = BTreeMap::new();
-    for (prefix, is_collected) in [(NODE_PREFIX, true), (HEARTBEAT_PREFIX, false)] {
-        let objects = store.list(prefix).await;
-        let ids = objects.iter().filter_map(|object| parse_key_id(&object.key));
-        incarnations.extend(ids.map(|id| (IncarnationId(id), is_collected)));
-    }
-    incarnations
-}
 
 /// Returns an error for each missing or damaged object of the log of `incarnation`.
 pub async fn verify_log(

@@ -24,7 +24,7 @@ pub struct RepairArguments {
     #[arg(long)]
     yes: bool,
 
-    /// Give up all databases of this shard if its manifest is missing or damaged; can be repeated
+    /// Give up all databases of this shard if its manifest is missing or damaged, which makes all nodes rejoin; can be repeated
     #[arg(long, value_name = "SHARD", requires = "yes")]
     reset_shard: Vec<u32>,
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use flotilla_format::{DatabaseName, ShardId};
+use flotilla_log::list_incarnations;
 use flotilla_pages::{PageError, Version};
 use flotilla_shard::inspect::{ShardView, verify_receipt_files};
 use flotilla_store::ObjectError;
@@ -13,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::layers::{MAX_ATTEMPT_COUNT, is_pack_replaced};
-use super::node_records::{list_incarnations, verify_log};
+use super::node_records::verify_log;
 use super::{Bucket, BucketArguments, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};

@@ -1,7 +1,7 @@
 //! Makes a shard with damaged objects loadable again: from other copies of its records where there are
 //! any, and otherwise by giving those records up.
 //!
-//! A repair is one compare-and-swap of the manifest of a shard without a live owner. It never changes a
+//! A repair is one compare-and-swap of the manifest of a shard without a live owner. It removes nothing from a
 //! log, which other shards need too. `journal/damaged-objects.md` has the reasons.
 
 mod loss;
@@ -15,7 +15,7 @@ use flotilla_format::{
     FormatError, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord, NodeStatus, Payload,
     Sequence, ShardId, StoredFormat,
 };
-use flotilla_log::{LogReaders, SalvagedLog, read_record_bytes, salvage_log};
+use flotilla_log::{LogReaders, SalvagedLog, read_record_bytes, salvage_log, seal_all_logs};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, Versioned, decode_object};
@@ -43,6 +43,8 @@ pub enum RepairError {
     Unsegmented { cause: String, owner: IncarnationId },
     #[error("its manifest changed during the repair: run the command again")]
     Changed,
+    #[error("a node that may be its owner cannot be fenced: {0}")]
+    Unfenced(ObjectError),
 }
 
 /// A batch that hid the end of a log when that was sealed.
@@ -70,6 +72,8 @@ pub struct Repairer {
     page_store: Arc<PageStore>,
     readers: LogReaders,
     salvaged_logs: Mutex<BTreeMap<IncarnationId, Arc<OnceCell<Arc<SalvagedLog>>>>>,
+    /// The result of sealing all logs, which the resets share.
+    fence: OnceCell<Result<(), ObjectError>>,
 }
 
 impl Repairer {
@@ -77,7 +81,7 @@ impl Repairer {
         let cache_config = CacheConfig { memory_bytes: 1 << 20, disk_bytes: 0 };
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
         let readers = LogReaders::new(store.clone());
-        Self { store, page_store, readers, salvaged_logs: Mutex::default() }
+        Self { store, page_store, readers, salvaged_logs: Mutex::default(), fence: OnceCell::new() }
     }
 
     /// Returns `None` if the shard can be loaded, or has an owner that is not sealed. It writes nothing.
@@ -123,15 +127,25 @@ impl Repairer {
         })
     }
 
-    /// Report `repair` first, since the write may take effect although this call never returns.
+    /// Make all plans before the first call. Report `repair` first, since the write may take effect although
+    /// this call never returns.
     pub async fn apply_repair(&self, repair: ShardRepair) -> Result<(), RepairError> {
-        let ShardRepair { shard, manifest, condition, .. } = repair;
-        match self.store.put_if(&format_manifest_key(shard), manifest.encode(), condition).await {
-            PutOutcome::Stored(_) => Ok(()),
-            PutOutcome::Superseded(_) => {
-                self.plan_repair(shard).await?.map_or(Ok(()), |_| Err(RepairError::Changed))
-            }
+        let ShardRepair { shard, manifest, condition, is_reset, .. } = repair;
+        if is_reset {
+            // Only the manifest named the owner. No later incarnation can claim the shard while it is damaged.
+            let fence = self.fence.get_or_init(|| seal_all_logs(&self.store)).await;
+            fence.clone().map_err(RepairError::Unfenced)?;
         }
+        let key = format_manifest_key(shard);
+        let is_applied = match self.store.put_if(&key, manifest.encode(), condition).await {
+            PutOutcome::Stored(_) => true,
+            // A node has claimed the reset shard, or else the manifest was restored.
+            PutOutcome::Superseded(object) if is_reset => object
+                .and_then(|object| Manifest::decode(&object.bytes).ok())
+                .is_some_and(|current| current.epoch >= manifest.epoch),
+            PutOutcome::Superseded(_) => self.plan_repair(shard).await?.is_none(),
+        };
+        is_applied.then_some(()).ok_or(RepairError::Changed)
     }
 
     async fn plan_replacement(
