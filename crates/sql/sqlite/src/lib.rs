@@ -25,6 +25,7 @@ mod page_file;
 mod read_set;
 #[allow(unsafe_code)]
 mod regexp;
+mod regexp_cost;
 #[allow(unsafe_code)]
 mod relocation;
 #[allow(unsafe_code)]

@@ -2,43 +2,68 @@
 //! `rusqlite` panics when reading an argument passes the memory limit.
 
 use std::ffi::{c_int, c_void};
+use std::fmt::Display;
 use std::{ptr, slice};
 
-use regex_automata::meta::Regex;
+use regex_automata::Input;
+use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
-use regex_automata::util::syntax;
+use regex_syntax::ast::parse::Parser;
+use regex_syntax::hir::Hir;
+use regex_syntax::hir::translate::TranslatorBuilder;
 use rusqlite::ffi;
 
 use crate::extension::flotilla_charge_work;
 use crate::handle::MAX_PATTERN_BYTES;
 use crate::meter::Charge;
+use crate::regexp_cost::estimate_translation;
 use crate::{Error, scope};
 
 /// The limits on a compiled pattern. Each is charged in full, so the larger applies only to patterns that
 /// need it.
 const SIZE_LIMITS: [usize; 2] = [128 << 10, 4 << 20];
-/// The automaton, the library's own copy of it, and its lazy DFA.
+/// The automaton, the cache of its lazy DFA, and the state of the compiler or of `simulate_automaton`.
 const COPY_COUNT: usize = 3;
-/// The library's search cannot be interrupted, and its worst case is the product of the number of states and
-/// the text's length. Above this product, `simulate_automaton` searches instead.
+/// A search of the lazy DFA cannot be interrupted, and its worst case is the product of the number of states
+/// and the text's length. Above this product, `simulate_automaton` searches instead.
 const MAX_UNINTERRUPTED_WORK: usize = 1 << 25;
+/// Case folding cannot be interrupted either. This is 60 classes of all characters.
+const MAX_FOLDED_CODE_POINT_COUNT: usize = 1 << 26;
 
+/// The library's `Regex` is not used, because its engines and their caches have no common memory limit.
 struct CompiledPattern {
-    regex: Regex,
     automaton: NFA,
+    /// `None` if the cache is too small for the automaton.
+    lazy_dfa: Option<(DFA, Cache)>,
     _charge: Option<Charge>,
+}
+
+fn create_pattern_error(cause: impl Display) -> Error {
+    Error::new(ffi::SQLITE_ERROR, format!("invalid REGEXP pattern: {cause}"))
+}
+
+/// Returns the expression, with the charge for its memory.
+fn parse_pattern(pattern: &[u8]) -> Result<(Hir, Option<Charge>), Error> {
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(create_pattern_error(format!("it is longer than {MAX_PATTERN_BYTES} bytes")));
+    }
+    let pattern = String::from_utf8_lossy(pattern);
+    let tree = Parser::new().parse(&pattern).map_err(create_pattern_error)?;
+    let cost = estimate_translation(&pattern, &tree);
+    if cost.folded_code_point_count > MAX_FOLDED_CODE_POINT_COUNT {
+        return Err(create_pattern_error(format!(
+            "its classes need the case folding of over {MAX_FOLDED_CODE_POINT_COUNT} code points"
+        )));
+    }
+    let mut charge = scope::get_meter().map(Charge::new);
+    charge.as_mut().map_or(Ok(()), |charge| charge.grow(cost.memory_bytes))?;
+    let expression = TranslatorBuilder::new().utf8(false).build().translate(&pattern, &tree);
+    Ok((expression.map_err(create_pattern_error)?, charge))
 }
 
 impl CompiledPattern {
     fn compile(pattern: &[u8]) -> Result<Self, Error> {
-        let create_error =
-            |cause| Error::new(ffi::SQLITE_ERROR, format!("invalid REGEXP pattern: {cause}"));
-        if pattern.len() > MAX_PATTERN_BYTES {
-            return Err(create_error(format!("it is longer than {MAX_PATTERN_BYTES} bytes")));
-        }
-        let syntax_config = syntax::Config::new().utf8(false);
-        let expression = syntax::parse_with(&String::from_utf8_lossy(pattern), &syntax_config)
-            .map_err(|error| create_error(error.to_string()))?;
+        let (expression, _expression_charge) = parse_pattern(pattern)?;
         let mut charge = scope::get_meter().map(Charge::new);
         for size_limit in SIZE_LIMITS {
             charge.as_mut().map_or(Ok(()), |charge| charge.grow(COPY_COUNT * size_limit))?;
@@ -46,28 +71,38 @@ impl CompiledPattern {
                 .utf8(false)
                 .which_captures(WhichCaptures::None)
                 .nfa_size_limit(Some(size_limit));
-            let regex_config = Regex::config()
-                .utf8_empty(false)
-                .nfa_size_limit(Some(size_limit))
-                .hybrid_cache_capacity(size_limit);
             let mut compiler = thompson::Compiler::new();
             if let Ok(automaton) = compiler.configure(automaton_config).build_from_hir(&expression)
-                && let Ok(regex) =
-                    Regex::builder().configure(regex_config).build_from_hir(&expression)
             {
-                return Ok(Self { regex, automaton, _charge: charge });
+                let dfa_config =
+                    DFA::config().cache_capacity(size_limit).unicode_word_boundary(true);
+                let dfa = DFA::builder().configure(dfa_config).build_from_nfa(automaton.clone());
+                let lazy_dfa = dfa.ok().map(|dfa| {
+                    let cache = dfa.create_cache();
+                    (dfa, cache)
+                });
+                return Ok(Self { automaton, lazy_dfa, _charge: charge });
             }
         }
-        Err(create_error(format!("it exceeds the compiled size limit of {} bytes", SIZE_LIMITS[1])))
+        let size_limit = SIZE_LIMITS[1];
+        Err(create_pattern_error(format!(
+            "it exceeds the compiled size limit of {size_limit} bytes"
+        )))
     }
 
     /// Returns `None` once `charge_work` has returned false.
-    fn match_text(&self, text: &[u8], charge_work: impl Fn(usize) -> bool) -> Option<bool> {
+    fn match_text(&mut self, text: &[u8], charge_work: impl Fn(usize) -> bool) -> Option<bool> {
         let max_work = self.automaton.states().len() * text.len();
-        if max_work > MAX_UNINTERRUPTED_WORK {
-            return simulate_automaton(&self.automaton, text, charge_work);
+        if let Some((dfa, cache)) =
+            self.lazy_dfa.as_mut().filter(|_| max_work <= MAX_UNINTERRUPTED_WORK)
+        {
+            charge_work(max_work).then_some(())?;
+            // It gives up at a character outside ASCII if the pattern has a Unicode word boundary.
+            if let Ok(result) = dfa.try_search_fwd(cache, &Input::new(text).earliest(true)) {
+                return Some(result.is_some());
+            }
         }
-        charge_work(max_work).then(|| self.regex.is_match(text))
+        simulate_automaton(&self.automaton, text, charge_work)
     }
 }
 
@@ -159,7 +194,7 @@ unsafe extern "C" fn call_regexp(
         let charge_work = |work: usize| flotilla_charge_work(handle, work as i64) == 0;
         let evaluate = || -> Result<Option<bool>, Error> {
             if let Some(compiled) =
-                ffi::sqlite3_get_auxdata(call, 0).cast::<CompiledPattern>().as_ref()
+                ffi::sqlite3_get_auxdata(call, 0).cast::<CompiledPattern>().as_mut()
             {
                 return Ok(compiled.match_text(get_text(text)?, charge_work));
             }
@@ -167,7 +202,7 @@ unsafe extern "C" fn call_regexp(
             if !charge_work(SIZE_LIMITS[1]) {
                 return Ok(None);
             }
-            let compiled = Box::new(CompiledPattern::compile(get_text(pattern)?)?);
+            let mut compiled = Box::new(CompiledPattern::compile(get_text(pattern)?)?);
             let result = compiled.match_text(get_text(text)?, charge_work);
             ffi::sqlite3_set_auxdata(call, 0, Box::into_raw(compiled).cast(), Some(drop_pattern));
             Ok(result)
@@ -191,10 +226,54 @@ unsafe extern "C" fn drop_pattern(pattern: *mut c_void) {
 
 #[cfg(test)]
 mod tests {
+    use std::alloc::{GlobalAlloc, Layout, System};
+    use std::cell::Cell;
+
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
+    use regex_automata::meta::Regex;
 
     use super::*;
+
+    thread_local! {
+        /// The current and the peak size of the thread's allocations.
+        static USAGE_BYTES: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
+    }
+
+    struct CountingAllocator;
+
+    #[global_allocator]
+    static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+    fn record_allocation(size_change: isize) {
+        let (current, peak) = USAGE_BYTES.get();
+        USAGE_BYTES.set((current + size_change, peak.max(current + size_change)));
+    }
+
+    // SAFETY: `System` serves every call.
+    unsafe impl GlobalAlloc for CountingAllocator {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            record_allocation(layout.size() as isize);
+            // SAFETY: The caller's guarantees are those of `System`.
+            unsafe { System.alloc(layout) }
+        }
+
+        unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+            record_allocation(-(layout.size() as isize));
+            // SAFETY: The caller's guarantees are those of `System`.
+            unsafe { System.dealloc(pointer, layout) }
+        }
+    }
+
+    #[test]
+    fn capture_groups_take_no_memory() {
+        let pattern = format!(r"\b{}(?:x{{58000}}|é\b\d)", "()".repeat(50));
+        USAGE_BYTES.set((0, 0));
+        let mut compiled = CompiledPattern::compile(pattern.as_bytes()).unwrap();
+        assert_eq!(compiled.match_text("é".repeat(200).as_bytes(), |_| true), Some(false));
+        let peak_bytes = USAGE_BYTES.get().1 as usize;
+        assert!(peak_bytes <= COPY_COUNT * SIZE_LIMITS[1], "{peak_bytes}");
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { cases: 500, rng_seed: RngSeed::Fixed(1), ..Default::default() })]
@@ -204,10 +283,14 @@ mod tests {
             pattern in r"(\(\?[im]\))?((a|é|\.|\[\^a\]|\\d|\\b|\^|\$|\(a\|b1\)|\(\))[*+?|]?){0,4}",
             texts in prop::collection::vec("[aAb1é \n]{0,6}", 8),
         ) {
-            let compiled = CompiledPattern::compile(pattern.as_bytes()).unwrap();
+            let mut compiled = CompiledPattern::compile(pattern.as_bytes()).unwrap();
+            let config = Regex::config().utf8_empty(false);
+            let regex = Regex::builder().configure(config).build(&pattern).unwrap();
             for text in texts {
+                let expected = Some(regex.is_match(&text));
                 let is_match = simulate_automaton(&compiled.automaton, text.as_bytes(), |_| true);
-                prop_assert_eq!(is_match, Some(compiled.regex.is_match(&text)), "{:?}", text);
+                prop_assert_eq!(is_match, expected, "{:?}", text);
+                prop_assert_eq!(compiled.match_text(text.as_bytes(), |_| true), expected, "{:?}", text);
             }
         }
     }

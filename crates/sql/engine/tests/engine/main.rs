@@ -13,6 +13,7 @@ mod overload;
 mod pragmas;
 mod protocol;
 mod reachable_functions;
+mod regexp;
 mod schema_sharing;
 mod sql_features;
 mod streams;
