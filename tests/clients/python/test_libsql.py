@@ -56,6 +56,35 @@ def test_transactions_commit_and_roll_back(database: Database) -> None:
     assert observer.execute("SELECT name FROM authors").fetchall() == [("a",), ("b",)]
 
 
+def test_transaction_continues_after_a_commit_fails_on_a_deferred_key(database: Database) -> None:
+    connection, observer = connect(database), connect(database, node_index=1)
+    connection.executescript("""
+        CREATE TABLE parent (id INTEGER PRIMARY KEY);
+        CREATE TABLE child (parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+    """)
+    query = "SELECT (SELECT count(*) FROM parent), (SELECT count(*) FROM child)"
+    for end_transaction, expected in [(connection.rollback, (0, 0)), (connection.commit, (1, 1))]:
+        connection.execute("INSERT INTO child VALUES (7)")
+        for _ in range(2):
+            with pytest.raises(ValueError, match="FOREIGN KEY constraint failed"):
+                connection.commit()
+        connection.execute("INSERT INTO parent VALUES (7)")
+        end_transaction()
+        assert observer.execute(query).fetchone() == expected
+
+
+def test_savepoint_outside_a_transaction_fails(database: Database) -> None:
+    connection = connect(database)
+    with pytest.raises(ValueError, match="send BEGIN first"):
+        connection.execute("SAVEPOINT point")
+    assert not connection.in_transaction
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends a float")
+def test_large_integer_keeps_its_value(database: Database) -> None:
+    assert connect(database).execute("SELECT ?", (2**53 + 1,)).fetchone() == (2**53 + 1,)
+
+
 def test_connection_is_usable_after_errors(database: Database) -> None:
     connection = connect(database)
     connection.executescript(MIGRATION)

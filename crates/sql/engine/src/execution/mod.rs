@@ -2,6 +2,7 @@
 
 mod alter_column;
 mod arguments;
+mod closing;
 mod dry_run;
 mod failure;
 mod output;
@@ -35,6 +36,9 @@ struct Execution<'a> {
     is_closed: bool,
     /// Whether an operator has cancelled a statement, on which the later ones may depend.
     is_cancelled: bool,
+    last_error: Option<Error>,
+    /// Whether a SAVEPOINT of this request began the stream's latest transaction.
+    has_begun_with_savepoint: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -91,6 +95,8 @@ impl<'a> Execution<'a> {
             stream,
             is_closed: false,
             is_cancelled: false,
+            last_error: None,
+            has_begun_with_savepoint: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,
@@ -108,16 +114,17 @@ impl<'a> Execution<'a> {
                 connection.roll_back().map_err(failure::convert_to_request_error)?;
             }
         }
+        let was_in_transaction = !self.stream.is_autocommit();
         for (index, request) in requests.iter().enumerate() {
-            // The Rust and Python clients end a COMMIT with these requests. If the answer were false,
-            // they would omit the next BEGIN, and autocommit the next transaction's statements.
             if matches!(requests[index..], [StreamRequest::GetAutocommit, StreamRequest::Close])
-                && matches!(self.stream.transaction, Transaction::Aborted(_))
+                && !self.is_closed
             {
-                self.stream.transaction = Transaction::None;
+                self.run_closing_requests(was_in_transaction);
+                return self.output.check_total_size();
             }
             if let Some(error) = separate_failure(self.run_request(request))? {
                 self.output.writer.write_error(&error);
+                self.last_error = Some(error);
             }
             self.output.check_total_size()?;
         }
@@ -137,6 +144,7 @@ impl<'a> Execution<'a> {
                 let result_start = self.output.writer.begin_execute();
                 let error = separate_failure(self.execute(statement))?;
                 self.output.writer.end_execute(result_start, error.as_ref());
+                self.last_error = error.or(self.last_error.take());
             }
             StreamRequest::Batch(steps) => self.run_batch(steps)?,
             StreamRequest::Sequence(source) => {
@@ -179,6 +187,7 @@ impl<'a> Execution<'a> {
                 let error = separate_failure(self.execute(statement))?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
+                self.last_error = error.or(self.last_error.take());
             } else {
                 self.output.writer.skip_step();
                 step_outcomes.push(None);

@@ -163,6 +163,7 @@ impl Execution<'_> {
             return;
         }
         if !is_autocommit {
+            self.has_begun_with_savepoint = kind == StatementKind::Savepoint;
             self.stream.transaction = Transaction::Open {
                 start_time: self.database.runtime.get_monotonic_time(),
                 is_read_only: kind == StatementKind::BeginReadOnly,

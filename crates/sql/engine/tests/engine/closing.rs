@@ -1,0 +1,71 @@
+//! The requests with which the Rust and Python clients end a statement that they expect to leave no transaction.
+
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// Returns the response to `statements` as one batch, followed by `get_autocommit` and `close`.
+fn send_with_close(client: &mut Client, statements: &[&str]) -> Response {
+    let steps: Value = statements.iter().map(|sql| json!({"stmt": {"sql": sql}})).collect();
+    let batch = json!({"type": "batch", "batch": {"steps": steps}});
+    client.send(json!([batch, {"type": "get_autocommit"}, {"type": "close"}]))
+}
+
+fn begin_with_orphan() -> Client {
+    let mut client = Client::with_table();
+    client.execute_all(&[
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+        "CREATE TABLE child(parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+    ]);
+    client.execute_all(&["BEGIN", INSERT, "INSERT INTO child VALUES (7)"]);
+    client
+}
+
+#[test]
+fn transaction_stays_open_after_a_commit_that_fails_on_a_deferred_key() {
+    for (end, expected_count) in [("COMMIT", "1"), ("ROLLBACK", "0")] {
+        let mut client = begin_with_orphan();
+        let results = send_with_close(&mut client, &["COMMIT"]).results;
+        assert_eq!(results[1]["response"]["is_autocommit"], false);
+        assert_eq!(format_error(&results[2]), "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed");
+        client.execute("INSERT INTO parent VALUES (7)");
+        assert_eq!(client.open_stream().execute("SELECT count(*) FROM parent"), "0");
+        let response = send_with_close(&mut client, &[end]);
+        assert_eq!(response.results[1]["response"]["is_autocommit"], true);
+        assert_eq!(response.baton, Value::Null);
+        assert_eq!(client.execute(COUNT), expected_count);
+    }
+}
+
+#[test]
+fn close_without_get_autocommit_rolls_back_after_a_failed_commit() {
+    let mut client = begin_with_orphan();
+    let response =
+        client.send(json!([{"type": "execute", "stmt": {"sql": "COMMIT"}}, {"type": "close"}]));
+    assert_eq!((&response.results[1]["type"], response.baton), (&json!("ok"), Value::Null));
+    assert_eq!(client.execute(&format!("{INSERT} RETURNING rowid")), "1");
+}
+
+#[test]
+fn commit_of_an_aborted_transaction_ends_it() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    let response = send_with_close(&mut client, &["COMMIT"]);
+    assert_eq!(response.results[1]["response"]["is_autocommit"], true);
+    assert_eq!(response.baton, Value::Null);
+}
+
+#[test]
+fn close_reports_a_transaction_that_its_client_does_not_expect() {
+    for (statements, expected_error) in [
+        (&["SAVEPOINT point", INSERT][..], "STREAM_CLOSED: the transaction that SAVEPOINT began"),
+        (&["BEGIN", INSERT, "SELECT * FROM missing"], "SQLITE_ERROR: no such table"),
+    ] {
+        let mut client = Client::with_table();
+        let response = send_with_close(&mut client, statements);
+        assert_starts_with(format_error(&response.results[2]), expected_error);
+        assert_eq!(response.baton, Value::Null);
+        assert_eq!(client.execute(&format!("{INSERT} RETURNING rowid")), "1");
+    }
+}

@@ -1,0 +1,40 @@
+# After a failed COMMIT, the Python client autocommitted its next transaction
+
+Found by an independent model tester of the clients.
+
+## How it showed
+
+A `COMMIT` failed on a deferred foreign key. The first write of the next `with connection:` block then survived that block's
+rollback. Or the application inserted the missing parent and called `commit()` again, which succeeded without the earlier writes.
+
+## Cause
+
+The Rust client, which Python's wraps, sends `COMMIT`, `get_autocommit` and `close` in one pipeline. The failed `COMMIT` left the
+transaction open, so the answer was false, and then `close` rolled back. The client kept that answer for its next stream.
+
+## Fix
+
+Answering true would stop the autocommit, but the second `commit()` would still succeed without the writes. The client's source
+shows another way: if any request of the pipeline fails, it returns that error, and keeps its baton and its previous answer.
+
+| A pipeline ends in `get_autocommit` and `close`, with an open transaction | `close` |
+|---|---|
+| A statement failed, and the transaction began in an earlier request | Fails with the same error. The stream and the transaction continue, as in SQLite |
+| A statement failed, and the stream had no transaction before | Rolls back, and fails with the same error |
+| `SAVEPOINT` began the transaction in this request | Rolls back, and fails with `STREAM_CLOSED` |
+| Otherwise | Succeeds |
+
+The last two failures are twins: in both, the client took itself to be in a transaction on a closed stream. So is a pipeline that
+the engine refuses, for example for memory: it got no baton if it contained `close`, and now gets that of an aborted transaction.
+
+The `COMMIT` of a transaction that the server has rolled back still answers true. A second `commit()` then does nothing, as it does
+after a rollback by SQLite.
+
+## Cost
+
+Python's `with connection:` does not roll back after a failed `COMMIT`. The transaction then holds the write lock until the
+application rolls back, as on a local file, or until a limit on transaction time aborts it.
+
+## Tests
+
+`closing.rs` in the engine's tests, and two tests with the real client in `test_libsql.py`.
