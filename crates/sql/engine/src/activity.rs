@@ -11,6 +11,7 @@ use flotilla_sqlite::lexer::Lexer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::database::Database;
 use crate::{Engine, VolumeId};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -21,13 +22,15 @@ const SLOWEST_RETENTION: Duration = Duration::from_secs(10);
 const SCAN_PERIOD: Duration = Duration::from_millis(100);
 /// Together they take a second, so the counts of a measurement are rates.
 const SCAN_COUNT: usize = 10;
+/// Takes the place of a statement's text, which never has a comment.
+const BLOCKING_TRANSACTION_TEXT: &str = "-- an idle transaction blocks writers";
 pub const MAX_REPORTED_DATABASE_COUNT: usize = 20;
 
 /// The fields are those of the admin API.
 #[derive(Serialize, Deserialize)]
 pub struct DatabaseActivity {
     pub name: String,
-    /// The total time of its statements during one second.
+    /// The total time of its statements during one second, and of an idle transaction that blocks writers.
     pub busy_ms: f64,
     pub statements_per_second: u64,
     pub running: Vec<StatementActivity>,
@@ -149,14 +152,22 @@ impl Engine {
         let mut ranking = Vec::new();
         for (database, (initial_time, initial_count)) in observed.into_values() {
             let (time, count) = database.activity.get_totals(now);
-            if time > initial_time {
-                ranking.push((time - initial_time, count - initial_count, database));
+            let blocking_time = find_blocking_time(&database, now);
+            let busy_time = time.saturating_sub(initial_time)
+                + blocking_time.unwrap_or_default().min(SCAN_PERIOD * SCAN_COUNT as u32);
+            if !busy_time.is_zero() {
+                ranking.push((busy_time, count - initial_count, blocking_time, database));
             }
         }
         ranking.sort_unstable_by_key(|(busy_time, ..)| std::cmp::Reverse(*busy_time));
         ranking.truncate(MAX_REPORTED_DATABASE_COUNT);
-        let describe = ranking.into_iter().map(|(busy_time, count, database)| {
+        let describe = ranking.into_iter().map(|(busy_time, count, blocking_time, database)| {
             let state = database.activity.0.lock();
+            let blocking_transaction = blocking_time.map(|time| StatementActivity {
+                id: 0,
+                duration_ms: convert_to_ms(time),
+                sql: BLOCKING_TRANSACTION_TEXT.to_owned(),
+            });
             DatabaseActivity {
                 name: state.name.to_string(),
                 busy_ms: convert_to_ms(busy_time),
@@ -165,12 +176,19 @@ impl Engine {
                     .running
                     .iter()
                     .map(|(statement, _)| statement.describe(now))
+                    .chain(blocking_transaction)
                     .collect(),
                 slowest: state.slowest.map(|(statement, end_time)| statement.describe(end_time)),
             }
         });
         describe.collect()
     }
+}
+
+/// Returns the idle time of the holder of the write lock, if another writer waits for it.
+fn find_blocking_time(database: &Database, now: Duration) -> Option<Duration> {
+    database.writer_queue.has_waiters().then_some(())?;
+    Some(now.saturating_sub(database.streams.lock().find_idle_writer()?))
 }
 
 fn convert_to_ms(duration: Duration) -> f64 {

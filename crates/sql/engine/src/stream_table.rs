@@ -39,6 +39,14 @@ impl StreamTable {
         self.entries.is_empty()
     }
 
+    /// Returns the time of the last request of a stream that holds the write lock between its requests.
+    pub fn find_idle_writer(&self) -> Option<Duration> {
+        let holds_write_lock = |entry: &&Entry| {
+            entry.stream.as_ref().is_some_and(|stream| stream.write_lock.is_some())
+        };
+        self.entries.values().find(holds_write_lock).map(|entry| entry.last_use_time)
+    }
+
     /// Consumes `baton` and returns its stream. A stream that has expired or was on another node is
     /// reopened, with its transaction aborted.
     pub fn take(

@@ -1,5 +1,6 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
+mod activity;
 mod closing;
 mod connection_reuse;
 mod deferred_keys;
