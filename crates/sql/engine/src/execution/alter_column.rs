@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use flotilla_hrana::Error;
+use flotilla_sqlite::lexer::Lexer;
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation, Value, ValueRef};
 
 use super::failure::{Failure, convert_to_request_error};
@@ -42,6 +43,7 @@ pub(super) fn alter_column(connection: &Connection, sql: &str) -> Result<(), Fai
 
 fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> Result<(), Failure> {
     let ColumnAlteration { table, column, definition, .. } = alteration;
+    check_definition(connection, definition)?;
     let table_name = ValueRef::Text(table.as_bytes());
     let rows = connection.query(
         "SELECT sql
@@ -99,6 +101,23 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         check_rows(connection, table_name)?;
         check_foreign_keys(connection, table_name, &old_violations)
     })?
+}
+
+/// Refuses what SQLite accepts when it parses a stored schema, but not in CREATE TABLE.
+fn check_definition(connection: &Connection, definition: &str) -> Result<(), Failure> {
+    let mut lexer = Lexer::new(definition);
+    while let Some(token) = lexer.next() {
+        if token.text.starts_with(['?', ':', '@', '$', '#']) {
+            return Err(create_error("a column definition cannot contain a parameter"));
+        }
+        if token.is("COLLATE")
+            && let Some(collation) = lexer.next()
+        {
+            let name = quote_identifier(&collation.get_name());
+            connection.query(&format!("SELECT 'a' < 'b' COLLATE {name}"), &[])?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the UPDATE that applies the new type. Call it while `column` has its old type.

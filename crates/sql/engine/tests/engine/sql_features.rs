@@ -145,6 +145,21 @@ fn alter_column_converts_rows_and_keeps_old_defaults() {
 }
 
 #[test]
+fn alter_column_refuses_parameters_and_unknown_collations() {
+    let mut client = Client::with_table();
+    for (clause, expected_error) in [
+        ("COLLATE missing", "no such collation sequence: missing"),
+        ("DEFAULT (?)", "parameter"),
+        ("DEFAULT (1 + $name)", "parameter"),
+    ] {
+        let error =
+            client.execute_error(&format!("ALTER TABLE items ALTER value TO value {clause}"));
+        assert!(error.contains(expected_error), "{error}");
+    }
+    client.execute("ALTER TABLE items ALTER value TO value COLLATE \"nocase\" DEFAULT ('?')");
+}
+
+#[test]
 fn alter_column_converts_whole_floats_as_floats() {
     for (new_type, expected) in [("", "1.0;2.5"), ("TEXT", "'1.0';'2.5'"), ("INT", "1;2.5")] {
         let mut client = Client::new();
