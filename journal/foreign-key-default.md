@@ -32,5 +32,21 @@ violation subtracted nothing, so that `COMMIT` failed.
 | Check all keys at each commit after such a drop | Not built. A plain drop in a transaction would fail, as would a rebuild beside an old orphan |
 | **Count the deferred violations from the rows, if the counter was not zero at or after the drop** | Chosen |
 
-The remaining cost: such a transaction also fails on an old orphan of a deferred key. It stays open, so the client can
-delete that row and commit.
+Its first version also failed on an old orphan of a deferred key.
+
+## Older orphans, and added references
+
+An independent model review of the manual's promises listed that as a bug, with two others.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A `COMMIT` failed on an orphan that preceded its transaction | The recount had no baseline | If it finds violations, a second connection counts those of the state before the transaction. Only an increase for a pair of tables fails | `older_orphan_fails_no_commit_and_hides_no_new_one` |
+| `ADD COLUMN q REFERENCES p DEFAULT 1` was refused on a table with rows | It is the third schema change that reads SQLite's flag, and was not patched | It follows the default of the other two | `reference_with_a_default_can_be_added_unless_the_stream_has_turned_keys_on` |
+
+Counting before each drop would make every migration scan its deferred keys. As with SQLite's own counter, deleting an old orphan
+can offset a new one.
+
+A plain drop still leaves its children to a later parent. `new_table_inherits_no_children_of_a_dropped_parent` is the expected
+failure. Its statements equal those of `dropping_a_parent_keeps_its_children_for_a_later_refill`, a rebuild that must keep the
+children, up to the values of the last `INSERT`. Any refusal or cascade that passes one fails the other, and the Python client
+cannot opt out, since it closes the stream of its `PRAGMA foreign_keys = OFF`.

@@ -86,17 +86,9 @@ mod tests {
     use super::*;
 
     fn generate_baton() -> impl Strategy<Value = Baton> {
-        any::<(StreamId, [u8; 8], bool, bool, (u16, u32, i64, u64, u64))>().prop_map(|fields| {
+        any::<(StreamId, [u8; 8], bool, bool, (u64, i64, u64, u64))>().prop_map(|fields| {
             let (stream_id, nonce, has_transaction, has_temporary_objects, session) = fields;
-            let (settings, commit_count, last_insert_rowid, change_count, total_change_count) =
-                session;
-            let session = Session {
-                settings,
-                commit_count,
-                last_insert_rowid,
-                change_count,
-                total_change_count,
-            };
+            let session = Session::from(session);
             Baton { stream_id, nonce, has_transaction, has_temporary_objects, session }
         })
     }

@@ -20,6 +20,7 @@ typedef struct {
   long long workBudget;
   long long valueWork;
   long long readRowCount;
+  long long replacedRowCount;
   int hasDefaultForeignKeys;
   int hasSkippedForeignKeys;
   int hasCountedViolations;
@@ -30,6 +31,7 @@ typedef struct {
 struct {
   int (*fillRandom)(void *buffer, int size);
   int (*getDataVersion)(int connectionVersion);
+  int (*recordWork)(int work);
   void (*beginCompilation)(void);
   void (*recordVirtualTableUse)(void);
   void (*recordStatisticsLoad)(void);
@@ -54,6 +56,9 @@ struct {
 #define FLOTILLA_COUNT_ROW(cursor, count) \
   if( (cursor)->eCurType==CURTYPE_BTREE && !(cursor)->isEphemeral && !db->init.busy ) \
     db->flotilla.readRowCount += (count)
+/* A module with its own `xCreate` stores a table. The others compute their rows. */
+#define FLOTILLA_COUNT_VIRTUAL_ROW(module, count) \
+  if( (module)->xCreate && (module)->xCreate!=(module)->xConnect ) db->flotilla.readRowCount += (count)
 
 static int flotillaCheckProgress(struct sqlite3 *db);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
@@ -157,6 +162,29 @@ void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCou
 void flotilla_set_violation_count(sqlite3 *db, i64 violationCount){
   db->nDeferredCons = violationCount;
   db->nDeferredImmCons = 0;
+}
+
+/*
+** From the lowest bit: `cell_size_check` (1 bit), `secure_delete` (2), the `auto_vacuum` that awaits VACUUM
+** plus 1 (2), `defer_foreign_keys` (1) and `analysis_limit`. Batons carry these bits, and the defaults are 0.
+** Inside a transaction `defer_foreign_keys` is omitted, since it ends with that transaction.
+*/
+u64 flotilla_get_connection_pragmas(sqlite3 *db){
+  return ((db->flags & SQLITE_CellSizeCk)!=0)
+       | sqlite3BtreeSecureDelete(db->aDb[0].pBt, -1)<<1
+       | (db->nextAutovac + 1)<<3
+       | (db->autoCommit && (db->flags & SQLITE_DeferFKs))<<5
+       | (u64)db->nAnalysisLimit<<6;
+}
+
+/* The connection has the defaults. */
+void flotilla_set_connection_pragmas(sqlite3 *db, u32 bits){
+  if( bits & 1 ) db->flags |= SQLITE_CellSizeCk;
+  sqlite3BtreeSecureDelete(db->aDb[0].pBt, MIN((bits>>1) & 3, 2));
+  db->nextAutovac = (int)((bits>>3) & 3) - 1;
+  if( (bits>>5) & 1 ) db->flags |= SQLITE_DeferFKs;
+  db->nAnalysisLimit = bits>>6;
+  sqlite3ExpirePreparedStatements(db, 0);
 }
 
 int flotilla_has_temporary_database(sqlite3 *db){

@@ -25,6 +25,8 @@ const MARK_RANDOM_ROWID: Patch = patch(
     "OP_NewRowid, iDataCur, regRowid, (regAutoinc)); sqlite3VdbeChangeP5(v, FLOTILLA_HAS_RANDOM_ROWID(pTab));",
 );
 
+const COUNT_REPLACED_ROW: &str = "$0 sqlite3VdbeAddOp3(v, OP_FkCounter, 0, 0, 1);";
+
 pub const PATCHES: &[Patch] = &[
     patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla; int flotillaDepth;"),
     // Interruption. SQLite calls the progress handler only at jumps, by the count of opcodes, and also after
@@ -130,6 +132,17 @@ pub const PATCHES: &[Patch] = &[
         "int rc = SQLITE_OK;",
         "$0 if( FLOTILLA_CHARGE(((Fts5Table*)pCsr->base.pVtab)->pConfig->db, 4) ) return SQLITE_INTERRUPT;",
     ),
+    // The insertion sorts of a tokenizer's options, which have no access to their connection.
+    patch(
+        "static int fts5UnicodeAddExceptions(",
+        "nNew++;",
+        "$0 if( !flotillaHooks.recordWork(nNew) ){ rc = SQLITE_NOMEM; break; }",
+    ),
+    patch(
+        "static int unicodeAddExceptions(",
+        "nNew++;",
+        "$0 if( !flotillaHooks.recordWork(nNew) ){ p->aiException = aNew; return SQLITE_NOMEM; }",
+    ),
     // A compound that ends in VALUES is exempt from SQLite's limit on terms, and compiles in quadratic time.
     patch_unique(
         "if( (p->selFlags & (SF_MultiValue|SF_Values))==0",
@@ -176,6 +189,10 @@ pub const PATCHES: &[Patch] = &[
     ),
     patch_unique(
         "isLegacy==0 || (db->flags & SQLITE_ForeignKeys)",
+        "$0 && !flotillaSkipForeignKeys(db)",
+    ),
+    patch_unique(
+        "if( (db->flags&SQLITE_ForeignKeys) && pNew->u.tab.pFKey && pDflt",
         "$0 && !flotillaSkipForeignKeys(db)",
     ),
     patch(
@@ -246,6 +263,11 @@ pub const PATCHES: &[Patch] = &[
            if( flotillaHooks.findModule(pMod->zName, &(void*){0}) ) continue; $0"#,
     ),
     patch_unique("(pTab->tabFlags & TF_MaybeReanalyze)!=0", "1"),
+    // `pragma_journal_mode` agrees with the statement, which the engine answers itself.
+    patch_unique(
+        "pOut->z = (char *)sqlite3JournalModename(eNew);",
+        r#"if( strcmp(db->pVfs->zName, "flotilla")==0 ) eNew = PAGER_JOURNALMODE_WAL; $0"#,
+    ),
     // `fts3_tokenizer` returns and accepts addresses of the process. Its option exempts bound arguments.
     patch_unique(r#"sqlite3Fts3InitHashTable(db,&pHash->hash,"fts3_tokenizer")"#, "SQLITE_OK"),
     // `EXPLAIN` would show an address too.
@@ -360,4 +382,12 @@ pub const PATCHES: &[Patch] = &[
         "pOut->u.i = nEntry;",
         "$0 if( !pOp->p3 ) FLOTILLA_COUNT_ROW(p->apCsr[pOp->p1], nEntry);",
     ),
+    patch("\ncase OP_VFilter:", "pCur->nullRow = 0;", "$0 FLOTILLA_COUNT_VIRTUAL_ROW(pModule, !res);"),
+    patch("\ncase OP_VNext:", "if( !res ){", "FLOTILLA_COUNT_VIRTUAL_ROW(pModule, !res); $0"),
+    // The count of rows that REPLACE deletes, which `total_changes` omits. SQLite does not use P3 of this opcode,
+    // and would overwrite the row of some tables without looking for it.
+    patch("\ncase OP_FkCounter:", "if( pOp->p1 ){", "db->flotilla.replacedRowCount += pOp->p3; $0"),
+    patch("/* If there are DELETE triggers on this table and the", "seenReplace = 1;", COUNT_REPLACED_ROW),
+    patch("/* Generate code to handle collisions */", "seenReplace = 1;", COUNT_REPLACED_ROW),
+    patch_unique("(ix==0 && pIdx->pNext==0)", "0"),
 ];

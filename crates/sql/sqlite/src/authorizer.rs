@@ -23,7 +23,10 @@ const STATELESS_PRAGMAS: &[&str] = &[
     "wal_checkpoint",
 ];
 
-/// Pragmas whose effect on the connection cannot be saved in a `Session`.
+/// Pragmas that store a value in the header of a schema's file.
+pub(crate) const HEADER_PRAGMAS: &[&str] = &["application_id", "user_version"];
+
+/// Pragmas that are never reset, so their stream keeps its connection. A `Session` restores them on a new one.
 const PRIVATE_PRAGMAS: &[&str] =
     &["analysis_limit", "auto_vacuum", "cell_size_check", "defer_foreign_keys", "secure_delete"];
 
@@ -85,7 +88,10 @@ impl Authorizer {
                     return Decision::Deny(format!("PRAGMA {name} names a directory of the node"));
                 }
                 if get_argument(1).is_some() {
-                    return self.authorize_assignment(&name.to_ascii_lowercase());
+                    let name = name.to_ascii_lowercase();
+                    self.has_used_temporary_schema |=
+                        is_temporary_schema() && HEADER_PRAGMAS.contains(&name.as_str());
+                    return self.authorize_assignment(&name);
                 }
             }
             ffi::SQLITE_CREATE_TEMP_TRIGGER => self.has_used_temporary_schema = true,

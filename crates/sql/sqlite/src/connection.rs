@@ -10,12 +10,12 @@ use rusqlite::config::DbConfig;
 use rusqlite::ffi;
 use rusqlite::types::{Value, ValueRef};
 
-use crate::authorizer::Mode;
+use crate::authorizer::{HEADER_PRAGMAS, Mode};
 use crate::context::Context;
 use crate::handle::open_handle;
 use crate::session::{
-    CASE_SENSITIVE_LIKE, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS, SETTING_NAMES,
-    build_setting_query,
+    CASE_SENSITIVE_LIKE, CONNECTION_PRAGMA_BITS, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS,
+    SETTING_NAMES, build_setting_query,
 };
 use crate::statement::{CachedStatement, RawStatement, Statement};
 use crate::{
@@ -324,6 +324,16 @@ impl Connection {
             // SAFETY: The handle is open, and no statement refers to the functions.
             unsafe { extension::flotilla_restore_builtin_like(self.get_handle()) };
         }
+        if session.connection_pragmas != 0 {
+            self.context.authorizer.borrow_mut().has_private_state = true;
+            // SAFETY: The handle is open.
+            unsafe {
+                extension::flotilla_set_connection_pragmas(
+                    self.get_handle(),
+                    session.connection_pragmas,
+                );
+            }
+        }
         self.settings.set(session.settings & !EXPLICIT_FOREIGN_KEYS);
         self.context.authorizer.borrow_mut().has_changed_settings = false;
         self.context.file.borrow_mut().commit_count = session.commit_count;
@@ -360,6 +370,8 @@ impl Connection {
         let is_default = self.context.with_state(|state| state.has_default_foreign_keys != 0);
         Ok(Session {
             settings: self.read_settings()? | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
+            connection_pragmas: (self.get_connection_pragmas() % (1 << CONNECTION_PRAGMA_BITS))
+                as u32,
             commit_count: self.context.file.borrow().commit_count,
             last_insert_rowid: self.get_last_insert_rowid(),
             change_count: self.get_change_count(),
@@ -367,10 +379,16 @@ impl Connection {
         })
     }
 
+    fn get_connection_pragmas(&self) -> u64 {
+        // SAFETY: The handle is open.
+        unsafe { extension::flotilla_get_connection_pragmas(self.get_handle()) }
+    }
+
     pub fn get_usage(&self) -> Usage {
+        let replaced_row_count = self.context.with_state(|state| state.replaced_row_count as u64);
         Usage {
             read_row_count: self.context.with_state(|state| state.read_row_count as u64),
-            written_row_count: self.handle.total_changes(),
+            written_row_count: self.handle.total_changes() + replaced_row_count,
             time: self.context.runtime.borrow().get_monotonic_time(),
         }
     }
@@ -384,10 +402,22 @@ impl Connection {
         self.handle.changes()
     }
 
-    pub fn has_temporary_objects(&self) -> Result<bool, Error> {
-        const QUERY: &str = "SELECT 1 FROM temp.sqlite_master LIMIT 1";
-        Ok(self.context.authorizer.borrow().has_used_temporary_schema
-            && !self.run_without_limits(|| self.query(QUERY, &[]))?.is_empty())
+    /// Returns whether the connection has temporary objects, or pragmas that its `Session` cannot restore.
+    pub fn has_temporary_state(&self) -> Result<bool, Error> {
+        if self.get_connection_pragmas() >> CONNECTION_PRAGMA_BITS != 0 {
+            return Ok(true);
+        }
+        if !self.context.authorizer.borrow().has_used_temporary_schema {
+            return Ok(false);
+        }
+        let object_query = "SELECT EXISTS (SELECT 1 FROM temp.sqlite_master)".to_owned();
+        let header_queries = HEADER_PRAGMAS.iter().map(|name| format!("PRAGMA temp.{name}"));
+        for sql in std::iter::once(object_query).chain(header_queries) {
+            if self.run_without_limits(|| self.query(&sql, &[]))? != [[Value::Integer(0)]] {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn get_handle(&self) -> *mut ffi::sqlite3 {

@@ -19,6 +19,7 @@ pub(crate) struct State {
     /// The size of the largest value that an opcode may process. Each opcode is charged that much work.
     pub value_work: i64,
     pub read_row_count: i64,
+    pub replaced_row_count: i64,
     /// Nonzero until `PRAGMA foreign_keys` is assigned.
     pub has_default_foreign_keys: c_int,
     /// Nonzero if a schema change of this transaction has ignored foreign keys.
@@ -33,6 +34,7 @@ pub(crate) struct State {
 struct Hooks {
     fill_random: unsafe extern "C" fn(*mut c_void, c_int) -> c_int,
     get_data_version: extern "C" fn(c_int) -> c_int,
+    record_work: extern "C" fn(c_int) -> c_int,
     begin_compilation: extern "C" fn(),
     record_virtual_table_use: extern "C" fn(),
     record_statistics_load: extern "C" fn(),
@@ -55,6 +57,8 @@ unsafe extern "C" {
     pub(crate) fn flotilla_is_idle(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
+    pub(crate) fn flotilla_get_connection_pragmas(handle: *mut ffi::sqlite3) -> u64;
+    pub(crate) fn flotilla_set_connection_pragmas(handle: *mut ffi::sqlite3, bits: u32);
     pub(crate) fn flotilla_restore_builtin_like(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_compute_fingerprint(handle: *mut ffi::sqlite3) -> u64;
     pub(crate) fn flotilla_has_added_collations(handle: *mut ffi::sqlite3) -> c_int;
@@ -67,6 +71,7 @@ pub(crate) unsafe fn install_hooks() {
     let hooks = Hooks {
         fill_random,
         get_data_version,
+        record_work,
         begin_compilation,
         record_virtual_table_use,
         record_statistics_load,
@@ -102,6 +107,11 @@ unsafe extern "C" fn fill_random(buffer: *mut c_void, size: c_int) -> c_int {
         }
     });
     is_filled.is_some().into()
+}
+
+/// Returns 0 if the running statement must stop.
+extern "C" fn record_work(work: c_int) -> c_int {
+    scope::with_context(|context| context.record_work(work as usize)).unwrap_or(true).into()
 }
 
 extern "C" fn begin_compilation() {

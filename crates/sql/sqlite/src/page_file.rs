@@ -33,6 +33,27 @@ impl Overlay {
     }
 }
 
+/// A snapshot under commits that are not published.
+struct CommittedSnapshot {
+    base: Arc<dyn Snapshot>,
+    pages: BTreeMap<u32, Page>,
+    page_count: u32,
+}
+
+impl Snapshot for CommittedSnapshot {
+    fn get_transaction_id(&self) -> u64 {
+        self.base.get_transaction_id()
+    }
+
+    fn get_page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
+        self.pages.get(&page_number).cloned().map_or_else(|| self.base.read_page(page_number), Ok)
+    }
+}
+
 pub(crate) struct PageFile {
     page_size: usize,
     snapshot: Option<Arc<dyn Snapshot>>,
@@ -83,6 +104,19 @@ impl PageFile {
         self.first_page.take();
         self.read_set = None;
         self.shrink_charge();
+    }
+
+    /// Returns the state on which the open transaction began.
+    pub fn create_committed_snapshot(&self) -> Result<Arc<dyn Snapshot>, VolumeError> {
+        Ok(Arc::new(CommittedSnapshot {
+            base: self.snapshot.clone().ok_or(VolumeError::Closed)?,
+            pages: self.committed.pages.clone(),
+            page_count: self.get_committed_page_count(),
+        }))
+    }
+
+    pub fn get_page_size(&self) -> u32 {
+        self.page_size as u32
     }
 
     pub fn has_commits(&self) -> bool {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The boolean pragmas that a session carries. Bit `i` of `Session::settings` belongs to name `i`, in
-/// batons too, so new names go at the end.
+/// batons too, whose other bits are all in use.
 pub(crate) const SETTING_NAMES: &[&str] = &[
     "foreign_keys",
     "automatic_index",
@@ -24,10 +24,20 @@ pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
 /// The bit of `Session::settings` that is set once the stream has assigned `PRAGMA foreign_keys`.
 pub(crate) const EXPLICIT_FOREIGN_KEYS: u16 = 1 << 15;
 
+/// The number of bits of `flotilla_get_connection_pragmas` for which a baton has room.
+pub(crate) const CONNECTION_PRAGMA_BITS: u32 = LOW_PRAGMA_BITS + u16::BITS;
+/// These follow the named settings. The other bits follow `commit_count`.
+const LOW_PRAGMA_BITS: u32 = 5;
+const LOW_PRAGMA_MASK: u64 = ((1 << LOW_PRAGMA_BITS) - 1) << SETTING_NAMES.len();
+const HIGH_PRAGMA_SHIFT: u32 = u16::BITS + u32::BITS;
+const _: () = assert!(LOW_PRAGMA_MASK < EXPLICIT_FOREIGN_KEYS as u64);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedSession", into = "EncodedSession")]
 pub struct Session {
     pub settings: u16,
+    /// The result of `flotilla_get_connection_pragmas`.
+    pub connection_pragmas: u32,
     /// The stream's own commits, which `PRAGMA data_version` omits, modulo 2^32.
     pub commit_count: u32,
     pub last_insert_rowid: i64,
@@ -39,6 +49,7 @@ impl Default for Session {
     fn default() -> Self {
         Self {
             settings: DEFAULT_SETTINGS,
+            connection_pragmas: 0,
             commit_count: 0,
             last_insert_rowid: 0,
             change_count: 0,
@@ -47,12 +58,17 @@ impl Default for Session {
     }
 }
 
-/// `commit_count` shares a variable-length integer with `settings`, so the batons of 0.1.0 stay valid.
+/// `commit_count` and `connection_pragmas` share a variable-length integer with `settings`, so the batons of
+/// every version are valid in every other.
 type EncodedSession = (u64, i64, u64, u64);
 
 impl From<Session> for EncodedSession {
     fn from(session: Session) -> Self {
-        let combined = u64::from(session.commit_count) << u16::BITS | u64::from(session.settings);
+        let pragmas = u64::from(session.connection_pragmas);
+        let combined = u64::from(session.settings)
+            | pragmas << SETTING_NAMES.len() & LOW_PRAGMA_MASK
+            | u64::from(session.commit_count) << u16::BITS
+            | pragmas >> LOW_PRAGMA_BITS << HIGH_PRAGMA_SHIFT;
         (combined, session.last_insert_rowid, session.change_count, session.total_change_count)
     }
 }
@@ -61,8 +77,16 @@ impl From<EncodedSession> for Session {
     fn from(
         (combined, last_insert_rowid, change_count, total_change_count): EncodedSession,
     ) -> Self {
-        let (settings, commit_count) = (combined as u16, (combined >> u16::BITS) as u32);
-        Self { settings, commit_count, last_insert_rowid, change_count, total_change_count }
+        let pragmas = (combined & LOW_PRAGMA_MASK) >> SETTING_NAMES.len()
+            | combined >> HIGH_PRAGMA_SHIFT << LOW_PRAGMA_BITS;
+        Self {
+            settings: (combined & !LOW_PRAGMA_MASK) as u16,
+            connection_pragmas: pragmas as u32,
+            commit_count: (combined >> u16::BITS) as u32,
+            last_insert_rowid,
+            change_count,
+            total_change_count,
+        }
     }
 }
 
@@ -77,5 +101,29 @@ pub(crate) fn build_setting_query(name: &str) -> String {
         // This pragma cannot be read.
         "case_sensitive_like" => "SELECT 'a' NOT LIKE 'A'".to_owned(),
         _ => format!("PRAGMA {name}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn encoding_keeps_every_field_and_the_positions_of_earlier_versions(
+            settings in any::<u16>().prop_map(|bits| bits & (0x3ff | EXPLICIT_FOREIGN_KEYS)),
+            connection_pragmas in 0..1_u32 << CONNECTION_PRAGMA_BITS,
+            commit_count: u32,
+        ) {
+            let session = Session { settings, connection_pragmas, commit_count, ..Session::default() };
+            let encoded = EncodedSession::from(session);
+            prop_assert_eq!(Session::from(encoded), session);
+            prop_assert_eq!(encoded.0 & 0xffff_ffff_83ff, u64::from(commit_count) << 16 | u64::from(settings));
+        }
     }
 }

@@ -293,7 +293,7 @@ impl<'a> Execution<'a> {
             // A rollback restores the temporary objects that its transaction dropped.
             stream.has_temporary_objects &= !connection.is_autocommit();
             stream.has_temporary_objects |=
-                connection.has_temporary_objects().map_err(failure::convert_to_request_error)?;
+                connection.has_temporary_state().map_err(failure::convert_to_request_error)?;
         }
         if self.is_closed || must_release(connection) {
             stream.permit = None;

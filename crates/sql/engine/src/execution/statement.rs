@@ -120,6 +120,7 @@ impl Execution<'_> {
         kind: StatementKind,
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
+        let Database { account, activity, runtime, .. } = self.database;
         let run = |connection: &Connection, output: &mut Output| match kind {
             StatementKind::AlterColumn => {
                 alter_column::alter_column(connection, sql)?;
@@ -127,14 +128,14 @@ impl Execution<'_> {
                 Ok(())
             }
             _ if kind.may_commit(sql) => {
-                connection.recount_deferred_violations()?;
+                connection.recount_deferred_violations(account)?;
                 step_statement(connection, output, sql, kind, request)
             }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => step_statement(connection, output, kind.rewrite(sql), kind, request),
         };
-        let (Database { activity, runtime, .. }, name) = (self.database, self.volume.get_name());
+        let name = self.volume.get_name();
         let mut is_cancelled = false;
         let result = self.with_connection(kind, |connection, output| {
             let cancellation = connection.get_cancellation_flag();

@@ -75,3 +75,31 @@ fn recount_ignores_immediate_keys_and_ends_with_its_transaction() {
     client.execute_all(&[&first[..], &["BEGIN", DROP_PARENT, "COMMIT"]].concat());
     assert_eq!(client.execute("SELECT * FROM grandchild, sibling"), "2,1");
 }
+
+#[test]
+fn older_orphan_fails_no_commit_and_hides_no_new_one() {
+    for (clause, pragma) in
+        [("DEFERRABLE INITIALLY DEFERRED", "SELECT 1"), ("", "PRAGMA defer_foreign_keys = ON")]
+    {
+        let mut client = Client::new();
+        // The transaction begins on commits that the same request has not published yet.
+        let results = client.send_statements(&[
+            CREATE_PARENT,
+            &format!("CREATE TABLE child(id INTEGER PRIMARY KEY, parent_id REFERENCES parent {clause})"),
+            "PRAGMA foreign_keys = SUSPEND",
+            "INSERT INTO child VALUES (1, 9)",
+            "PRAGMA foreign_keys = RESUME",
+            "BEGIN",
+            pragma,
+            INSERT_ORPHAN,
+            DROP_PARENT,
+            CREATE_PARENT,
+            "COMMIT",
+            "INSERT INTO parent VALUES (2)",
+            "COMMIT",
+        ]).results;
+        assert_eq!(format_error(&results[10]), "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed");
+        assert_eq!(format_rows(&results[12]), "");
+        assert_eq!(client.execute("PRAGMA foreign_key_check"), "child,1,parent,0");
+    }
+}

@@ -94,6 +94,22 @@ fn every_statement_stops_at_its_timeout_and_when_its_volume_closes() {
     }
 }
 
+/// The tokenizers sort these characters by insertion.
+#[test]
+fn long_tokenizer_option_stops_at_the_timeout() {
+    let characters: String = ('\u{4e00}'..'\u{9e00}').rev().cycle().take(400_000).collect();
+    for module in [
+        format!("fts5(body, tokenize = \"unicode61 separators '{characters}'\")"),
+        format!("fts4(body, tokenize = unicode61 'separators={characters}')"),
+    ] {
+        let client = Client::new();
+        let response = start_statement(&client, &format!("CREATE VIRTUAL TABLE t USING {module}"));
+        client.platform.advance_clock(EngineConfig::default().statement_timeout);
+        let result = &wait_for(response).unwrap().results[0];
+        assert_eq!(result["error"]["code"], "STATEMENT_TIMEOUT", "{module:.4}");
+    }
+}
+
 /// Its compilation would take quadratic time, with few checks of the timeout.
 #[test]
 fn long_compound_is_refused_even_if_it_ends_in_values() {

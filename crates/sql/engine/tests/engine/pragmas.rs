@@ -47,6 +47,33 @@ fn dropping_a_parent_keeps_its_children_for_a_later_refill() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a later parent row owns the children of a dropped table")]
+fn new_table_inherits_no_children_of_a_dropped_parent() {
+    let mut client = create_parent_and_child("CASCADE");
+    assert_eq!(client.execute("PRAGMA foreign_keys"), "1");
+    client.execute("DROP TABLE parent");
+    client.execute_all(&[
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+        "INSERT INTO parent DEFAULT VALUES",
+    ]);
+    assert_eq!(
+        client.execute("SELECT count(*) FROM child JOIN parent ON id = parent_id"),
+        "0",
+        "known issue: a later parent row owns the children of a dropped table"
+    );
+}
+
+#[test]
+fn reference_with_a_default_can_be_added_unless_the_stream_has_turned_keys_on() {
+    let mut client = create_parent_and_child("CASCADE");
+    client.execute("ALTER TABLE child ADD COLUMN second_id REFERENCES parent DEFAULT 1");
+    assert_eq!(client.execute("SELECT * FROM child"), "1,1");
+    client.execute("PRAGMA foreign_keys = ON");
+    let error = client.execute_error("ALTER TABLE child ADD third_id REFERENCES parent DEFAULT 1");
+    assert!(error.contains("Cannot add a REFERENCES column"), "{error}");
+}
+
+#[test]
 fn legacy_rename_keeps_references_by_default() {
     let mut client = create_parent_and_child("CASCADE");
     client.execute_all(&["PRAGMA legacy_alter_table = ON", "ALTER TABLE parent RENAME TO old"]);
@@ -64,6 +91,63 @@ fn delete_cascades_by_default_and_drop_table_on_request() {
     client.simulate_takeover();
     client.execute("DROP TABLE parent");
     assert_eq!(client.execute("SELECT count(*) FROM child"), "0");
+}
+
+#[test]
+fn connection_pragmas_survive_a_move() {
+    for (name, value, expected) in [
+        ("secure_delete", "ON", "1"),
+        ("secure_delete", "FAST", "2"),
+        ("cell_size_check", "ON", "1"),
+        ("defer_foreign_keys", "ON", "1"),
+        ("analysis_limit", "32767", "32767"),
+    ] {
+        let mut client = Client::with_table();
+        client.execute(&format!("PRAGMA {name} = {value}"));
+        for _ in 0..2 {
+            client.simulate_takeover();
+            assert_eq!(client.execute(&format!("PRAGMA {name}")), expected, "{name}");
+            assert_eq!(client.open_stream().execute(&format!("PRAGMA {name}")), "0", "{name}");
+        }
+    }
+    let mut client = Client::with_table();
+    client.execute("PRAGMA auto_vacuum = INCREMENTAL");
+    client.simulate_takeover();
+    client.execute("VACUUM");
+    assert_eq!(client.open_stream().execute("PRAGMA auto_vacuum"), "2");
+}
+
+#[test]
+fn aborted_transaction_ends_only_defer_foreign_keys() {
+    let mut client = Client::with_table();
+    client.execute_all(&["PRAGMA secure_delete = ON", "BEGIN", "PRAGMA defer_foreign_keys = ON"]);
+    client.simulate_takeover();
+    client.execute("ROLLBACK");
+    assert_eq!(client.execute("PRAGMA defer_foreign_keys"), "0");
+    assert_eq!(client.execute("PRAGMA secure_delete"), "1");
+}
+
+#[test]
+fn move_reports_the_loss_of_a_pragma_that_no_baton_carries() {
+    for sql in ["PRAGMA analysis_limit = 32768", "PRAGMA temp.user_version = 5"] {
+        let mut client = Client::with_table();
+        client.execute(sql);
+        client.simulate_takeover();
+        assert_starts_with(client.execute_error(COUNT), "STREAM_EXPIRED");
+    }
+    // SQLAlchemy's reflection sends it.
+    let mut client = Client::with_table();
+    client.execute("PRAGMA temp.table_info(items)");
+    client.simulate_takeover();
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn journal_mode_is_wal_in_every_form() {
+    let mut client = Client::with_table();
+    for sql in ["PRAGMA journal_mode", "SELECT * FROM pragma_journal_mode"] {
+        assert_eq!(client.execute(sql), "wal", "{sql}");
+    }
 }
 
 #[test]

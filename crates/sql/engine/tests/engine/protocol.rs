@@ -65,6 +65,47 @@ fn rows_read_excludes_the_parsing_of_the_schema() {
 }
 
 #[test]
+fn rows_written_includes_the_rows_that_replace_deletes() {
+    for definition in [
+        "(id INTEGER PRIMARY KEY, tag UNIQUE)",
+        "(id PRIMARY KEY, tag UNIQUE) WITHOUT ROWID",
+        "(id PRIMARY KEY, tag) WITHOUT ROWID",
+    ] {
+        let mut client = Client::new();
+        client.execute(&format!("CREATE TABLE items{definition}"));
+        let tag_conflict_count = u64::from(definition.contains("UNIQUE"));
+        for (sql, expected_count) in [
+            ("REPLACE INTO items VALUES (1, 1), (2, 2), (3, 3)", 3),
+            ("REPLACE INTO items VALUES (1, 1)", 2),
+            ("REPLACE INTO items VALUES (1, 2)", 2 + tag_conflict_count),
+            ("UPDATE OR REPLACE items SET id = 3 WHERE id = 1", 2),
+        ] {
+            let result = &client.send_statements(&[sql]).results[0]["response"]["result"];
+            assert_eq!(result["rows_written"], expected_count, "{definition}: {sql}");
+        }
+    }
+}
+
+#[test]
+fn rows_read_includes_the_rows_of_virtual_tables() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE documents USING fts5(body)",
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+        "INSERT INTO documents SELECT 'word' FROM generate_series(1, 1000)",
+        "INSERT INTO boxes SELECT value, 0, 0 FROM generate_series(1, 1000)",
+    ]);
+    for (sql, expected_range) in [
+        ("SELECT count(*) FROM documents('word')", 1000..1100),
+        ("SELECT count(*) FROM boxes WHERE low <= 0", 1000..1100),
+        ("SELECT count(*) FROM generate_series(1, 1000)", 0..1),
+    ] {
+        let result = &client.send_statements(&[sql]).results[0]["response"]["result"];
+        assert!(expected_range.contains(&result["rows_read"].as_u64().unwrap()), "{sql}: {result}");
+    }
+}
+
+#[test]
 fn result_counts_the_rows_read_and_written() {
     let mut client = Client::new();
     client.execute_all(&[
