@@ -110,6 +110,19 @@ for (const [name, [sendRequest, expectedError]] of Object.entries(REFUSALS)) {
   });
 }
 
+test("expected failure: a proxy's error aborts its transaction", async (context) => {
+  const { connection, observer } = await createMigratedDatabase();
+  await connection.exec("BEGIN");
+  const respondAsProxy = () => Promise.resolve(new Response("Bad Gateway", { status: 502 }));
+  context.mock.method(globalThis, "fetch", respondAsProxy, { times: 1 });
+  await assert.rejects(connection.run("DELETE FROM authors"), /502/);
+  await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
+  const names = await queryColumn(observer, SELECT_NAMES);
+  assert.throws(() => {
+    assert.deepEqual(names, ["a"], "known issue: the client autocommits on a new stream");
+  }, /known issue/);
+});
+
 test("the compatibility client works through every node", async () => {
   const { database } = await createMigratedDatabase();
   for (const nodeIndex of database.urls.keys()) {

@@ -8,8 +8,8 @@ import libsql_client
 import pytest
 from django.conf import settings
 from django.core.management import call_command
-from django.db import IntegrityError, connection, transaction
-from fixture import Database
+from django.db import DatabaseError, IntegrityError, connection, transaction
+from fixture import Database, create_database
 
 
 def test_libsql_client_executes_statements_and_atomic_batches(database: Database) -> None:
@@ -26,14 +26,20 @@ def test_libsql_client_executes_statements_and_atomic_batches(database: Database
         assert [row[0] for row in rows] == values
 
 
-def test_django_migrates_and_stores_models(database: Database) -> None:
+@pytest.fixture(scope="module")
+def migrated_django() -> None:
+    database = create_database()
     backend = {"ENGINE": "django_libsql", "NAME": database.urls[0], "AUTH_TOKEN": database.token}
     applications = ["django.contrib.contenttypes", "django.contrib.auth"]
     settings.configure(DATABASES={"default": backend}, INSTALLED_APPS=applications)
     django.setup()
+    call_command("migrate", verbosity=0)
+
+
+@pytest.mark.usefixtures("migrated_django")
+def test_django_migrates_and_stores_models() -> None:
     from django.contrib.auth.models import Group, User
 
-    call_command("migrate", verbosity=0)
     user = User.objects.create(username="ada")
     user.groups.add(Group.objects.create(name="editors"))
     with pytest.raises(IntegrityError):
@@ -44,6 +50,27 @@ def test_django_migrates_and_stores_models(database: Database) -> None:
     with connection.cursor() as cursor:
         cursor.execute("SELECT %s * 2", [1.25])
         assert cursor.fetchall() == [(2.5,)]
+        blobs = (b"", b"\xff", b"\x00\xff", b"abc")
+        cursor.execute("SELECT x'', x'ff', x'00ff', x'616263'")
+        assert cursor.fetchall() == [blobs]
+        cursor.execute("SELECT %s, %s, %s, %s", blobs)
+        assert cursor.fetchall() == [blobs]
+    User.objects.create(username="grace")
+    with pytest.raises(DatabaseError), transaction.atomic():
+        User.objects.update(last_name="Partial")
+        User.objects.update(username="duplicate")
+    assert not User.objects.filter(last_name="Partial").exists()
+
+
+@pytest.mark.usefixtures("migrated_django")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends it without BEGIN")
+def test_django_rolls_back_a_created_model() -> None:
+    from django.contrib.auth.models import Group
+
+    with pytest.raises(KeyError), transaction.atomic():
+        Group.objects.create(name="rolled back")
+        raise KeyError
+    assert not Group.objects.filter(name="rolled back").exists()
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

@@ -17,9 +17,9 @@ use flotilla_engine::{
 use flotilla_format::DatabaseName;
 use flotilla_node::{ErrorCode, NodeError, Operation, Request};
 
-use super::cors;
 use super::stateless::StatelessEndpoint::{self, Batch, Execute};
 use super::stateless::decode_response;
+use super::{cors, django};
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
 use crate::budget::attach_reservation;
@@ -86,7 +86,11 @@ pub fn handle_pipeline(
     handle_request(state, SqlRoute::Stream(Endpoint::Pipeline), request)
 }
 
-async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpRequest) -> Response {
+async fn handle_request(
+    state: &ServerState,
+    mut route: SqlRoute,
+    request: HttpRequest,
+) -> Response {
     let (interface, operation, content_type) = match route {
         SqlRoute::Stream(Endpoint::Cursor) => {
             (Interface::Cursor, Operation::Cursor, "application/x-ndjson")
@@ -100,7 +104,9 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
     let mut body = SqlBody::new(body);
     let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref());
     let result = match database.clone() {
-        Ok(database) => execute_request(state, route, operation, database, parts, &mut body).await,
+        Ok(database) => {
+            execute_request(state, &mut route, operation, database, parts, &mut body).await
+        }
         Err(error) => Err(error),
     };
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
@@ -109,8 +115,9 @@ async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpReque
         (Ok((database, response)), SqlRoute::Stream(_)) => {
             (headers, get_owner_header(state, &database), response).into_response()
         }
-        (Ok((database, response)), SqlRoute::Stateless(_)) => {
-            let result = state.process_bytes(response.len(), move || decode_response(&response));
+        (Ok((database, response)), SqlRoute::Stateless(endpoint)) => {
+            let result =
+                state.process_bytes(response.len(), move || decode_response(endpoint, &response));
             (headers, get_owner_header(state, &database), result.await).into_response()
         }
         // Boxed, so that the error path does not enlarge the future of every request.
@@ -146,7 +153,7 @@ fn get_owner_header(
 
 async fn execute_request(
     state: &ServerState,
-    route: SqlRoute,
+    route: &mut SqlRoute,
     operation: Operation,
     database: DatabaseName,
     parts: Parts,
@@ -154,6 +161,8 @@ async fn execute_request(
 ) -> Result<(DatabaseName, Bytes), ApiError> {
     let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
     let idempotency_key = get_idempotency_key(&parts.headers)?;
+    let needs_blob_values =
+        matches!(route, SqlRoute::Stateless(_)) && django::needs_blob_values(&parts.headers);
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
     let refusal = state.wait_until_refused(&database, &credential);
@@ -164,13 +173,30 @@ async fn execute_request(
             Box::pin(read_stream_close(body)).await.ok_or(error)?
         }
         (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
-            Box::pin(translate_request(state, &database, endpoint, bytes)).await?
+            *endpoint = endpoint.detect_transaction(&bytes);
+            Box::pin(translate_request(state, &database, *endpoint, bytes)).await?
         }
         (result, _) => result?,
     };
     let request =
         Request { database: database.clone(), credential, idempotency_key, operation, body };
-    Ok((database, state.execute_sql(request).await?))
+    let mut response = state.execute_sql(request).await?;
+    if needs_blob_values {
+        response = Box::pin(add_blob_values(state, &database, response)).await?;
+    }
+    Ok((database, response))
+}
+
+async fn add_blob_values(
+    state: &ServerState,
+    database: &DatabaseName,
+    response: Bytes,
+) -> Result<Bytes, ApiError> {
+    let body = response.clone();
+    match state.process_bytes(body.len(), move || django::add_blob_values(&body)).await {
+        Some(extended_response) => state.budget.hold_response(database, extended_response.into()),
+        None => Ok(response),
+    }
 }
 
 async fn translate_request(

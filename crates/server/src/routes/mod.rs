@@ -3,7 +3,8 @@
 mod admin;
 mod audit;
 mod cors;
-pub mod extract;
+pub mod django;
+mod extract;
 mod hrana;
 mod monitoring;
 mod stateless;

@@ -164,6 +164,10 @@ impl TryFrom<ValueFields> for Value {
             (ValueType::Float, _) => Err("a float's `value` must be a number"),
             (ValueType::Text, Some(Scalar::Text(text))) => Ok(Self::Text(text)),
             (ValueType::Text, _) => Err("a text's `value` must be a string"),
+            // The form of django-libsql-backend.
+            (ValueType::Blob, Some(Scalar::Text(text))) if fields.base64.is_none() => {
+                BASE64.decode(text).map(Self::Blob).map_err(|_| "a blob's `value` must be base64")
+            }
             (ValueType::Blob, _) => {
                 fields.base64.map(|blob| Self::Blob(blob.0)).ok_or("missing field `base64`")
             }

@@ -78,8 +78,8 @@ proptest! {
 
     #[test]
     fn base64_is_accepted_with_and_without_padding(blob: Vec<u8>) {
-        for encoding in [STANDARD, STANDARD_NO_PAD] {
-            let arguments = json!([{"type": "blob", "base64": encoding.encode(&blob)}]);
+        for (field, encoding) in [("base64", STANDARD), ("base64", STANDARD_NO_PAD), ("value", STANDARD)] {
+            let arguments = json!([{"type": "blob", field: encoding.encode(&blob)}]);
             prop_assert_eq!(decode_arguments(arguments), [Value::Blob(blob.clone())]);
         }
     }
