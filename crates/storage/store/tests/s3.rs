@@ -76,6 +76,46 @@ async fn assert_all_requests_fail(endpoint: &str, expected_cause: &str, is_throt
 }
 
 #[tokio::test]
+async fn listing_with_status_200_fails_unless_it_is_complete() {
+    let entry = "<Contents><Key>log/a</Key><Size>1</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>";
+    let build_listing =
+        |fields: &str| format!("<ListBucketResult>{entry}{fields}</ListBucketResult>");
+    let list_keys = async |body| {
+        create_backend("s3://bucket", &start_mock(StatusCode::OK, body).await).list("log/").await
+    };
+    let complete_listing = build_listing("<IsTruncated>false</IsTruncated>");
+    assert_eq!(list_keys(complete_listing.clone()).await.unwrap().len(), 1);
+    let cut_listings =
+        (0..complete_listing.len()).map(|length| complete_listing[..length].to_owned());
+    let invalid_listings = [
+        "<Error><Code>InternalError</Code></Error>".to_owned(),
+        "<html><body>Maintenance</body></html>".to_owned(),
+        build_listing(""),
+        build_listing("<Error><Code>InternalError</Code></Error>"),
+        build_listing("<IsTruncated>true</IsTruncated>"),
+        build_listing("<IsTruncated>true</IsTruncated><NextContinuationToken/>"),
+    ];
+    for body in invalid_listings.into_iter().chain(cut_listings.step_by(7)) {
+        let result = list_keys(body.clone()).await;
+        assert!(matches!(result, Err(StoreError::Failed(_))), "{body}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn deletion_fails_if_its_result_has_an_error_for_another_key() {
+    for key in ["", "other"] {
+        let body = format!(
+            "<DeleteResult><Deleted><Key>key</Key></Deleted><Error><Key>{key}</Key>\
+             <Code>InternalError</Code><Message>Retry</Message></Error></DeleteResult>"
+        );
+        let backend = create_backend("s3://bucket", &start_mock(StatusCode::OK, body).await);
+        let result = backend.delete(&["key".into()]).await;
+        assert!(matches!(result, Err(StoreError::Failed(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
 async fn conditional_writes_are_enforced() {
     let (_store, backend) = start_store().await;
     let first = backend.put("key", CONTENT, PutCondition::Absent).await.unwrap();

@@ -4,6 +4,7 @@ use std::error::Error;
 
 use object_store::RetryError;
 
+use super::validation::InvalidResponse;
 use crate::StoreError;
 
 pub(super) fn get_status(error: &object_store::Error) -> Option<u16> {
@@ -29,7 +30,8 @@ pub(super) fn describe_failure(error: object_store::Error) -> StoreError {
     let Some(status) = find_request_error(&error).and_then(RetryError::status) else {
         let root_cause = list_causes(&error).last().map(ToString::to_string).unwrap_or_default();
         let message = format!("{error}: {root_cause}");
-        return match is_interrupted_exchange(&error) {
+        let is_invalid_response = list_causes(&error).any(<dyn Error>::is::<InvalidResponse>);
+        return match is_invalid_response || is_interrupted_exchange(&error) {
             true => StoreError::Failed(message),
             false => StoreError::Misconfigured(message),
         };

@@ -18,6 +18,7 @@ use object_store::client::{
 use parking_lot::Mutex;
 
 use super::dns::CachingResolver;
+use super::validation::ExpectedBody;
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -101,6 +102,22 @@ fn get_operation(request: &HttpRequest) -> &'static str {
     }
 }
 
+impl S3HttpService {
+    async fn send_plain_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let expected_body = ExpectedBody::from_request(&request);
+        let response = self.plain_client.execute(request).await?;
+        let Some(expected_body) = expected_body.filter(|_| response.status().is_success()) else {
+            return Ok(response);
+        };
+        let (parts, body) = response.into_parts();
+        let bytes = body.bytes().await?;
+        expected_body
+            .check_body(&bytes)
+            .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
+        Ok(HttpResponse::from_parts(parts, bytes.into()))
+    }
+}
+
 #[async_trait]
 impl HttpService for S3HttpService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -108,7 +125,7 @@ impl HttpService for S3HttpService {
             .increment(1);
         let paced_body = request.extensions().get::<PacedBody>();
         let Some(chunks) = paced_body.and_then(|body| body.0.lock().take()) else {
-            return self.plain_client.execute(request).await;
+            return self.send_plain_request(request).await;
         };
         let (parts, _) = request.into_parts();
         let body = reqwest::Body::wrap_stream(chunks.map(Ok::<_, Infallible>));

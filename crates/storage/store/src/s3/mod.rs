@@ -5,6 +5,7 @@ mod errors;
 mod http;
 mod renewal;
 mod settings;
+mod validation;
 
 use std::collections::HashSet;
 use std::ops::Range;
