@@ -3,13 +3,16 @@
 mod admin;
 mod authorization;
 mod dev;
+mod hash_collisions;
 mod health;
 mod http;
+mod keyed_requests;
 mod lifecycle;
 mod monitoring;
 mod options;
 mod overload;
 mod oversized_requests;
+mod replaced_owner;
 mod restrictions;
 mod revoked_tokens;
 mod rotation;
@@ -19,7 +22,7 @@ mod startup;
 mod transactions;
 mod websocket;
 
-use flotilla_testkit::{Client, Cluster, ClusterConfig, Response};
+use flotilla_testkit::{Client, Cluster, ClusterConfig, Response, build_execute_request};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_flotilla");
@@ -45,6 +48,37 @@ async fn create_token(client: &Client, database: &str, settings: Value) -> Strin
     let response = client.post_json(&format!("/v1/namespaces/{database}/tokens"), &settings).await;
     let body = response.unwrap().require_success().unwrap().parse_json().unwrap();
     body["token"].as_str().unwrap().to_owned()
+}
+
+async fn configure_database(client: &Client, settings: Value) {
+    let response = client.post_json("/v1/namespaces/app/config", &settings).await;
+    response.unwrap().require_success().unwrap();
+}
+
+/// Returns a pipeline body that leaves the stream open.
+fn build_stream_request(baton: &Value, sql: &str) -> Value {
+    json!({"baton": baton, "requests": [build_execute_request(sql)]})
+}
+
+async fn send_statement(client: &Client, baton: &Value, sql: &str) -> Response {
+    client.send_pipeline("app", &build_stream_request(baton, sql)).await.unwrap()
+}
+
+/// Returns the baton after the statement, which succeeds.
+async fn continue_stream(client: &Client, baton: &Value, sql: &str) -> Value {
+    get_baton_after_success(&send_statement(client, baton, sql).await)
+}
+
+#[track_caller]
+fn get_baton_after_success(response: &Response) -> Value {
+    let body = response.parse_json().unwrap();
+    assert_eq!(body["results"][0]["type"], "ok", "{body}");
+    body["baton"].clone()
+}
+
+async fn send_keyed_request(client: &Client, key: &str, body: &str) -> anyhow::Result<Response> {
+    let headers = [("idempotency-key", key)];
+    client.send_request("POST", "/db/app/v3/pipeline", &headers, body.to_owned()).await
 }
 
 /// Checks the form of an error that clients can read, and returns its message.

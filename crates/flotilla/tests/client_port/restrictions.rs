@@ -1,29 +1,14 @@
 //! An operator blocks, protects and limits a database.
 
-use flotilla_testkit::{CacheState, Client, Response, build_pipeline};
+use flotilla_testkit::{CacheState, build_pipeline};
 use serde_json::{Value, json};
 
-use crate::{check_error, configure_cluster, count_items, create_token, start_cluster};
+use crate::{
+    check_error, configure_cluster, configure_database, continue_stream, count_items, create_token,
+    send_statement, start_cluster,
+};
 
 const INSERT: &str = "INSERT INTO items VALUES (1)";
-
-async fn configure_database(client: &Client, settings: Value) {
-    let response = client.post_json("/v1/namespaces/app/config", &settings).await;
-    response.unwrap().require_success().unwrap();
-}
-
-/// Leaves the stream open.
-async fn send_statement(client: &Client, baton: &Value, sql: &str) -> Response {
-    let requests = [flotilla_testkit::build_execute_request(sql)];
-    client.send_pipeline("app", &json!({"baton": baton, "requests": requests})).await.unwrap()
-}
-
-/// Returns the baton after the statement, which succeeds.
-async fn continue_stream(client: &Client, baton: &Value, sql: &str) -> Value {
-    let body = send_statement(client, baton, sql).await.parse_json().unwrap();
-    assert_eq!(body["results"][0]["type"], "ok", "{sql}: {body}");
-    body["baton"].clone()
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn restrictions_apply_on_every_node_and_survive_a_crash() {

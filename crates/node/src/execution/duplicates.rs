@@ -4,6 +4,7 @@
 //! first looks for the receipt. `journal/exactly-once.md` has the argument.
 
 use bytes::Bytes;
+use flotilla_engine::Access;
 use flotilla_format::{DatabaseId, Receipt, ReceiptKey};
 use flotilla_shard::{DatabaseView, ReceiptError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,11 +15,20 @@ use crate::errors::{Failure, report_unknown_outcome};
 use crate::{ErrorCode, NodeError, Operation, Reply};
 
 /// A longer body takes over 30 µs to hash, and is hashed in a blocking job.
-const MAX_INLINE_HASH_BYTES: usize = 256 << 10;
+const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 
 pub(super) enum Check<'a> {
     First(KeyLock<'a>),
     Repeated(Receipt),
+}
+
+/// A cryptographic hash, since an application's users choose parts of the body. They do not know
+/// `database_id`, so they cannot search for two bodies with the same 64 bits.
+fn hash_request(database_id: DatabaseId, body: &[u8]) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    let mut hash = [0; 8];
+    hasher.update(&database_id.0.to_le_bytes()).update(body).finalize_xof().fill(&mut hash);
+    u64::from_le_bytes(hash)
 }
 
 impl Execution {
@@ -54,19 +64,32 @@ impl Execution {
     ) -> Result<Check<'a>, Failure> {
         let body = self.request.body.clone();
         let request_hash = match body.len() {
-            ..=MAX_INLINE_HASH_BYTES => xxh3_64(&body),
-            _ => executor.runtime.run_blocking(move || xxh3_64(&body)).await,
+            ..=MAX_INLINE_HASH_BYTES => hash_request(database_id, &body),
+            _ => executor.runtime.run_blocking(move || hash_request(database_id, &body)).await,
         };
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;
+        // Receipts that release 0.3.0 or an earlier one has stored have the body's XXH3 hash.
+        let is_for_body = |hash| hash == request_hash || hash == xxh3_64(&self.request.body);
         match &check {
-            Check::Repeated(receipt) if receipt.request_hash != request_hash => {
+            Check::Repeated(receipt) if !is_for_body(receipt.request_hash) => {
                 self.wait_until_shard_is_visible().await?;
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(ErrorCode::IdempotencyKeyReused, message).into())
             }
             _ => Ok(check),
         }
+    }
+
+    /// Checks that the caller may see the response to another request with its key. That request had its own
+    /// credential, and may have run after this one was admitted.
+    pub(super) async fn check_access_to_response(&self, id: DatabaseId) -> Result<(), Failure> {
+        let metadata = self.open_database().await?.metadata;
+        if metadata.id != id {
+            return Err(Failure::Moved);
+        }
+        self.check_token_expiry()?;
+        self.check_blocks(&metadata, Access::ReadOnly)
     }
 
     /// Opens the database for a repeated attempt with the client's `key`. The receipt of an earlier

@@ -9,6 +9,7 @@ use flotilla_shard::{DatabaseView, ShardError};
 
 use super::Execution;
 use crate::errors::{Failure, report_storage_failure, report_unknown_outcome};
+use crate::{ErrorCode, NodeError, Operation, Reply};
 
 /// Every request to a damaged database fails, and one log line for each would flood the log.
 const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,7 +17,49 @@ const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
 /// its open transactions. Their `COMMIT` fails in any case, whatever the clock does.
 const RECENT_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
 
+/// Returns whether `code` follows from the request itself or from this node's load, or reports no outcome.
+/// Such an error must not wait for the store, whose outage may be its cause.
+fn is_independent_of_ownership(code: ErrorCode) -> bool {
+    use ErrorCode::*;
+    matches!(
+        code,
+        BadRequest
+            | Forbidden
+            | OutcomeUnknown
+            | OutOfMemory
+            | Overloaded
+            | QueueTimeout
+            | TooManyRequests
+    )
+}
+
 impl Execution {
+    /// Every result leaves through here. A replaced owner may not know that it is, so a result waits for a
+    /// confirmation of the ownership unless it is exempt.
+    pub(super) async fn release_result(
+        &self,
+        result: Result<Reply, Failure>,
+    ) -> Result<Reply, Failure> {
+        let is_exempt = match &result {
+            // `execute_sql` knows from the outcome whether a commit's record has served, or nothing is shown.
+            Ok(_) => matches!(self.request.operation, Operation::Pipeline | Operation::Cursor),
+            Err(Failure::Refused(error)) => is_independent_of_ownership(error.code),
+            Err(Failure::Moved) => true,
+        };
+        if !is_exempt {
+            Box::pin(self.confirm_ownership()).await?;
+        }
+        result
+    }
+
+    pub(super) fn check_token_expiry(&self) -> Result<(), Failure> {
+        if self.request.credential.is_expired(&self.executor.runtime) {
+            let message = "the token expired before the request's statements had started";
+            return Err(NodeError::new(ErrorCode::AuthExpired, message).into());
+        }
+        Ok(())
+    }
+
     /// Returns the database once its settings are durable, if the credential opens it.
     pub(super) async fn open_database(&self) -> Result<DatabaseView, Failure> {
         let (database, metadata_lsn) =
@@ -25,7 +68,6 @@ impl Execution {
             .await?;
         if !self.request.credential.is_valid_for(&database.metadata) {
             self.wait_for_accepted_commits(database.metadata.id).await?;
-            self.confirm_ownership().await?;
             return self.check(Err(ShardError::Unauthorized)).await;
         }
         Ok(database)

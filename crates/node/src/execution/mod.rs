@@ -4,6 +4,7 @@ mod admin;
 mod attempts;
 mod duplicates;
 mod gate;
+mod keyed_outcomes;
 mod rate_limiter;
 mod restrictions;
 mod sql;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
+use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
 pub(crate) use self::volume::create_volume_id;
@@ -38,6 +40,7 @@ pub(crate) struct Executor {
     peer_address: String,
     request_timeout: Duration,
     attempts: Attempts,
+    keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     rate_limiter: RateLimiter,
     /// A monotonic time, in milliseconds, after which the ownership was confirmed.
@@ -99,6 +102,7 @@ impl Executor {
             peer_address: config.peer_address.clone(),
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
+            keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
             confirmed_time_ms: AtomicU64::new(0),
@@ -152,6 +156,11 @@ impl Executor {
 
 impl Execution {
     async fn run_request(mut self, origin: Option<Origin>) -> Result<Reply, Failure> {
+        let result = self.execute_operation(origin).await;
+        self.release_result(result).await
+    }
+
+    async fn execute_operation(&mut self, origin: Option<Origin>) -> Result<Reply, Failure> {
         let executor = self.executor.clone();
         let _forwarding_lock = match origin {
             Some(origin) => match self.check_forwarded_request(&executor, origin).await? {
@@ -171,10 +180,10 @@ impl Execution {
         }
     }
 
-    async fn execute_control_operation(mut self) -> Result<Reply, Failure> {
+    async fn execute_control_operation(&mut self) -> Result<Reply, Failure> {
         match self.request.operation {
             Operation::Pipeline | Operation::Cursor => {
-                unreachable!("`run_request` executes SQL requests")
+                unreachable!("`execute_operation` executes SQL requests")
             }
             Operation::Create { max_size_bytes } => {
                 self.create_empty_database(max_size_bytes).await
@@ -193,8 +202,7 @@ impl Execution {
             Operation::BeginExport => self.begin_export().await,
             Operation::ReadExport { transfer, region } => {
                 self.executor.context.log.request_confirmation();
-                let reply = self.read_export(transfer, region).await?;
-                self.confirm_ownership().await.map(|()| reply)
+                self.read_export(transfer, region).await
             }
             Operation::BeginImport { page_size } => self.begin_import(page_size).await,
             Operation::WriteImport { transfer, region } => {

@@ -8,11 +8,11 @@ use crate::errors::Failure;
 use crate::{ErrorCode, NodeError};
 
 impl Execution {
-    pub(super) async fn admit_restricted_request(
+    pub(super) fn admit_restricted_request(
         &self,
         database: &DatabaseMetadata,
     ) -> Result<(), Failure> {
-        self.check_blocks(database, Access::ReadOnly).await?;
+        self.check_blocks(database, Access::ReadOnly)?;
         let (executor, limit) =
             (&self.executor, database.settings.restrictions.max_requests_per_second);
         // A refusal inside a transaction would waste its work, and keep its lock until its timeout.
@@ -32,7 +32,7 @@ impl Execution {
         Err(NodeError::new(ErrorCode::RateLimited, message).into())
     }
 
-    pub(super) async fn check_blocks(
+    pub(super) fn check_blocks(
         &self,
         database: &DatabaseMetadata,
         access: Access,
@@ -43,16 +43,13 @@ impl Execution {
             Access::ReadWrite if restrictions.block_writes => "block_writes",
             _ => return Ok(()),
         };
-        // A successor may have lifted the block.
-        self.confirm_ownership().await?;
         let message = format!("database {} has {setting} set", self.request.database);
         Err(NodeError::new(ErrorCode::Blocked, message).into())
     }
 
     /// Returns why a request that had been admitted was refused `access`. If that has ended, it is repeated.
     pub(super) async fn explain_refused_access(&self, access: Access) -> Failure {
-        let check =
-            async { self.check_blocks(&self.open_database().await?.metadata, access).await };
+        let check = async { self.check_blocks(&self.open_database().await?.metadata, access) };
         check.await.err().unwrap_or(Failure::Moved)
     }
 }

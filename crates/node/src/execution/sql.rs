@@ -6,6 +6,7 @@ use flotilla_engine::{
     continues_transaction,
 };
 use flotilla_format::{DatabaseId, Receipt, Restrictions};
+use flotilla_runtime::CancellationToken;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_shard::{Commit, CommitTicket, ShardError};
 use futures::future::try_join;
@@ -33,10 +34,21 @@ impl Execution {
             _ => self.open_database().await?,
         };
         let database_id = database.metadata.id;
+        let check_access = async |execution: &Self| {
+            let result = execution.check_access_to_response(database_id).await;
+            if repetition.is_some() {
+                result.map_err(Failure::into_unknown_outcome)
+            } else {
+                result
+            }
+        };
         let client_lock = match idempotency_key {
             Some(key) => match self.check_client_key(executor, database_id, key).await? {
                 Check::First(lock) => Some(lock),
-                Check::Repeated(receipt) => return self.repeat_reply(receipt).await,
+                Check::Repeated(receipt) => {
+                    check_access(self).await?;
+                    return self.repeat_reply(receipt).await;
+                }
             },
             None => None,
         };
@@ -49,9 +61,22 @@ impl Execution {
             running.mark_as_continuation();
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
-        if database.metadata.settings.restrictions != Restrictions::default() {
-            Box::pin(self.admit_restricted_request(&database.metadata)).await?;
+        if let Some(outcome) = client_receipt
+            .as_ref()
+            .and_then(|receipt| executor.keyed_outcomes.find_outcome(volume_id, receipt))
+        {
+            running.mark_as_continuation();
+            check_access(self).await?;
+            return self.release_outcome(database_id, outcome, client_receipt).await;
         }
+        if database.metadata.settings.restrictions != Restrictions::default() {
+            self.admit_restricted_request(&database.metadata)?;
+        }
+        // A client that leaves will repeat its keyed request, and needs its transaction for that.
+        let abandonment = match client_lock.is_some() && continues_transaction(&self.request.body) {
+            true => CancellationToken::new(),
+            false => self.abandonment.clone(),
+        };
         let request = SqlRequest {
             endpoint: match self.request.operation {
                 Operation::Cursor => Endpoint::Cursor,
@@ -62,7 +87,7 @@ impl Execution {
                 _ => Access::ReadWrite,
             },
             body: std::mem::take(&mut self.request.body),
-            abandonment: self.abandonment.clone(),
+            abandonment,
         };
         let load = executor.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
@@ -92,6 +117,9 @@ impl Execution {
             if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
+            if let Some(receipt) = client_receipt.as_ref().filter(|_| outcome.has_consumed_baton) {
+                executor.keyed_outcomes.keep_outcome(volume_id, receipt, &outcome);
+            }
             return self.release_outcome(database_id, outcome, client_receipt).await;
         };
         // The commit's own record confirms the ownership.
@@ -117,6 +145,7 @@ impl Execution {
     ) -> Result<Reply, Failure> {
         // Only the present owner knows that no other attempt with the client's key has committed.
         let needs_confirmation = outcome.needs_confirmation
+            || outcome.has_lost_stream
             || client_receipt.is_some()
             || outcome.needs_recent_confirmation && !self.has_recent_confirmation();
         let durability = self.wait_until_state_is_durable(id, outcome.transaction_id);
@@ -125,7 +154,9 @@ impl Execution {
                 if outcome.may_write && !is_mutated(Mutation::SkipFailureReceipt) =>
             {
                 durability.await?;
-                self.log_response(id, receipt, body).await?;
+                self.log_response(id, receipt.clone(), body).await?;
+                let volume_id = create_volume_id(&self.shard, id);
+                self.executor.keyed_outcomes.remove_outcome(volume_id, &receipt);
             }
             _ if needs_confirmation => drop(try_join(durability, self.confirm_ownership()).await?),
             _ => durability.await?,
@@ -184,15 +215,10 @@ impl Execution {
     async fn convert_error(&mut self, error: SqlError) -> Failure {
         match error {
             SqlError::Refused { code, message } => NodeError::new(code, message).into(),
-            SqlError::Volume(VolumeError::Closed)
-                if self.request.credential.is_expired(&self.executor.runtime) =>
-            {
-                let message = "the token expired before the request's statements had started";
-                NodeError::new(ErrorCode::AuthExpired, message).into()
-            }
-            SqlError::Volume(VolumeError::Closed) => {
-                Box::pin(self.explain_refused_access(Access::ReadOnly)).await
-            }
+            SqlError::Volume(VolumeError::Closed) => match self.check_token_expiry() {
+                Ok(()) => Box::pin(self.explain_refused_access(Access::ReadOnly)).await,
+                Err(failure) => failure,
+            },
             SqlError::Volume(VolumeError::Overloaded(message)) => {
                 NodeError::new(ErrorCode::Overloaded, message).into()
             }

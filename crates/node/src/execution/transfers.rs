@@ -50,13 +50,18 @@ fn report_lost_transfer() -> Failure {
 
 impl Execution {
     pub(super) async fn begin_export(&self) -> Result<Reply, Failure> {
-        let metadata = self.open_database().await?.metadata;
-        if !matches!(self.request.credential, Credential::Admin) {
-            self.check_blocks(&metadata, Access::ReadOnly).await?;
-        }
-        let id = metadata.id;
+        let id = self.open_database().await?.metadata.id;
         let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Durable);
         let pin = self.check(pin).await?;
+        // The token is checked after the pin, so the version precedes its revocation.
+        let metadata = self.open_database().await?.metadata;
+        if metadata.id != id {
+            return Err(Failure::Moved);
+        }
+        if !matches!(self.request.credential, Credential::Admin) {
+            self.check_blocks(&metadata, Access::ReadOnly)?;
+        }
+        // A transfer whose id nobody gets would keep its slot until it expires.
         self.confirm_ownership().await?;
         let VersionPin { page_size, page_count, .. } = *pin;
         Ok(Reply::Export {

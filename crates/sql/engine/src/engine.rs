@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::expiry::{ExpiryGuard, run_expiry};
 use crate::job::Job;
 use crate::plan::Plan;
-use crate::stream::Stream;
+use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId, execution,
 };
@@ -89,7 +89,10 @@ impl Engine {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, Session::default())),
         };
-        let job = Job { volume, plan, endpoint, access, baton };
+        let has_lost_stream = !stream
+            .as_ref()
+            .is_ok_and(|stream| !matches!(stream.transaction, Transaction::Aborted(_)));
+        let job = Job { volume, plan, endpoint, access, baton, has_lost_stream };
         let mut stream = match stream {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),

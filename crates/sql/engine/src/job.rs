@@ -19,6 +19,8 @@ pub(crate) struct Job {
     pub access: Access,
     /// The baton that the request consumed.
     pub baton: Option<Baton>,
+    /// See `SqlOutcome::has_lost_stream`.
+    pub has_lost_stream: bool,
 }
 
 impl Job {
@@ -93,6 +95,8 @@ impl Job {
             needs_recent_confirmation: false,
             may_write: self.plan.may_write(),
             has_changed_stream: self.baton.is_some(),
+            has_consumed_baton: self.baton.is_some(),
+            has_lost_stream: self.has_lost_stream,
         }
     }
 }

@@ -55,6 +55,11 @@ pub struct SqlOutcome {
     /// Whether the request has consumed a baton or left state in a stream, so that another attempt
     /// would not get the same response.
     pub has_changed_stream: bool,
+    /// Whether the request had a baton.
+    pub has_consumed_baton: bool,
+    /// Whether the baton found no stream to continue, or an aborted transaction. The stream may be intact on a
+    /// successor, so the node must confirm that it has none.
+    pub has_lost_stream: bool,
 }
 
 /// A failure of a whole request. Nothing was published.

@@ -58,7 +58,7 @@ pub struct Receipt {
     pub response: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ReceiptKey {
     /// A request that the node `sender` forwarded.
     Forwarded { sender: IncarnationId, request_id: u64 },

@@ -51,8 +51,8 @@ pub struct CacheConfig {
     pub disk_bytes: u64,
 }
 
-/// Includes the page's hash, so that an entry is valid for every version that has that content.
-pub(crate) type PageKey = (DatabaseId, u32, u64);
+/// A page as of one layer that has it. Its hash is no identity, since tenants choose the bytes.
+pub(crate) type PageKey = (DatabaseId, PackPosition, u32);
 /// A pack, and the offset of a layer or block in it.
 pub(crate) type PackPosition = (PackId, u32);
 

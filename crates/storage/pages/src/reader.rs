@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_format::{FormatError, LayerIndex, LayerPage, PageDiff};
+use flotilla_format::{FormatError, LayerIndex, LayerPage};
 use flotilla_runtime::Pool;
 use flotilla_store::ObjectError;
 use flotilla_store::TrafficClass::Awaited;
@@ -45,20 +45,29 @@ impl PageStore {
         if !(1..=version.page_count).contains(&page_number) {
             return Err(PageError::Missing(page_number));
         }
-        // The diffs that apply to the image, newest first.
-        let mut diffs = Vec::new();
-        match version.changed_pages.get(&page_number).map(|page| &page.content) {
+        let replayed_diff = match version.changed_pages.get(&page_number).map(|page| &page.content)
+        {
             Some(PageContent::Image(page)) => return Ok(page.clone()),
-            Some(PageContent::Diff(diff)) => diffs.push(diff.clone()),
-            None => {}
+            Some(PageContent::Diff(diff)) => Some(diff),
+            None => None,
+        };
+        let mut page = self.find_page_in_layers(version, page_number, on_miss).await?;
+        if let Some(diff) = replayed_diff {
+            diff.apply(Arc::make_mut(&mut page).as_mut_slice())?;
         }
-        let create_key = |hash| (version.database_id, page_number, hash);
-        let find_result = |diffs: &[PageDiff]| self.pages.get(&create_key(diffs.first()?.hash));
+        Ok(page)
+    }
+
+    async fn find_page_in_layers(
+        self: &Arc<Self>,
+        version: &Version,
+        page_number: u32,
+        on_miss: OnMiss<'_>,
+    ) -> Result<Page, PageError> {
+        // The diffs that apply to the image, newest first, and the key of their result.
+        let (mut diffs, mut result_key) = (Vec::new(), None);
         let layers = get_region_layers(&version.layers, version.get_region(page_number));
         for layer in layers {
-            if let Some(page) = find_result(&diffs) {
-                return Ok(page);
-            }
             let index = match (self.read_cached_index(layer), on_miss) {
                 (Some(index), _) => index,
                 (None, OnMiss::Fail) => return Err(PageError::NotCached),
@@ -69,14 +78,16 @@ impl PageStore {
                 }
             };
             let Some(entry) = index.find_page(page_number) else { continue };
-            if entry.is_diff() {
-                let decode = |bytes: Bytes| entry.decode_diff(&bytes);
-                diffs.push(self.read_bytes(version, layer, entry, on_miss, decode).await?);
-                continue;
-            }
-            let mut page = match self.pages.get(&create_key(entry.hash)) {
+            let key = (version.database_id, layer.get_position(), page_number);
+            let result_key = *result_key.get_or_insert(key);
+            let mut page = match self.pages.get(&key) {
                 Some(page) if diffs.is_empty() => return Ok(page),
                 Some(page) => page,
+                None if entry.is_diff() => {
+                    let decode = |bytes: Bytes| entry.decode_diff(&bytes);
+                    diffs.push(self.read_bytes(version, layer, entry, on_miss, decode).await?);
+                    continue;
+                }
                 None => {
                     let decode =
                         |bytes: Bytes| entry.decode(&bytes, version.page_size).map(Page::new);
@@ -86,8 +97,7 @@ impl PageStore {
             for diff in diffs.iter().rev() {
                 diff.apply(Arc::make_mut(&mut page).as_mut_slice())?;
             }
-            let hash = diffs.first().map_or(entry.hash, |diff| diff.hash);
-            self.pages.insert(create_key(hash), page.clone());
+            self.pages.insert(result_key, page.clone());
             return Ok(page);
         }
         Err(PageError::Missing(page_number))

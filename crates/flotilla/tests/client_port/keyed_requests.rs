@@ -1,0 +1,86 @@
+//! Repetitions of a request with an `Idempotency-Key`.
+
+use std::time::Duration;
+
+use flotilla_testkit::{Client, build_pipeline};
+use flotilla_teststore::{Fault, FaultEffect};
+use serde_json::{Value, json};
+
+use crate::{
+    build_stream_request, check_error, configure_cluster, configure_database, continue_stream,
+    count_items, create_token, get_baton_after_success, send_keyed_request, start_cluster,
+};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+/// Long enough for a request to reach the point at which it waits.
+const ARRIVAL_TIME: Duration = Duration::from_millis(300);
+
+/// Sends a request that cannot complete, and closes its connection.
+async fn abandon_request(client: &Client, key: &str, body: &str) {
+    send_keyed_request(&client.with_timeout(ARRIVAL_TIME), key, body).await.unwrap_err();
+    tokio::time::sleep(ARRIVAL_TIME).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_with_a_baton_gets_the_response_that_its_client_has_missed() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
+    let query = "SELECT count(*) FROM items";
+    for (index, sql) in [query, "BEGIN IMMEDIATE", INSERT, query, "COMMIT"].iter().enumerate() {
+        let (key, body) = (index.to_string(), build_stream_request(&baton, sql).to_string());
+        let fault = cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+        abandon_request(&client, &key, &body).await;
+        cluster.get_store().remove_fault(fault).await.unwrap();
+        let response = send_keyed_request(&client, &key, &body).await.unwrap();
+        baton = get_baton_after_success(&response);
+        assert_eq!(send_keyed_request(&client, &key, &body).await.unwrap().body, response.body);
+    }
+    assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_survives_a_disconnection_while_its_write_waits_for_the_lock() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    let lock_baton = continue_stream(&client, &Value::Null, "BEGIN IMMEDIATE").await;
+    let body = build_stream_request(&baton, INSERT).to_string();
+    abandon_request(&client, "key", &body).await;
+    continue_stream(&client, &lock_baton, "ROLLBACK").await;
+    let baton = get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
+    continue_stream(&client, &baton, "COMMIT").await;
+    assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn token_that_is_revoked_while_it_waits_for_a_key_gets_no_response() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "rw"})).await;
+    let tenant = client.with_token(Some(&token));
+    let lock_baton = continue_stream(&client, &Value::Null, "BEGIN IMMEDIATE").await;
+    let body = build_pipeline(&[INSERT, "SELECT * FROM items"]).to_string();
+    let (first_response, second_response, _) = tokio::join!(
+        send_keyed_request(&client, "key", &body),
+        async {
+            tokio::time::sleep(ARRIVAL_TIME).await;
+            send_keyed_request(&tenant, "key", &body).await
+        },
+        async {
+            tokio::time::sleep(2 * ARRIVAL_TIME).await;
+            client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+            continue_stream(&client, &lock_baton, "ROLLBACK").await
+        }
+    );
+    get_baton_after_success(&first_response.unwrap());
+    check_error(&second_response.unwrap(), 401, "UNAUTHORIZED");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_response_is_withheld_while_reads_are_blocked() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let body = build_pipeline(&[INSERT, "SELECT * FROM items"]).to_string();
+    let first_response = send_keyed_request(&client, "key", &body).await.unwrap();
+    configure_database(&client, json!({"block_reads": true})).await;
+    check_error(&send_keyed_request(&client, "key", &body).await.unwrap(), 403, "BLOCKED");
+    configure_database(&client, json!({"block_reads": false, "block_writes": true})).await;
+    assert_eq!(send_keyed_request(&client, "key", &body).await.unwrap().body, first_response.body);
+}

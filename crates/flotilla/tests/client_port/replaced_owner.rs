@@ -1,0 +1,79 @@
+//! An owner that is cut from its peers and the store, and is replaced, while clients still reach it.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use flotilla_testkit::{Client, Cluster, Response};
+use flotilla_teststore::{Fault, FaultEffect};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::{
+    build_stream_request, configure_cluster, configure_database, continue_stream, count_items,
+    send_statement, start_cluster,
+};
+
+/// Returns clients of the replaced owner of `app` and of a survivor.
+async fn replace_owner(cluster: &Cluster) -> (Client, Client) {
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    let survivors = [1, 2].map(|offset| (owner.index + offset) % 3);
+    let cut = Fault::new(FaultEffect::Hold).with_caller(&owner.access_key_id);
+    cluster.get_store().add_fault(cut).await.unwrap();
+    cluster.get_network().partition_node(owner.index, survivors);
+    assert_ne!(cluster.find_owner("app", survivors[0]).await.unwrap().index, owner.index);
+    (owner.client.clone(), cluster.get_client(survivors[0]))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_a_replaced_owner_refuses_cannot_take_effect_later() {
+    let (cluster, _) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
+    let (old_owner, survivor) = replace_owner(&cluster).await;
+    let baton = continue_stream(&survivor, &Value::Null, "BEGIN IMMEDIATE").await;
+    let baton = continue_stream(&survivor, &baton, "INSERT INTO items VALUES (1)").await;
+    let refusal = send_statement(&old_owner.with_token(Some("invalid")), &baton, "COMMIT").await;
+    // A client keeps its baton unless the response has a new one.
+    let baton = refusal.parse_json().unwrap().get("baton").cloned().unwrap_or(baton);
+    let response = send_statement(&survivor, &baton, "COMMIT").await.parse_json().unwrap();
+    assert_eq!(response["results"][0]["error"]["code"], "STREAM_EXPIRED", "{response}");
+    assert_eq!(count_items(&survivor).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_owner_answers_nothing_from_its_old_state() {
+    let (cluster, client) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
+    let old_baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
+    continue_stream(&client, &old_baton, "SELECT 1").await;
+    let (old_owner, survivor) = replace_owner(&cluster).await;
+    let transaction_baton = continue_stream(&survivor, &Value::Null, "BEGIN IMMEDIATE").await;
+    survivor.delete_database("app").await.unwrap();
+    survivor.create_database("app").await.unwrap();
+    let new_baton = continue_stream(&survivor, &Value::Null, "SELECT 1").await;
+
+    let old_owner = old_owner.with_timeout(Duration::from_secs(2));
+    let requests = [
+        ("/db/app/v3/pipeline", build_stream_request(&transaction_baton, "ROLLBACK")),
+        ("/db/app/v3/pipeline", build_stream_request(&old_baton, "SELECT 1")),
+        ("/db/app/v3/pipeline", build_stream_request(&new_baton, "SELECT 1")),
+        ("/v1/namespaces/app/cancel", json!({})),
+    ];
+    check_no_answer(
+        join_all(requests.iter().map(|(path, body)| old_owner.post_json(path, body))).await,
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replaced_owner_does_not_enforce_a_removed_rate_limit() {
+    let (cluster, client) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let (old_owner, survivor) = replace_owner(&cluster).await;
+    configure_database(&survivor, json!({"max_requests_per_second": 0})).await;
+    let old_owner = old_owner.with_timeout(Duration::from_secs(2));
+    let body = build_stream_request(&Value::Null, "SELECT 1");
+    check_no_answer(join_all((0..8).map(|_| old_owner.send_pipeline("app", &body))).await);
+}
+
+#[track_caller]
+fn check_no_answer(results: Vec<Result<Response>>) {
+    let answers: Vec<_> = results.iter().flatten().map(Response::get_text).collect();
+    assert_eq!(answers, [""; 0]);
+}

@@ -1,0 +1,69 @@
+//! The outcomes of keyed requests that have consumed a baton and have no receipt: reads, and writes whose
+//! client left before their response was logged. A repetition cannot run again, since its baton is used.
+//!
+//! A stream does not outlive its volume, so memory is enough. An evicted outcome gives `BATON_REUSED`.
+
+use bytes::Bytes;
+use flotilla_engine::{SqlOutcome, VolumeId};
+use flotilla_format::{Receipt, ReceiptKey};
+use hashlink::LinkedHashMap;
+use parking_lot::Mutex;
+
+const CAPACITY_BYTES: usize = 32 << 20;
+/// A larger response would evict too many others.
+const MAX_RESPONSE_BYTES: usize = CAPACITY_BYTES / 8;
+/// An entry's memory apart from its response, with a key of the greatest length.
+const ENTRY_OVERHEAD_BYTES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct KeyedOutcomes(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    /// The oldest is first.
+    outcomes: LinkedHashMap<Key, SqlOutcome>,
+    used_bytes: usize,
+}
+
+/// Includes the hash of the body, which has the baton.
+type Key = (VolumeId, ReceiptKey, u64);
+
+fn create_key(id: VolumeId, receipt: &Receipt) -> Key {
+    (id, receipt.key.clone(), receipt.request_hash)
+}
+
+fn get_entry_bytes(outcome: &SqlOutcome) -> usize {
+    ENTRY_OVERHEAD_BYTES + outcome.response.as_ref().map_or(0, Bytes::len)
+}
+
+impl KeyedOutcomes {
+    /// Ignores an error of the whole request, after which the baton is still valid.
+    pub fn keep_outcome(&self, id: VolumeId, receipt: &Receipt, outcome: &SqlOutcome) {
+        let Some(body) =
+            outcome.response.as_ref().ok().filter(|body| body.len() <= MAX_RESPONSE_BYTES)
+        else {
+            return;
+        };
+        // The copy has no spare capacity, and holds no SQL memory.
+        let outcome = SqlOutcome { response: Ok(Bytes::copy_from_slice(body)), ..*outcome };
+        let mut entries = self.0.lock();
+        entries.used_bytes += get_entry_bytes(&outcome);
+        let replaced = entries.outcomes.insert(create_key(id, receipt), outcome);
+        entries.used_bytes -= replaced.as_ref().map_or(0, get_entry_bytes);
+        while entries.used_bytes > CAPACITY_BYTES
+            && let Some((_, oldest)) = entries.outcomes.pop_front()
+        {
+            entries.used_bytes -= get_entry_bytes(&oldest);
+        }
+    }
+
+    pub fn find_outcome(&self, id: VolumeId, receipt: &Receipt) -> Option<SqlOutcome> {
+        self.0.lock().outcomes.get(&create_key(id, receipt)).cloned()
+    }
+
+    pub fn remove_outcome(&self, id: VolumeId, receipt: &Receipt) {
+        let mut entries = self.0.lock();
+        let removed = entries.outcomes.remove(&create_key(id, receipt));
+        entries.used_bytes -= removed.as_ref().map_or(0, get_entry_bytes);
+    }
+}

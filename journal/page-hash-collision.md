@@ -1,0 +1,36 @@
+# A chosen blob made the page cache undo an UPDATE
+
+Found by an independent model tester of the storage layer.
+
+## How it showed
+
+An `UPDATE` replaced a blob by one that gave its page the same XXH3-64. Such a pair needs no search. The new value was read until the next
+snapshot, and then the old one. A later write to that page made the old value permanent. `integrity_check` and `verify` were clean.
+
+## Cause
+
+The memory cache's key was the database, the page number and the page's hash, so that one entry served all versions.
+
+## Fix
+
+The key is the database, the position of the layer that has the page, and the page number. A layer never changes, so no content decides
+what an entry stands for. A replayed diff is applied on each read, since it has no position.
+
+## Twins
+
+| Use of XXH3 | Result |
+|---|---|
+| The body of a keyed request | The same mistake: a second body with an equal hash got the first one's response, and did not run. It is now 64 bits of BLAKE3 over the database's id and the body. An application's users, who may choose parts of a body, do not know that id. Stored receipts with the old hash still match until they expire |
+| Disk cache, layers, diffs, batches | Found by position. The hash only detects damage |
+| Fingerprints of receipt keys | They select a block, and the key itself is compared |
+| Batons | The checksum is no secret. The stream's id and nonce are random |
+| Shards and placement | A collision only shares an owner |
+
+## Tests
+
+`client_port/hash_collisions.rs` has the page and the request body. Both failed before.
+
+## Cost
+
+After a compaction, a cached page is decoded again from the block cache. During a rolling upgrade, a repetition that reaches an owner of
+0.3.0 after a newer owner stored its response gets `IDEMPOTENCY_KEY_REUSED`, and does not run.
