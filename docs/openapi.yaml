@@ -123,7 +123,10 @@ paths:
       tags: [Admin]
       summary: Create a database, atomically, from a SQLite file or a SQL dump
       parameters:
-        - { name: max_size_bytes, in: query, schema: { type: integer, minimum: 1 } }
+        - name: max_size_bytes
+          in: query
+          description: The size limit, in bytes or as text such as 2GiB.
+          schema: { type: [integer, string], minimum: 65536, maximum: 107374182400 }
         - name: checkpointed
           in: query
           description: Confirms that a file in WAL mode has no commits in a -wal file.
@@ -347,7 +350,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeated request returns the response of the first that committed.
+      description: A repeated request that writes returns its first response with status 200, also one with a failed statement.
       schema: { type: string, minLength: 1, maxLength: 128 }
   requestBodies:
     Settings:
@@ -359,7 +362,8 @@ components:
             properties:
               max_size_bytes: &size
                 type: [integer, string, "null"]
-                minimum: 1
+                minimum: 65536
+                maximum: 107374182400
                 description: The size limit, in bytes or as text such as 2GiB. Also named max_db_size.
               max_db_size: *size
     Configuration:
@@ -384,7 +388,7 @@ components:
       description: The database
       content: { application/json: { schema: { $ref: "#/components/schemas/Namespace" } } }
     Error:
-      description: The request had no effect, unless the code is OUTCOME_UNKNOWN
+      description: This attempt had no effect, unless the code is OUTCOME_UNKNOWN
       content:
         application/json:
           schema:
@@ -448,7 +452,7 @@ components:
       properties:
         id: { type: integer }
         duration_ms: { type: number }
-        sql: { type: string, description: "The first 200 bytes, without literals and comments" }
+        sql: { type: string, description: "The first 200 bytes, without comments, and with ? for numbers and single-quoted literals" }
     Status:
       type: object
       required: [incarnation, shard_count, members]

@@ -66,7 +66,7 @@ spec:
             httpGet: { path: /health, port: client }
             periodSeconds: 2
             timeoutSeconds: 5
-          # A starting node waits up to 5 minutes for the store before it serves any route.
+          # A starting node waits up to 5 minutes for a store that does not answer, before it serves any route.
           startupProbe:
             httpGet: { path: /version, port: client }
             periodSeconds: 2

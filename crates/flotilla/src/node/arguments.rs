@@ -62,7 +62,7 @@ pub struct NodeArguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub core_count: Option<u16>,
 
-    /// Time after which a drain is abandoned, and other nodes take over the remaining shards
+    /// Limit on a whole drain, including the wait for requests; other nodes then take over any remaining shards
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_period)]
     pub drain_timeout: DurationText,
 
@@ -124,7 +124,7 @@ pub struct TuningArguments {
     no_standbys: bool,
 
     /// Serve reads without a store request for this long after one; relies on clock rates, and
-    /// delays each takeover by as much
+    /// delays each takeover by 9/8 of it
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value_t = get_defaults().read_lease.into())]
     read_lease: DurationText,
@@ -134,7 +134,7 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().segment_period.into())]
     segment_period: DurationText,
 
-    /// Longest time until a commit is in a snapshot, which bounds what a takeover replays
+    /// Period of each shard's snapshots, which bounds what a takeover replays while they keep up
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     #[arg(default_value_t = get_defaults().snapshot_period.into())]
     snapshot_period: DurationText,
