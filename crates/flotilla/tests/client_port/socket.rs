@@ -26,6 +26,10 @@ impl Socket {
             .with_header("x-namespace", "app")
             .with_sub_protocol("hrana3-protobuf")
             .with_sub_protocol(subprotocol);
+        Self::send_upgrade(request, subprotocol).await
+    }
+
+    pub async fn send_upgrade(request: ClientRequestBuilder, subprotocol: &str) -> Self {
         let (stream, response) = connect_async(request).await.unwrap();
         assert_eq!(response.headers()["sec-websocket-protocol"], subprotocol);
         Self { stream, next_request_id: 0, early_responses: HashMap::new() }
@@ -33,12 +37,15 @@ impl Socket {
 
     /// Connects to the database `app` and opens streams 1 and 2.
     pub async fn open(client: &Client, token: &str) -> Self {
-        let mut socket = Self::connect(client, "/db/app/", "hrana3").await;
-        assert_eq!(socket.send_hello(Some(token)).await["type"], "hello_ok");
+        Self::connect(client, "/db/app/", "hrana3").await.open_streams(token).await
+    }
+
+    pub async fn open_streams(mut self, token: &str) -> Self {
+        assert_eq!(self.send_hello(Some(token)).await["type"], "hello_ok");
         for stream_id in [1, 2] {
-            socket.call(json!({"type": "open_stream", "stream_id": stream_id})).await.unwrap();
+            self.call(json!({"type": "open_stream", "stream_id": stream_id})).await.unwrap();
         }
-        socket
+        self
     }
 
     pub async fn send_hello(&mut self, token: Option<&str>) -> Value {

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
+use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use flotilla_format::DatabaseName;
@@ -50,6 +50,8 @@ struct SocketContext {
     /// Set when the client no longer awaits responses. Queued requests are then discarded, so that
     /// they do not run after those of its next socket.
     is_abandoned: AtomicBool,
+    /// `libsql-client-go` keeps one stream for the life of its socket, and awaits each response.
+    is_go_client: bool,
 }
 
 pub async fn upgrade_connection(
@@ -61,14 +63,18 @@ pub async fn upgrade_connection(
             "this path serves Hrana over WebSocket; for HTTP, POST to v2/pipeline below it ({error})"
         ))
     })?;
-    if let Some(subprotocol) = select_subprotocol(request.headers())? {
+    let subprotocol = select_subprotocol(request.headers())?;
+    let user_agent = request.headers().get(USER_AGENT);
+    let is_go_client = subprotocol.as_ref().is_some_and(|name| name == "hrana1")
+        && user_agent.is_some_and(|value| value.as_bytes().starts_with(b"Go-http-client/"));
+    if let Some(subprotocol) = subprotocol {
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, subprotocol);
     }
     let database =
         select_database(request.uri(), request.headers(), state.config.domain.as_deref())?;
     let upgrade = hyper::upgrade::on(&mut request);
     state.clone().spawn_connection(async move {
-        let context = SocketContext { state, database, is_abandoned: false.into() };
+        let context = SocketContext { state, database, is_abandoned: false.into(), is_go_client };
         if let Err(error) = serve_socket(Arc::new(context), upgrade).await {
             tracing::debug!(%error, "a WebSocket connection failed");
         }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::io::Write;
 
 use bytes::Bytes;
+use flotilla_engine::continues_transaction;
 use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -79,6 +80,10 @@ fn append_text(body: &mut Vec<u8>, text: fmt::Arguments) {
     body.write_fmt(text).expect("a Vec accepts any write");
 }
 
+pub fn is_in_transaction(baton: &RawValue) -> bool {
+    continues_transaction(&encode_close_pipeline(baton))
+}
+
 pub fn encode_close_pipeline(baton: &RawValue) -> Bytes {
     format!(r#"{{"baton":{baton},"requests":[{{"type":"close"}}]}}"#).into()
 }
@@ -112,6 +117,11 @@ pub fn decode_pipeline(body: &Bytes, index: usize) -> Option<PipelineOutcome> {
         None => Err(ErrorJson(body.slice_ref(text.strip_prefix(ERROR_PREFIX.as_bytes())?))),
     };
     Some(PipelineOutcome { baton, result })
+}
+
+/// Returns whether an operator has cancelled a statement of the pipeline or cursor whose response is `body`.
+pub fn has_cancellation(body: &[u8]) -> bool {
+    memmem::find(body, br#""code":"STATEMENT_CANCELLED""#).is_some()
 }
 
 /// Parses only the header and the first entry. Returns `None` if `body` is not a cursor response.

@@ -15,10 +15,15 @@ use super::messages::{ErrorJson, JsonText, RequestResult};
 use super::outbox::Responder;
 use super::pipeline::{
     PipelineOutcome, SqlWork, decode_cursor, decode_pipeline, encode_close_pipeline,
+    has_cancellation, is_in_transaction,
 };
 use crate::budget::{Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::exporter::Interface;
+
+/// The Go client reads messages of up to 16 MiB, with their envelope. It takes a larger one for a broken
+/// connection, and `database/sql` then runs the statement again.
+const MAX_GO_RESULT_BYTES: usize = (16 << 20) - 1024;
 
 pub enum Action {
     /// `token` is that of the last `hello` before the request.
@@ -46,13 +51,22 @@ pub struct Stream {
     /// Why the stream is unusable. Its transaction is lost or in an unknown state, so a further
     /// statement could be committed without the ones before it.
     failure: Option<ErrorJson>,
+    /// Whether an operator has cancelled a statement, on which the requests behind it may depend.
+    is_cancelled: bool,
     cursor: Option<Cursor>,
     _reservation: Reservation,
 }
 
 impl Stream {
     pub fn new(context: Arc<SocketContext>, reservation: Reservation) -> Self {
-        Self { context, baton: None, failure: None, cursor: None, _reservation: reservation }
+        Self {
+            context,
+            baton: None,
+            failure: None,
+            is_cancelled: false,
+            cursor: None,
+            _reservation: reservation,
+        }
     }
 
     /// Runs until `Action::Close` or the end of the socket, and then closes the owner's stream.
@@ -120,10 +134,28 @@ impl Stream {
         if self.baton.is_none() && !closes_stream {
             self.record_failure("the database's owner closed it and rolled back its transaction");
         }
-        if !is_cursor {
-            return Ok(result?.into());
+        // Any later request may have been sent before its client saw the cancellation. An aborted transaction
+        // refuses them by itself, and lets its ROLLBACK succeed.
+        if self.is_cancelled
+            && !self.context.is_go_client
+            && !self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton))
+        {
+            self.record_failure("an operator cancelled an earlier request");
+            Box::pin(self.close_on_owner()).await;
         }
-        self.cursor = Some(self.open_cursor(result?).await?);
+        let result = result?;
+        if self.context.is_go_client && result.len() > MAX_GO_RESULT_BYTES {
+            let message = format!(
+                "the request was executed, but its response of {} bytes exceeds what this client \
+                 reads over WebSocket; use an HTTP URL",
+                result.len()
+            );
+            return Err(ApiError::new(ErrorCode::OutcomeUnknown, message).into());
+        }
+        if !is_cursor {
+            return Ok(result.into());
+        }
+        self.cursor = Some(self.open_cursor(result).await?);
         Ok(JsonText::from_type("open_cursor"))
     }
 
@@ -155,12 +187,13 @@ impl Stream {
         let body = state.process_bytes(byte_count, encode).await;
         let operation = if is_cursor { Operation::Cursor } else { Operation::Pipeline };
         let body = self.execute_request(credential.clone(), operation, body).await?;
-        let outcome = match is_cursor {
-            true => decode_cursor(&body),
-            false => {
-                state.process_bytes(body.len(), move || decode_pipeline(&body, result_index)).await
-            }
+        let byte_count = body.len();
+        let decode = move || match is_cursor {
+            true => (decode_cursor(&body), has_cancellation(&body)),
+            false => (decode_pipeline(&body, result_index), has_cancellation(&body)),
         };
+        let (outcome, is_cancelled) = state.process_bytes(byte_count, decode).await;
+        self.is_cancelled |= is_cancelled;
         let PipelineOutcome { baton, result } =
             outcome.ok_or_else(ApiError::from_unexpected_reply)?;
         self.baton = baton.map(|baton| (baton, credential));

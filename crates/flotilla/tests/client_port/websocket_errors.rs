@@ -1,0 +1,69 @@
+//! Errors on a WebSocket stream after which a client could lose or repeat a write.
+
+use flotilla_testkit::{ADMIN_TOKEN, Client, wait_until};
+use serde_json::json;
+use tokio_tungstenite::tungstenite::ClientRequestBuilder;
+
+use crate::socket::{Socket, build_execute};
+use crate::{configure_cluster, count_items, start_cluster};
+
+const ENDLESS_QUERY: &str = "SELECT max(value) FROM generate_series(1, 1e18)";
+
+async fn cancel_endless_query(client: &Client) {
+    let cancel_query = || async {
+        let activity = client.get_json("/v1/top").await?;
+        let statement = &activity["databases"][0]["running"][0];
+        anyhow::ensure!(statement["sql"].as_str().is_some_and(|sql| sql.starts_with("SELECT max")));
+        client.post_json("/v1/namespaces/app/cancel", &json!({})).await?.require_success()
+    };
+    wait_until("the query runs", cancel_query).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_stops_the_requests_behind_it_on_its_stream() {
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "50s");
+    let (_cluster, client) = start_cluster(config).await;
+    client.execute_sql("app", &["INSERT INTO items VALUES (1)"]).await.unwrap();
+    for (statements, expected_codes) in [
+        (&[ENDLESS_QUERY][..], &["STATEMENT_CANCELLED", "STREAM_EXPIRED"][..]),
+        (
+            &["BEGIN", ENDLESS_QUERY, "DELETE FROM items", "ROLLBACK"],
+            &["ok", "STATEMENT_CANCELLED", "STATEMENT_CANCELLED", "ok", "STREAM_EXPIRED"],
+        ),
+    ] {
+        let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+        let mut request_ids = Vec::new();
+        for sql in [statements, &["DELETE FROM items"]].concat() {
+            request_ids.push(socket.send_request(build_execute(1, sql)).await);
+        }
+        cancel_endless_query(&client).await;
+        let mut codes = Vec::new();
+        for request_id in request_ids {
+            let error = socket.receive_response(request_id).await.err();
+            codes.push(error.map_or(json!("ok"), |error| error["code"].clone()));
+        }
+        assert_eq!(codes, expected_codes);
+        assert_eq!(socket.execute_sql(2, "SELECT count(*) FROM items").await.unwrap(), "1");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn go_client_gets_errors_that_leave_its_connection_usable() {
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "50s");
+    let (_cluster, client) = start_cluster(config).await;
+    let url = client.get_url().replace("http://", "ws://") + "/db/app";
+    let request = ClientRequestBuilder::new(url.parse().unwrap())
+        .with_header("user-agent", "Go-http-client/1.1")
+        .with_sub_protocol("hrana1");
+    let mut socket = Socket::send_upgrade(request, "hrana1").await.open_streams(ADMIN_TOKEN).await;
+
+    let insert = "INSERT INTO items VALUES (1) RETURNING printf('%.*c', 17000000, 'a')";
+    assert_eq!(socket.execute_sql(1, insert).await.err().unwrap()["code"], "OUTCOME_UNKNOWN");
+    assert_eq!(count_items(&client).await, 1);
+
+    let request_id = socket.send_request(build_execute(1, ENDLESS_QUERY)).await;
+    cancel_endless_query(&client).await;
+    let error = socket.receive_response(request_id).await.unwrap_err();
+    assert_eq!(error["code"], "STATEMENT_CANCELLED");
+    assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "1");
+}

@@ -1,0 +1,25 @@
+# Wrong results through stock clients
+
+Documented caveats, which an independent model review of the manual's promises listed as bugs. Each cause is in the client's source.
+
+## What the server now prevents
+
+| Client | How it showed | Cause | Fix |
+|---|---|---|---|
+| Go, over WebSocket | A write with a response of over 16 MiB ran three times | The client takes the message for a broken connection, and `database/sql` retries | A socket with Go's user agent and `hrana1` gets `OUTCOME_UNKNOWN` in place of such a response |
+| Django | If a statement of `atomic()` failed, the others committed, without an error | The client sends an unconditional batch, and ignores its errors | Its batch is recognized by its first and last steps. It stops at an error, rolls back, and gets status 400 |
+| Django | Blobs were refused, and read as `None` | The client expects base64 in the field `value` | Arguments may use that field. Version 1 adds it for the user agent `Python-urllib`, which doubles those blobs' size |
+
+Tests: `go_client_gets_errors_that_leave_its_connection_usable`, which sends Go's headers but does not run that client, and
+`test_django_migrates_and_stores_models`.
+
+## What it cannot
+
+In each case the server gets the same requests as from a correct program that needs the opposite result.
+
+| Client | Remaining defect | The same requests come from | Expected failure |
+|---|---|---|---|
+| Serverless | After a network or proxy error it drops its baton, and the rest of the transaction autocommits | Another connection with the same token, which writes while the first is idle | `serverless.test.ts` |
+| Go, over WebSocket | If the socket breaks before the response, the write runs again on a new socket | A program that runs the same statement twice | None: the tests have no Go client |
+| Django | In `atomic()`, it sends a statement with `RETURNING` without `BEGIN`, and commits earlier writes before a read | Statements outside `atomic()` | `test_django_rolls_back_a_created_model` |
+| Python `libsql` | It converts integers from 2^31 to floats before it sends them | A program that binds that float. Above 2^53 the digits are already lost | `test_large_integer_keeps_its_value` |
