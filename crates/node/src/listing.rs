@@ -77,10 +77,10 @@ impl Node {
             self.runtime.run_until_dropped(Pool::Background, self.clone().list_all_shards(query));
         let listing = self.runtime.run_with_timeout(self.config.request_timeout, listing);
         let page = self.runtime.run_until_cancelled(listing).await.flatten();
-        page.ok_or_else(|| report_unavailability("some shards have no reachable owner"))
+        page.ok_or_else(|| report_unavailability("some shards have no reachable owner"))?
     }
 
-    async fn list_all_shards(self: Arc<Self>, query: ListQuery) -> DatabasePage {
+    async fn list_all_shards(self: Arc<Self>, query: ListQuery) -> Result<DatabasePage, NodeError> {
         let request = PeerRequest::ListDatabases(query.clone());
         let mut listing = Listing::default();
         loop {
@@ -95,11 +95,19 @@ impl Node {
             for member_listing in peer_listings.into_iter().flatten().chain([own_listing]) {
                 listing.merge_listing(member_listing);
             }
-            if listing.shards.len() == self.shard_count as usize {
+            let mut shards = (0..self.shard_count).map(ShardId);
+            let Some(missing_shard) = shards.find(|shard| !listing.shards.contains_key(shard))
+            else {
                 listing.truncate_databases(query.get_max_count());
                 let mut databases: Vec<_> = listing.shards.into_values().flatten().collect();
                 databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-                return DatabasePage { databases, next: listing.last_name };
+                return Ok(DatabasePage { databases, next: listing.last_name });
+            };
+            let check = self.find_claim_error(missing_shard);
+            if let Some(error) =
+                self.runtime.run_with_timeout(MEMBER_TIMEOUT, check).await.flatten()
+            {
+                return Err(error);
             }
             self.runtime.sleep(RETRY_DELAY).await;
         }

@@ -139,7 +139,7 @@ impl Node {
     /// Returns whether the node has joined and is not draining.
     pub fn is_ready(&self) -> bool {
         !self.runtime.is_cancelled()
-            && self.cluster.own.is_accepting()
+            && (self.cluster.own.is_accepting() || self.cluster.is_suspended())
             && self.ownership.has_known_all_owners()
     }
 

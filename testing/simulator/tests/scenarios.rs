@@ -404,3 +404,51 @@ fn node_on_a_copied_bucket_forms_its_own_cluster() {
 fn live_owner_replaces_its_damaged_manifest() {
     assert_seeds_pass(Scenario::DamagedManifestOfLiveOwner, 3);
 }
+
+#[test]
+fn deleted_batches_before_the_last_heartbeat_are_an_error() {
+    assert_seeds_pass(Scenario::DeletedLogEnd, 10);
+}
+
+#[test]
+fn listing_names_the_object_of_a_shard_that_cannot_be_loaded() {
+    assert_seeds_pass(Scenario::ListingBesideDamage, 5);
+}
+
+#[test]
+fn requests_name_the_damaged_record_of_a_failed_node() {
+    assert_seeds_pass(Scenario::DamagedNodeRecord, 5);
+}
+
+#[test]
+fn rejecting_partition_keeps_the_side_with_the_lowest_address() {
+    assert_seeds_pass(Scenario::RejectingPartition, 12);
+}
+
+#[test]
+fn checkpoints_that_hang_on_all_nodes_move_no_shard() {
+    assert_seeds_pass(Scenario::SharedHangingCheckpoints, 6);
+}
+
+#[test]
+fn node_whose_checkpoints_hang_gives_away_its_shards() {
+    assert_seeds_pass(Scenario::HangingCheckpoints, 12);
+}
+
+#[test]
+fn takeover_serves_all_databases_without_a_snapshot() {
+    assert_seeds_pass(Scenario::TakeoverBehindCheckpoints, 6);
+}
+
+#[test]
+#[should_panic(expected = "known issue: deleted batches after the last heartbeat go unnoticed")]
+fn deleted_batches_after_the_last_heartbeat_are_an_error() {
+    let experiment = Experiment { scenario: Scenario::DeletedLatestBatches, mutation: None };
+    let failures = experiment.run_seeds(0..3, 1, |_, _| true).failures;
+    let is_served = |description: &str| description.starts_with("a read has the result Some(Ok");
+    assert!(failures.values().all(|failure| is_served(&failure.description)), "{failures:#?}");
+    assert!(
+        failures.is_empty(),
+        "known issue: deleted batches after the last heartbeat go unnoticed"
+    );
+}

@@ -1,6 +1,7 @@
 //! Tells the members of this node's state and shards: at once by broadcast, and again by gossip.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_format::{Epoch, IncarnationId, ShardId};
@@ -51,6 +52,25 @@ impl Announcer {
     pub fn advance_phase(&self, next_phase: Phase) {
         self.directory.own.update_state(|state| {
             if state.phase < next_phase {
+                state.phase = next_phase;
+            }
+        });
+        self.announce_shards(Vec::new());
+    }
+
+    /// A suspended node takes no shard, like one that is joining, and gives away those that it has.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        let (previous_phase, next_phase) = match is_suspended {
+            true => (Phase::Accepting, Phase::Joining),
+            false => (Phase::Joining, Phase::Accepting),
+        };
+        if self.directory.own.get_phase() != previous_phase
+            || self.directory.is_suspended.swap(is_suspended, Ordering::Relaxed) == is_suspended
+        {
+            return;
+        }
+        self.directory.own.update_state(|state| {
+            if state.phase == previous_phase {
                 state.phase = next_phase;
             }
         });

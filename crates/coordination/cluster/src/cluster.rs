@@ -9,14 +9,15 @@ use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_log::Log;
 use flotilla_peer::{Message, Transport};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::Store;
+use flotilla_store::{ObjectError, Store};
 use futures::future::join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
 use crate::capacity_monitor::CapacityMonitor;
-use crate::control::{CHECK_TIME, HEALTH_INTERVAL};
+use crate::checkpoint_monitor::CheckpointMonitor;
+use crate::control::{CHECK_TIME, HEALTH_INTERVAL, MAX_TIMEOUT};
 use crate::health_monitor::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
@@ -55,6 +56,7 @@ pub struct Cluster {
     announcer: Arc<Announcer>,
     health_monitor: Arc<HealthMonitor>,
     capacity_monitor: Arc<CapacityMonitor>,
+    checkpoint_monitor: Arc<CheckpointMonitor>,
     sealer: Arc<Sealer>,
     watcher: Arc<Watcher>,
 }
@@ -92,6 +94,11 @@ impl Cluster {
             announcer.clone(),
             health_monitor.clone(),
         );
+        let checkpoint_monitor = Arc::new(CheckpointMonitor::new(
+            messenger.clone(),
+            announcer.clone(),
+            health_monitor.clone(),
+        ));
         let sealer =
             Arc::new(Sealer::new(services.sealing_store, messenger.clone(), announcer.clone()));
         let watcher = Arc::new(Watcher {
@@ -110,6 +117,7 @@ impl Cluster {
             announcer,
             health_monitor,
             capacity_monitor,
+            checkpoint_monitor,
             sealer,
             watcher,
         });
@@ -144,7 +152,7 @@ impl Cluster {
             self.capacity_monitor
                 .update_capacity(|controller, now| controller.inherit_capacity(capacity, now));
         }
-        let votes = self.watcher.poll_members(&self.own, false).await;
+        let votes = self.watcher.poll_members(&self.own).await;
         let has_majority = votes.is_majority(votes.reachable_count);
         if !has_majority {
             tracing::warn!(?votes, "this node cannot reach most of its peers, and takes no shards");
@@ -163,6 +171,12 @@ impl Cluster {
 
     pub fn is_impaired(&self) -> bool {
         self.health_monitor.health.lock().get_impairment().is_some()
+            || self.checkpoint_monitor.is_stalled()
+    }
+
+    /// Call it periodically with the longest time for which a segment, or a snapshot of `shard`, has been running.
+    pub fn check_checkpoints(&self, shard: ShardId, elapsed_time: Duration) {
+        self.checkpoint_monitor.check_uploads(shard, elapsed_time);
     }
 
     /// Returns whether this node takes a shard that another wants to move to it now.
@@ -180,6 +194,15 @@ impl Cluster {
     /// Ends this incarnation and seals its log, which spares the peers the detection of a failure.
     pub fn seal_own_log(&self) -> impl Future<Output = ()> + use<> {
         self.sealer.seal_own_log()
+    }
+
+    /// Call it on `Pool::Background` when a claim has found that `owner` is not sealed. If the members gave it up
+    /// while its record was unreadable, nobody watches it, so this seals it.
+    pub async fn complete_seal(&self, owner: IncarnationId) -> Result<(), ObjectError> {
+        if !self.get_view().is_sealed(owner) {
+            return Ok(());
+        }
+        self.sealer.complete_seal(owner).await
     }
 
     /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
@@ -257,6 +280,12 @@ impl Cluster {
                 self.record_announcement(sender, announcement);
             }
             ControlRequest::CheckSender => {}
+            ControlRequest::ProbeCheckpoints(shard) => {
+                let probe = self.checkpoint_monitor.probe_store(shard);
+                if self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_none() {
+                    return Message::default();
+                }
+            }
             ControlRequest::Failed(incarnation) => _ = self.record_failure(incarnation),
             ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),
         }

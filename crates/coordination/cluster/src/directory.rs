@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use flotilla_format::keys::{
@@ -32,6 +33,7 @@ pub struct Directory {
     /// When a member with shards was last sealed.
     takeover_time: Mutex<Option<Duration>>,
     change_signal: Notify,
+    pub(crate) is_suspended: AtomicBool,
 }
 
 impl Directory {
@@ -58,11 +60,17 @@ impl Directory {
             uncollected,
             takeover_time,
             change_signal,
+            is_suspended: AtomicBool::new(false),
         }
     }
 
     pub fn is_draining(&self) -> bool {
         self.own.get_phase() == Phase::Draining
+    }
+
+    /// Returns whether this node has joined, but must own no shard while its checkpoint uploads hang.
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended.load(Ordering::Relaxed) && !self.is_draining()
     }
 
     /// Sets the requests per second of all of this node's shards, and of the busiest.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::{format_blob_keys, format_heartbeat_key};
-use flotilla_format::{BlobRef, Heartbeat, StoredFormat};
+use flotilla_format::{BlobRef, Heartbeat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::Store;
@@ -114,7 +114,7 @@ impl HealthMonitor {
         // A store that refuses 60% of the writes would refuse all 12 within the write timeout once in 500.
         for _ in 0..2 {
             // The timeout bounds the attempts in flight during an outage.
-            let write = self.store.try_put(&key, Heartbeat(counter).encode());
+            let write = self.store.try_put(&key, self.log.encode_heartbeat(&Heartbeat(counter)));
             let Some(result) = self.runtime.run_with_timeout(MAX_TIMEOUT, write).await else {
                 return;
             };
@@ -140,9 +140,12 @@ impl HealthMonitor {
     }
 
     pub async fn write_probe(&self, bytes: Bytes) {
-        let (store, key) = (&self.store, self.generate_probe_key());
-        store.put(&key, bytes).await;
-        store.enqueue_deletion(vec![key]);
+        self.write_probe_at(self.generate_probe_key(), bytes).await;
+    }
+
+    pub async fn write_probe_at(&self, key: String, bytes: Bytes) {
+        self.store.put(&key, bytes).await;
+        self.store.enqueue_deletion(vec![key]);
     }
 
     /// Returns the key of a blob that no record refers to. The log's sweep finds any that remains.

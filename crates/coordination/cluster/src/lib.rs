@@ -5,6 +5,7 @@
 
 mod announcer;
 mod capacity_monitor;
+mod checkpoint_monitor;
 mod cluster;
 mod control;
 mod directory;

@@ -49,6 +49,8 @@ pub(crate) enum ControlRequest {
     Failed(IncarnationId),
     /// Has no effect. Like any request, it is refused unless the member's store has the sender's record.
     CheckSender,
+    /// The member replies once it has made the uploads of a checkpoint of this shard, with test data.
+    ProbeCheckpoints(ShardId),
 }
 
 #[derive(Serialize, Deserialize)]

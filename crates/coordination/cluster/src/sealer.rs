@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_format::keys::format_node_key;
 use flotilla_format::{IncarnationId, NodeRecord, NodeStatus};
 use flotilla_log::{FreezeOutcome, freeze_log, seal_log};
 use flotilla_runtime::CancellationToken;
@@ -29,6 +30,7 @@ pub(crate) struct Sealer {
     announcer: Arc<Announcer>,
     /// Each seal in progress holds a reference.
     seal_marker: Arc<()>,
+    completion_lock: tokio::sync::Mutex<()>,
 }
 
 impl Sealer {
@@ -41,6 +43,7 @@ impl Sealer {
             messenger,
             announcer,
             seal_marker: Arc::default(),
+            completion_lock: tokio::sync::Mutex::default(),
         }
     }
 
@@ -49,12 +52,26 @@ impl Sealer {
         let takeover = async move {
             if let Err(error) = sealer.seal_member(target, &sealed).await {
                 tracing::error!(%target, %error, "cannot seal a failed member");
-                return sealer.runtime.sleep(MIN_TIMEOUT).await;
+                let (ObjectError::Missing(key) | ObjectError::Unreadable(key, _)) = error;
+                if key != format_node_key(target) {
+                    return sealer.runtime.sleep(MIN_TIMEOUT).await;
+                }
+                // Its shards become orphans, whose claims report the record until it is restored.
             }
             sealer.directory.record_seal(target);
             sealer.announcer.announce_seal(target);
         };
         self.runtime.run_on(Pool::Background, takeover).await;
+    }
+
+    /// Seals an owner that the view lists as sealed, but the store does not. Call it on `Pool::Background`.
+    pub async fn complete_seal(&self, target: IncarnationId) -> Result<(), ObjectError> {
+        // The claims of all its shards arrive together.
+        let Ok(_guard) = self.completion_lock.try_lock() else {
+            drop(self.completion_lock.lock().await);
+            return Ok(());
+        };
+        self.seal_member(target, &CancellationToken::new()).await
     }
 
     pub fn seal_own_log(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
@@ -113,8 +130,8 @@ impl Sealer {
     ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
-        if self.directory.own.get_capacity().is_limited() {
-            // A slow node lets even the busy watchers go first.
+        if self.directory.own.get_capacity().is_limited() || self.directory.is_suspended() {
+            // A slow or suspended node lets even the busy watchers go first.
             self.runtime.sleep(CHECK_TIME).await;
         } else if seal_count > 0 {
             self.runtime

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use flotilla_format::IncarnationId;
+use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -146,7 +146,7 @@ impl Watcher {
         }
         if is_needed && self.directory.own.get_phase() != Phase::Joining {
             let start_time = self.runtime.get_monotonic_time();
-            let votes = self.poll_members(&watch.member, symptom == Symptom::Refused).await;
+            let votes = self.poll_members(&watch.member).await;
             let now = self.runtime.get_monotonic_time();
             if watch.detector.lock().record_votes(votes, start_time, now) {
                 return Some(format!("{votes:?}"));
@@ -154,6 +154,13 @@ impl Watcher {
             tracing::debug!(address = watch.member.address, ?symptom, ?votes, "polled the members");
             if votes.reachable_count > 0 {
                 return None;
+            }
+            if watch.detector.lock().wins_tie(votes, now) {
+                let own_record = self.directory.read_member(self.directory.own.incarnation);
+                let status = self.runtime.run_with_timeout(CHECK_TIME, own_record).await;
+                if status.flatten() == Some(NodeStatus::Live) {
+                    return Some("the only other member has not fenced this node".to_owned());
+                }
             }
         }
         let send_time = self.runtime.get_monotonic_time();
@@ -195,8 +202,7 @@ impl Watcher {
     }
 
     /// Asks the members to ping `target`, which is a suspect or this node, until a majority agrees.
-    /// With `wins_tie`, half of the voters suffice, whatever their addresses.
-    pub async fn poll_members(&self, target: &Member, wins_tie: bool) -> Votes {
+    pub async fn poll_members(&self, target: &Member) -> Votes {
         let is_own = target.incarnation == self.directory.own.incarnation;
         let witnesses: Vec<_> = {
             let view = self.directory.get_view();
@@ -211,7 +217,7 @@ impl Watcher {
             voter_count: witnesses.len() + if is_own { 1 } else { 2 },
             reachable_count: usize::from(is_own),
             unreachable_count: usize::from(!is_own),
-            has_tie_breaker: wins_tie || lowest_address == Some(&self.directory.own.address),
+            has_tie_breaker: lowest_address == Some(&self.directory.own.address),
         };
         let (target, address) = (target.incarnation, target.address.clone());
         let request = ControlRequest::Vote { target, address };

@@ -179,3 +179,48 @@ async fn versions_that_readers_hold_delay_only_their_database() -> Result<()> {
     assert!(aborted_count > 0, "no reader was aborted");
     fixture.verify().await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replays_of_compressible_commits_stay_within_the_limit() -> Result<()> {
+    const NODE_COUNT: usize = 4;
+    const WRITES_PER_NODE: usize = 8;
+    let config = configure_cluster(NODE_COUNT).with_node_flag("--max-backlog", "32MiB");
+    let mut fixture = Fixture::start_idle(config, configure_workload()).await?;
+    let client = fixture.cluster.get_client(0).with_timeout(Duration::from_secs(120));
+    let (mut names, mut counts) = (Vec::new(), [0; NODE_COUNT]);
+    for index in 0.. {
+        let name = format!("text-{index}");
+        client.create_database(&name).await?;
+        let owner_index = fixture.cluster.find_owner(&name, 0).await?.index;
+        if owner_index > 0 && counts[owner_index] < WRITES_PER_NODE {
+            counts[owner_index] += 1;
+            names.push(name);
+        }
+        if names.len() == (NODE_COUNT - 1) * WRITES_PER_NODE {
+            break;
+        }
+    }
+    let fault = fixture.add_fault(build_upload_fault(FaultEffect::Hold, KeyClass::Layers)).await?;
+    // Together they have 43 MB of pages, in records of under 1 MB.
+    for name in &names {
+        client.execute_sql(name, &["CREATE TABLE t AS SELECT printf('%-1800000d', 1)"]).await?;
+    }
+    (1..NODE_COUNT).for_each(|index| fixture.cluster.get_node(index).kill());
+    wait_until("a claim waits for the budget", || async {
+        let metrics = client.get_metrics().await?;
+        let inherited_bytes = metrics.get_value(r#"flotilla_write_budget_bytes{kind="inherited"}"#);
+        assert!(
+            inherited_bytes as i64 <= MAX_BACKLOG_BYTES,
+            "{inherited_bytes} bytes are inherited"
+        );
+        ensure!(inherited_bytes as i64 > MAX_BACKLOG_BYTES / 2, "{inherited_bytes} are inherited");
+        ensure!(metrics.get_value("flotilla_write_budget_waiters") > 0.0, "none does");
+        Ok(())
+    })
+    .await?;
+    fixture.end_fault(fault).await?;
+    for name in &names {
+        assert_eq!(client.query_integer(name, "SELECT count(*) FROM t").await?, 1);
+    }
+    fixture.verify().await.map(drop)
+}

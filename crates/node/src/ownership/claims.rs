@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_cluster::Route;
+use flotilla_cluster::{Member, Route};
 use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
 use flotilla_shard::{ClaimOutcome, Grant, claim_shard};
@@ -68,17 +68,40 @@ impl Node {
                 && let Some(member) = view.find_preferred_member(shard).cloned()
                 && member.incarnation != self.incarnation
             {
-                let (cluster, request) =
-                    (self.cluster.clone(), PeerRequest::FindRoute(shard, view.get_route(shard)));
+                let (node, route) = (self.get_arc(), view.get_route(shard));
                 self.runtime.spawn(Pool::Foreground, async move {
-                    let call =
-                        cluster.call::<Result<Route, NodeError>>(&member, &request, Bytes::new());
-                    if let Ok((Ok(route), _)) = call.await {
-                        cluster.record_route(shard, route);
-                    }
+                    node.request_claim(&member, shard, route).await;
                 });
             }
         }
+    }
+
+    /// Has `member` claim `shard`, or name its owner. Returns the error of a claim that has failed.
+    async fn request_claim(
+        &self,
+        member: &Member,
+        shard: ShardId,
+        route: Route,
+    ) -> Option<NodeError> {
+        let request = PeerRequest::FindRoute(shard, route);
+        let call = self.cluster.call::<Result<Route, NodeError>>(member, &request, Bytes::new());
+        let (result, _) = call.await.ok()?;
+        result.map(|route| self.cluster.record_route(shard, route)).err()
+    }
+
+    /// Returns why `shard` cannot be loaded, as the member knows that should serve it.
+    pub(crate) async fn find_claim_error(self: &Arc<Self>, shard: ShardId) -> Option<NodeError> {
+        let (member, route) = {
+            let view = self.cluster.get_view();
+            let route = view.get_route(shard);
+            let owner = route.owner.and_then(|owner| view.get_member(owner));
+            (owner.or_else(|| view.find_preferred_member(shard))?.clone(), route)
+        };
+        if member.incarnation == self.incarnation {
+            return self.start_claim(shard).err();
+        }
+        // The member would take an owner in the route to be sealed.
+        self.request_claim(&member, shard, Route { owner: None, ..route }).await
     }
 
     /// When all nodes restart, the first ones to join would otherwise claim every shard, and get the
@@ -195,7 +218,12 @@ impl Node {
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
         let replica = self.ownership.replicas.take_replica(id).await;
         let min_epoch = self.cluster.get_view().get_route(id).epoch;
-        let outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
+        let mut outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
+        if let Ok(ClaimOutcome::Owned { owner, .. }) = outcome
+            && let Err(error) = self.cluster.complete_seal(owner).await
+        {
+            outcome = Err(error.into());
+        }
         self.ownership.failures.lock().remove(&id);
         match outcome {
             Ok(ClaimOutcome::Claimed(shard)) => {
@@ -205,6 +233,10 @@ impl Node {
             }
             Ok(ClaimOutcome::Owned { owner, epoch }) => {
                 self.cluster.record_route(id, Route { epoch, owner: Some(owner) });
+            }
+            // The next sweep or request claims it again.
+            Ok(ClaimOutcome::Deferred) => {
+                tracing::warn!(shard = %id, "the write budget has no capacity to replay a shard");
             }
             Err(error) => {
                 // An object may be missing only because this node is fenced and has a successor.

@@ -1,4 +1,4 @@
-//! Moves the shards of a node that is shutting down, or that is slower than its peers, all at once.
+//! Moves the shards of a node that is shutting down, is suspended, or is slower than its peers, all at once.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -51,17 +51,20 @@ impl Balancer {
     }
 
     /// Gives away what exceeds this node's share once it has found that it is slow. If it has a share
-    /// nevertheless, later changes are left to balancing.
+    /// nevertheless, later changes are left to balancing. A suspended node gives away all.
     pub async fn shed_shards(self: Arc<Self>, mover: impl ShardMover) {
         let mut has_shed = false;
         loop {
             let change = self.cluster.wait_for_change(SHEDDING_RETRY_DELAY);
             let is_slow = self.cluster.own.is_accepting()
                 && self.cluster.own.get_capacity().get_weight() == 0.0;
-            if is_slow && (!has_shed || self.cluster.get_own_weight() == 0.0) {
-                let shards = self.list_shard_loads();
-                let own = self.compute_usage(&shards);
-                let surplus = self.create_placement(&[own]).select_surplus(&own, shards);
+            let is_suspended = self.cluster.is_suspended();
+            if is_suspended || is_slow && (!has_shed || self.cluster.get_own_weight() == 0.0) {
+                let mut surplus = self.list_shard_loads();
+                if !is_suspended {
+                    let own = self.compute_usage(&surplus);
+                    surplus = self.create_placement(&[own]).select_surplus(&own, surplus);
+                }
                 has_shed = surplus.is_empty();
                 if self.move_shards(&mover, surplus, MoveReason::Shed).await {
                     self.runtime.sleep(RETRY_DELAY).await;

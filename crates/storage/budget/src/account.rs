@@ -10,7 +10,7 @@ pub enum Kind {
     Pages,
     /// Log records that are in no snapshot, which a successor would replay, and their receipts.
     Records,
-    /// The records and pages that a claim has replayed.
+    /// The pages and receipts that a claim has replayed, or has reserved. Its records take no memory.
     Inherited,
     /// Admitted writes that are running, and commits that are being encoded.
     Reserved,
@@ -85,6 +85,12 @@ impl Charge {
         self.bytes -= moved_bytes;
         charge.bytes += moved_bytes;
         charge
+    }
+
+    /// Takes over the bytes of `other`, which has the same account and kind.
+    pub fn merge_charge(&mut self, mut other: Self) {
+        assert!(Arc::ptr_eq(&self.account, &other.account) && self.kind == other.kind);
+        self.bytes += std::mem::take(&mut other.bytes);
     }
 
     /// Returns all but `bytes` to the budget.

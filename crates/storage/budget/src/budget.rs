@@ -20,7 +20,7 @@ pub enum Demand {
     Write,
     /// A commit that retains at most this many bytes.
     Commit(u64),
-    /// The replay of a claimed shard, which reserves this many inherited bytes until its records are charged.
+    /// The replay of a claimed shard, which reserves this many inherited bytes until its pages are charged.
     Claim(u64),
 }
 
@@ -78,17 +78,22 @@ impl WriteBudget {
         self.used_bytes.load(SeqCst)
     }
 
-    /// Returns whether a planned move leaves half of the inherited bytes to takeovers, and its databases
+    fn get_inherited_bytes(&self) -> u64 {
+        self.inherited_bytes.load(SeqCst)
+    }
+
+    /// Returns whether a planned move leaves two thirds of the inherited bytes to takeovers, and its databases
     /// could commit.
     pub fn has_capacity_for_move(&self) -> bool {
-        self.inherited_bytes.load(SeqCst) < self.limits.get_max_inherited_bytes() / 2
+        self.get_inherited_bytes() < self.limits.get_max_inherited_bytes() / 3
             && self.get_share_bytes() >= self.limits.get_margin_bytes()
     }
 
     /// Returns the least usage at which an account's small writes can start to wait.
     pub fn get_share_bytes(&self) -> u64 {
         let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
-        self.limits.max_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
+        let max_used_bytes = self.limits.compute_max_used_bytes(self.get_inherited_bytes());
+        max_used_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
     }
 
     /// Returns the least bytes that must be released before the first waiter is admitted. Those of its
@@ -127,7 +132,7 @@ impl WriteBudget {
             let bytes = self.bytes_by_kind[kind as usize].load(SeqCst);
             metrics::gauge!("flotilla_write_budget_bytes", "kind" => label).set(bytes as f64);
         }
-        let backlog_bytes = self.get_used_bytes() + self.inherited_bytes.load(SeqCst);
+        let backlog_bytes = self.get_used_bytes() + self.get_inherited_bytes();
         metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
         metrics::gauge!("flotilla_write_budget_limit_bytes").set(self.limits.max_bytes as f64);
         metrics::gauge!("flotilla_write_budget_waiters").set(self.waiter_count.load(SeqCst) as f64);
@@ -172,18 +177,30 @@ impl WriteBudget {
 
     /// Returns the highest usage at which `demand` is admitted, which may be negative.
     fn compute_max_usage(&self, account: &Account, demand: Demand) -> i64 {
-        let limits = self.limits;
-        let compute = |bytes| limits.compute_required_bytes(account.get_used_bytes(), bytes);
+        let (limits, account_bytes) = (self.limits, account.get_used_bytes());
+        let inherited_bytes = self.get_inherited_bytes();
+        let compute = |bytes| match limits.compute_small_commit_limit(
+            account_bytes,
+            bytes,
+            inherited_bytes,
+        ) {
+            Some(max_bytes) => (max_bytes, bytes),
+            None => (
+                limits.compute_max_used_bytes(inherited_bytes),
+                limits.compute_required_bytes(account_bytes, bytes),
+            ),
+        };
         let (max_bytes, required_bytes) = match demand {
             Demand::Write => {
-                let bytes = limits.estimate_write_bytes(account.last_commit_bytes.load(SeqCst));
-                (limits.max_bytes, compute(bytes) + limits.get_margin_bytes())
+                let (max_bytes, required_bytes) =
+                    compute(limits.estimate_write_bytes(account.last_commit_bytes.load(SeqCst)));
+                (max_bytes, required_bytes + limits.get_margin_bytes())
             }
-            Demand::Commit(bytes) => (limits.max_bytes, compute(bytes)),
+            Demand::Commit(bytes) => compute(bytes),
             // A shard above the limit must be claimed too.
             Demand::Claim(bytes) => {
                 let max_bytes = limits.get_max_inherited_bytes();
-                (max_bytes, bytes.min(max_bytes / 2))
+                (max_bytes, bytes.min(max_bytes / 4 * 3))
             }
         };
         max_bytes.min(i64::MAX as u64) as i64 - required_bytes as i64
@@ -224,6 +241,18 @@ impl Account {
         Some(self.create_charge(demand.get_kind(), bytes))
     }
 
+    /// Charges `bytes` more for a replay that has begun, unless they do not fit. It never waits, since replays that
+    /// wait for each other's bytes would never end.
+    pub fn try_extend_claim(self: &Arc<Self>, bytes: u64) -> Option<Charge> {
+        self.try_admit(Demand::Claim(bytes)).or_else(|| {
+            let other_bytes =
+                self.budget.get_inherited_bytes().saturating_sub(self.get_used_bytes());
+            // It may be a shard above the limit.
+            (other_bytes <= self.budget.limits.get_max_inherited_bytes() / 4)
+                .then(|| self.force_charge(Kind::Inherited, bytes))
+        })
+    }
+
     /// Admits `demand`, or else queues it. A demand does not wait behind those of larger accounts.
     pub fn request_admission(self: &Arc<Self>, demand: Demand) -> Admission {
         if let Some(charge) = self.try_admit(demand) {
@@ -241,6 +270,14 @@ impl Account {
         // Bytes may have been released since `try_admit`, when `waiter_count` was still 0.
         self.budget.release_signal.notify_one();
         Admission::Queued(receiver)
+    }
+
+    /// Returns `None` if the demand is displaced from a full queue, or is cancelled.
+    pub async fn wait_for_admission(self: &Arc<Self>, demand: Demand) -> Option<Charge> {
+        match self.request_admission(demand) {
+            Admission::Granted(charge) => Some(charge),
+            Admission::Queued(receiver) => receiver.await.ok(),
+        }
     }
 
     pub fn cancel_waiters(self: &Arc<Self>) {

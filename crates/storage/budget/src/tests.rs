@@ -104,17 +104,62 @@ fn claims_and_commits_have_separate_limits() {
     let own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
     let mut claims: Vec<_> =
         std::iter::from_fn(|| inherited.try_admit(Demand::Claim(64 * MIB))).collect();
-    assert_eq!(claims.len(), 8);
+    assert_eq!(claims.len(), 12);
     let mut receiver = queue_demand(&inherited, Demand::Claim(MIB));
     claims.pop();
     budget.admit_waiters();
     assert_eq!(receiver.try_recv().map(|charge| charge.get_bytes()), Ok(MIB));
     assert!(own.try_admit(Demand::Write).is_none());
     drop(own_charge);
+    assert!(budget.get_share_bytes() < WriteBudget::new(MAX_BYTES).get_share_bytes());
+    claims.truncate(8);
     assert_eq!(budget.get_share_bytes(), WriteBudget::new(MAX_BYTES).get_share_bytes());
     assert!(!budget.has_capacity_for_move());
     claims.truncate(3);
     assert!(budget.has_capacity_for_move());
+}
+
+#[test]
+fn a_node_at_its_limit_has_capacity_after_a_takeover_up_to_the_ceiling() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
+    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
+    assert!(claimed.try_admit(Demand::Write).is_none());
+    assert!(inherited.try_admit(Demand::Claim(1)).is_some());
+    let _first_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
+    assert!(claimed.try_admit(Demand::Write).is_some());
+    let _second_charge = inherited.force_charge(Kind::Inherited, MAX_BYTES / 2);
+    assert!(claimed.try_admit(Demand::Write).is_none());
+    assert!(inherited.try_admit(Demand::Claim(1)).is_none());
+}
+
+#[test]
+fn a_busy_database_continues_after_a_takeover_by_a_node_at_its_limit() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let [own, inherited, claimed] = [(); 3].map(|()| budget.create_account());
+    let _own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
+    let _inherited_charge = inherited.force_charge(Kind::Inherited, 400 * MIB);
+    let _claimed_charge = claimed.force_charge(Kind::Pages, 10 * MIB);
+    assert!(claimed.try_admit(Demand::Write).is_some());
+    assert!(claimed.try_admit(Demand::Commit(MIB)).is_none());
+    let _charges = fill_account(&claimed, 64 << 10);
+    assert_eq!(claimed.get_used_bytes(), 25 * MIB);
+    assert!(own.try_admit(Demand::Write).is_none());
+}
+
+#[test]
+fn a_successor_replays_a_whole_budget_and_admits_small_writes() {
+    for own_mib in [0, 500, 672] {
+        let budget = WriteBudget::new(MAX_BYTES);
+        let _own_charge = budget.create_account().force_charge(Kind::Pages, own_mib * MIB);
+        let claims: Vec<_> =
+            std::iter::from_fn(|| budget.create_account().try_extend_claim(MIB)).collect();
+        assert_eq!(claims.len() as u64, MAX_BYTES / MIB);
+        assert!(budget.create_account().try_admit(Demand::Write).is_some());
+        let _charges: Vec<_> =
+            (0..100).map(|_| fill_account(&budget.create_account(), 64 << 10)).collect();
+        assert!(budget.get_used_bytes() <= MAX_BYTES);
+    }
 }
 
 #[test]

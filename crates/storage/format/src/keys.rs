@@ -20,6 +20,11 @@ pub fn format_manifest_key(shard: ShardId) -> String {
     format!("{MANIFEST_PREFIX}{shard}")
 }
 
+/// Each incarnation has its own, since some stores allow a key one write a second. `parse_key_id` refuses them.
+pub fn format_checkpoint_probe_keys(incarnation: IncarnationId) -> [String; 2] {
+    [MANIFEST_PREFIX, NODE_PREFIX].map(|prefix| format!("{prefix}probe-{incarnation}"))
+}
+
 pub fn format_log_prefix(incarnation: IncarnationId) -> String {
     format!("log/{incarnation}/")
 }

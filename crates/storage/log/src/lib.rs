@@ -3,6 +3,7 @@
 mod batcher;
 mod blobs;
 mod confirmation;
+mod heartbeat;
 mod incarnations;
 mod locations;
 mod log;

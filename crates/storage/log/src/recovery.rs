@@ -70,14 +70,16 @@ pub(crate) fn select_needed_slots(
     unread_slots
 }
 
-/// Recovers the entries after the segments of `record`. An entry that a summary shows to be durable, and
-/// that is in none of `slots`, counts as deleted.
+/// Recovers the entries after the segments of `record`. An entry that a summary or `heartbeat_lsn` shows to be
+/// durable, and that is in none of `slots`, counts as deleted.
 pub(crate) fn recover_entries(
     incarnation: IncarnationId,
     slots: BTreeMap<Slot, SlotObject>,
     &NodeRecord { first_slot, segmented_lsn, .. }: &NodeRecord,
+    heartbeat_lsn: Lsn,
 ) -> Recovery {
-    let durable_lsn = slots.values().filter_map(SlotObject::get_max_durable_lsn).max();
+    let durable_lsn =
+        slots.values().filter_map(SlotObject::get_max_durable_lsn).fold(heartbeat_lsn, Lsn::max);
     let intact_slots: BTreeSet<_> =
         slots.iter().filter_map(|(slot, object)| object.get_batch().map(|_| *slot)).collect();
     let (mut intact_entries, mut summaries, mut damaged_slots) =
@@ -109,7 +111,7 @@ pub(crate) fn recover_entries(
     for lsn in segmented_lsn + 1.. {
         let entry = intact_entries.remove(&lsn).or_else(|| {
             let slot = find_first_possible_slot(lsn);
-            let cause = find_damaged_slot(lsn).or((Some(lsn) <= durable_lsn).then_some(slot))?;
+            let cause = find_damaged_slot(lsn).or((lsn <= durable_lsn).then_some(slot))?;
             let position = summaries.values().find_map(|summary| summary.find_entry(lsn));
             damaged_slot = position.is_none().then_some(cause);
             let (shard, sequence) = position?;
@@ -187,7 +189,7 @@ mod tests {
             segments: Vec::new(),
             damaged_slot: None,
         };
-        recover_entries(INCARNATION, slots, &record)
+        recover_entries(INCARNATION, slots, &record, 0)
     }
 
     #[test]

@@ -9,6 +9,7 @@ use flotilla_format::{
 };
 use flotilla_store::{ObjectError, Store};
 
+use crate::heartbeat::read_durable_lsn;
 use crate::recovery::{Recovery, SlotObject, recover_entries};
 use crate::sealed::{is_seal_size, list_slots, read_slots};
 
@@ -54,7 +55,7 @@ pub async fn salvage_log(
             for slot in record.first_slot..=last_slot {
                 slots.entry(slot).or_default();
             }
-            recover_entries(incarnation, slots, record)
+            recover_entries(incarnation, slots, record, read_durable_lsn(store, incarnation).await)
         }
     };
     if damaged_slot.is_none() {

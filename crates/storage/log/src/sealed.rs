@@ -14,6 +14,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectEntry, ObjectError, Store};
 use futures::{StreamExt, stream};
 
+use crate::heartbeat::read_durable_lsn;
 use crate::recovery::{Recovery, SlotObject, recover_entries};
 
 const MAX_CONCURRENT_READS: usize = 96;
@@ -29,6 +30,8 @@ pub async fn read_log_tail(
     if record.status == NodeStatus::Sealed {
         return Ok((record, Vec::new()));
     }
+    // First, so that the listing has all batches up to it.
+    let heartbeat_lsn = read_durable_lsn(store, incarnation).await;
     let mut slots = read_slots(store, incarnation, record.first_slot).await;
     // A listing is no snapshot. What a batch shows to be durable was stored before it, in a lower slot.
     let last_batch = slots.iter().rfind(|(_, bytes)| is_batch_size(bytes.len() as u64));
@@ -43,7 +46,8 @@ pub async fn read_log_tail(
     }
     let slots =
         slots.range(record.first_slot..).map(|(slot, bytes)| (*slot, SlotObject::decode(bytes)));
-    let Recovery { entries, damaged_slot } = recover_entries(incarnation, slots.collect(), &record);
+    let Recovery { entries, damaged_slot } =
+        recover_entries(incarnation, slots.collect(), &record, heartbeat_lsn);
     Ok((NodeRecord { damaged_slot, ..record }, entries))
 }
 

@@ -9,8 +9,10 @@ use flotilla_format::{IncarnationId, NodeRecord, NodeStatus, Slot, SlotContent, 
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, SwapOutcome, Versioned};
+use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::heartbeat::read_durable_lsn;
 use crate::recovery::{Recovery, SlotObject, recover_entries, select_needed_slots};
 use crate::sealed::{is_batch_size, list_slots};
 use crate::segments::write_segments;
@@ -21,6 +23,8 @@ const LAST_SEGMENT_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_SLOTS: usize = 96;
 /// Without the listing, a second of log takes about as many further round trips.
 const LISTING_TIMEOUT_ROUND_TRIPS: u32 = 10;
+/// The heartbeat matters only after outside damage, so a seal continues without it.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub enum FreezeOutcome {
     /// This call changed the record from live to sealing.
@@ -66,8 +70,11 @@ pub async fn seal_log(
     // A lease may have been granted just before the freeze. The margin covers clock rate errors.
     let lease_timer =
         store.get_runtime().sleep(Duration::from_millis(record.read_lease_ms) * 9 / 8);
-    let slots = resolve_slots(store, target, &record).await?;
-    let Recovery { entries, damaged_slot } = recover_entries(target, slots, &record);
+    let heartbeat_lsn =
+        store.get_runtime().run_with_timeout(HEARTBEAT_TIMEOUT, read_durable_lsn(store, target));
+    let (slots, heartbeat_lsn) = join(resolve_slots(store, target, &record), heartbeat_lsn).await;
+    let Recovery { entries, damaged_slot } =
+        recover_entries(target, slots?, &record, heartbeat_lsn.unwrap_or(0));
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments =
         [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use flotilla_budget::{Account, Charge, Kind};
+use flotilla_budget::{Charge, Kind};
 use flotilla_format::{DatabaseId, FormatError, PageDiff, REGION_BYTES};
 use imbl::OrdMap;
 
@@ -136,12 +136,21 @@ impl Version {
         }
     }
 
-    /// Applies the next transaction from its log record, and charges `account` as for inherited pages.
+    /// Returns the most by which `apply_diffs` raises the charges of the pages.
+    pub fn compute_replay_bytes(&self, diffs: &[PageDiff]) -> u64 {
+        let get_bytes = |diff: &PageDiff| match diff.has_base {
+            true => diff.get_size() as u64,
+            false => self.page_size.into(),
+        };
+        diffs.iter().map(|diff| get_bytes(diff) + PAGE_OVERHEAD_BYTES).sum()
+    }
+
+    /// Applies the next transaction from its log record. Each page takes its part of `charge`, which is inherited.
     pub fn apply_diffs(
         &mut self,
         page_count: u32,
         diffs: Vec<PageDiff>,
-        account: &Arc<Account>,
+        charge: &mut Charge,
     ) -> Result<(), FormatError> {
         self.begin_transaction(page_count);
         for diff in diffs {
@@ -157,7 +166,7 @@ impl Version {
                 PageContent::Diff(diff) => diff.get_size(),
             };
             let charge =
-                account.force_charge(Kind::Inherited, content_bytes as u64 + PAGE_OVERHEAD_BYTES);
+                charge.split_off(Kind::Inherited, content_bytes as u64 + PAGE_OVERHEAD_BYTES);
             self.set_page(page_number, content, charge);
         }
         Ok(())

@@ -7,7 +7,8 @@ use flotilla_format::Sequence;
 
 use crate::database::Database;
 
-pub(crate) type RecordCharges = VecDeque<(Sequence, Charge)>;
+/// Each record with its size. An inherited one is charged only for its receipt.
+pub(crate) type RecordCharges = VecDeque<(Sequence, u64, Charge)>;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -28,9 +29,9 @@ impl Backlog {
         self.record_bytes
     }
 
-    pub fn add_record(&mut self, sequence: Sequence, charge: Charge) {
-        self.record_bytes += charge.get_bytes();
-        self.records.push_back((sequence, charge));
+    pub fn add_record(&mut self, sequence: Sequence, bytes: u64, charge: Charge) {
+        self.record_bytes += bytes;
+        self.records.push_back((sequence, bytes, charge));
     }
 
     /// Call it after each change of the latest version of `database`. Returns the growth.
@@ -47,11 +48,10 @@ impl Backlog {
 
     /// Returns the records up to `checkpoint`, so that the caller can drop them without its lock.
     pub fn remove_records(&mut self, checkpoint: Sequence) -> RecordCharges {
-        let removed_count = self.records.partition_point(|(sequence, _)| *sequence <= checkpoint);
+        let removed_count = self.records.partition_point(|(sequence, ..)| *sequence <= checkpoint);
         let later_records = self.records.split_off(removed_count);
         let removed_records = std::mem::replace(&mut self.records, later_records);
-        self.record_bytes -=
-            removed_records.iter().map(|(_, charge)| charge.get_bytes()).sum::<u64>();
+        self.record_bytes -= removed_records.iter().map(|(_, bytes, _)| bytes).sum::<u64>();
         removed_records
     }
 }

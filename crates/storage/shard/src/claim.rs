@@ -1,23 +1,28 @@
 //! The one way to acquire a shard: claim it when it is released, or when its owner is sealed or has
 //! granted it. The new manifest names the previous owner's log, from which the claim replays.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Duration;
 
-use flotilla_budget::Demand;
+use flotilla_budget::{Demand, Kind};
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
-use flotilla_log::{LogReader, LogReaders, get_max_record_bytes};
+use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
 use futures::future::{join, try_join};
 
 use crate::release::check_epoch;
+use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
 use crate::{Grant, Replica, Shard, ShardContext};
 
-/// A replay reserves this multiple of its compressed records, for them and for their pages.
-const REPLAY_SIZE_FACTOR: u64 = 4;
+/// How long a replay waits for the write budget while it may keep another node from claiming the shard.
+const BLOCKING_ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a released shard.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub enum ClaimOutcome {
     Claimed(Arc<Shard>),
@@ -26,6 +31,8 @@ pub enum ClaimOutcome {
         owner: IncarnationId,
         epoch: Epoch,
     },
+    /// The write budget has no capacity for the replay. The shard is released, so any node may claim it.
+    Deferred,
 }
 
 /// Replays the shard up to the end of `log` while another incarnation owns it, which leaves little
@@ -50,7 +57,7 @@ pub async fn prepare_shard(
         let version = manifest.value.version;
         let error =
             match load_replica(context, readers, id, manifest, replica.take(), Some(log)).await {
-                Ok(replica) => return Ok(Some(replica)),
+                Ok(replica) => return Ok(replica),
                 Err(error) => error,
             };
         // After a snapshot, the owner deletes the records that the previous manifest needed.
@@ -78,7 +85,7 @@ pub async fn prepare_orphan(
         return Ok(None);
     }
     let log = InheritedLog { incarnation: owner, last_sequence, parts: Vec::new() };
-    load_replica(context, &context.log_readers, id, manifest, None, Some(&log)).await.map(Some)
+    load_replica(context, &context.log_readers, id, manifest, None, Some(&log)).await
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. `min_epoch`
@@ -130,12 +137,6 @@ pub async fn claim_shard(
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
-        let is_prepared =
-            replica.as_ref().is_some_and(|replica| replica.is_based_on(&current.value));
-        if !is_prepared && !manifest.inherited.is_empty() {
-            // After the swap, no other node could claim the shard during this wait.
-            context.wait_for_admission(Demand::Claim(0)).await;
-        }
         let swap = store.swap_value(&key, Some(&current.version), manifest);
         let load = load_replica(
             context,
@@ -154,16 +155,17 @@ pub async fn claim_shard(
                 Err(error) if store.read_value::<Manifest>(&key).await?.value == current.value => {
                     return Err(error);
                 }
+                Ok(None) => return Ok(ClaimOutcome::Deferred),
                 loaded => (swap.await, loaded),
             }
         };
         match (outcome?, loaded) {
-            (SwapOutcome::Stored(Versioned { value, version }), Err(error)) => {
+            (SwapOutcome::Stored(Versioned { value, version }), loaded @ (Err(_) | Ok(None))) => {
                 let released = Manifest { version: value.version + 1, owner: None, ..value };
-                store.swap_value(&key, Some(&version), released).await?;
-                return Err(error);
+                current = store.swap_value(&key, Some(&version), released).await?.into_current();
+                loaded?;
             }
-            (SwapOutcome::Stored(manifest), Ok(replica)) => {
+            (SwapOutcome::Stored(manifest), Ok(Some(replica))) => {
                 if grant.is_none() && !manifest.value.inherited.is_empty() {
                     let load_time = runtime.get_elapsed_time(start_time) - claim_time;
                     let replay_time = load_time.saturating_sub(replica.read_time);
@@ -180,7 +182,7 @@ pub async fn claim_shard(
                 return Ok(start_shard(context, &manifest, replica));
             }
             (SwapOutcome::Superseded(manifest), loaded) => {
-                (current, replica) = (manifest, loaded.ok())
+                (current, replica) = (manifest, loaded.ok().flatten())
             }
         }
     }
@@ -200,7 +202,8 @@ async fn locate_sealed_records(
     Ok(Some(InheritedLog { incarnation, last_sequence, parts: Vec::new() }))
 }
 
-/// Continues with `replica` unless a snapshot or a claim has made it obsolete.
+/// Continues with `replica` unless a snapshot or a claim has made it obsolete. Returns `None` if the write
+/// budget has no capacity within a timeout.
 async fn load_replica(
     context: &ShardContext,
     readers: &LogReaders,
@@ -208,29 +211,43 @@ async fn load_replica(
     manifest: Versioned<Manifest>,
     replica: Option<Replica>,
     log: Option<&InheritedLog>,
-) -> Result<Replica, PageError> {
-    let replica = replica.filter(|replica| replica.is_based_on(&manifest.value));
-    let is_new = replica.is_none();
-    let mut replica = match replica {
-        Some(mut replica) => {
-            replica.manifest = manifest;
-            replica
+) -> Result<Option<Replica>, PageError> {
+    let mut prepared = replica.filter(|replica| replica.is_based_on(&manifest.value));
+    let is_released = manifest.value.owner.is_none();
+    let mut timeout = if is_released { ADMISSION_TIMEOUT } else { BLOCKING_ADMISSION_TIMEOUT };
+    let (runtime, mut min_bytes) = (&context.runtime, 0);
+    loop {
+        let is_new = prepared.is_none();
+        let mut replica = match prepared.take() {
+            Some(mut replica) => {
+                replica.manifest = manifest.clone();
+                replica
+            }
+            None => {
+                let (store, page_store) = (context.store.clone(), context.page_store.clone());
+                Replica::new(id, manifest.clone(), store, page_store, &context.budget)
+            }
+        };
+        let (entries, result) = replica.read_entries(readers, log).await;
+        result?;
+        let account = &replica.contents.account;
+        // The last records of a prepared replica never wait, since its shard has stopped.
+        let reservation = if is_new && !entries.is_empty() {
+            let demand = Demand::Claim(compute_buffer_bytes(&entries).max(min_bytes));
+            let start_time = runtime.get_monotonic_time();
+            let admission = runtime.run_with_timeout(timeout, account.wait_for_admission(demand));
+            let Some(charge) = admission.await.flatten() else { return Ok(None) };
+            timeout = timeout.saturating_sub(runtime.get_elapsed_time(start_time));
+            charge
+        } else {
+            account.force_charge(Kind::Inherited, 0)
+        };
+        match replica.replay_within_budget(entries, reservation).await? {
+            ControlFlow::Continue(()) => return Ok(Some(replica)),
+            // Records do not show the size of their pages. The replay frees its bytes for others, and starts again.
+            ControlFlow::Break(bytes) => min_bytes = bytes + bytes / 2,
         }
-        None => {
-            let (store, page_store) = (context.store.clone(), context.page_store.clone());
-            Replica::new(id, manifest, store, page_store, &context.budget)
-        }
-    };
-    let (entries, result) = replica.read_entries(readers, log).await;
-    result?;
-    let record_bytes: u64 = entries.iter().map(get_max_record_bytes).sum();
-    // The last records of a prepared replica never wait, since its shard has stopped.
-    let _reservation = match is_new && record_bytes > 0 {
-        true => context.wait_for_admission(Demand::Claim(REPLAY_SIZE_FACTOR * record_bytes)).await,
-        false => None,
-    };
-    replica.replay_entries(entries).await?;
-    Ok(replica)
+    }
 }
 
 fn start_shard(

@@ -162,7 +162,11 @@ impl Shard {
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
             contents.sequence += 1;
             let lsn = self.append_entry(positions, contents.sequence, commit.payload);
-            contents.backlog.add_record(contents.sequence, commit.charge);
+            contents.backlog.add_record(
+                contents.sequence,
+                commit.charge.get_bytes(),
+                commit.charge,
+            );
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
             database.metadata.last_commit_at_ms = commit.unix_time_ms;
             database.metadata.written_bytes += commit.record_bytes;

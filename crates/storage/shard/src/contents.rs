@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use flotilla_budget::{Account, Kind, WriteBudget};
+use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
     Change, DatabaseMetadata, DatabaseName, FormatError, Manifest, Record, Sequence,
 };
@@ -21,7 +21,7 @@ pub(crate) struct ShardContents {
     /// Includes the records of deleted databases.
     pub backlog: Backlog,
     /// Is charged for replayed records, and for changes of metadata.
-    account: Arc<Account>,
+    pub account: Arc<Account>,
 }
 
 impl ShardContents {
@@ -65,13 +65,25 @@ impl ShardContents {
         }
     }
 
-    /// Applies the next record. The owner's own commits take the shorter path of `Shard::commit`.
+    /// Returns the most by which the replay of `record` raises the charges.
+    pub fn compute_replay_bytes(&self, record: &Record) -> u64 {
+        let page_bytes = match (&record.change, self.databases.get(&record.name)) {
+            (Change::Commit { diffs, .. }, Some(database)) => {
+                database.get_logged_version().compute_replay_bytes(diffs)
+            }
+            _ => 0,
+        };
+        page_bytes + get_receipt_bytes(record)
+    }
+
+    /// Applies the next record. A replayed one takes its charges from `reservation`. The owner's own commits
+    /// take the shorter path of `Shard::commit`.
     pub fn apply_record(
         &mut self,
         packs: &PackSet,
         record: Record,
         record_bytes: usize,
-        kind: Kind,
+        mut reservation: Option<&mut Charge>,
     ) -> Result<(), FormatError> {
         if let Some(cause) = self.find_conflict(&record) {
             let (sequence, name) = (self.sequence + 1, record.name);
@@ -79,10 +91,14 @@ impl ShardContents {
                 "record {sequence} for database {name}: {cause}"
             )));
         }
+        let receipt_bytes = get_receipt_bytes(&record);
+        let backlog_bytes = record_bytes as u64 + receipt_bytes;
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         self.sequence += 1;
-        let receipt_bytes = receipt.as_ref().map_or(0, |receipt| receipt.response.len());
-        let charge = self.account.force_charge(kind, (record_bytes + receipt_bytes) as u64);
+        let charge = match &mut reservation {
+            Some(reservation) => reservation.split_off(Kind::Inherited, receipt_bytes),
+            None => self.account.force_charge(Kind::Records, backlog_bytes),
+        };
         if let Some(receipt) = receipt {
             self.receipts.insert(receipt);
         }
@@ -114,13 +130,18 @@ impl ShardContents {
                 self.databases.remove(&name);
             }
             (Change::Commit { page_count, diffs, .. }, Some(database)) => {
-                database.get_version_for_replay().apply_diffs(page_count, diffs, &self.account)?;
+                let reservation = reservation.expect("only a replay applies a commit");
+                database.get_version_for_replay().apply_diffs(page_count, diffs, reservation)?;
                 self.backlog.count_pages(database);
                 database.metadata.last_commit_at_ms = unix_time_ms;
                 database.metadata.written_bytes += record_bytes as u64;
             }
         }
-        self.backlog.add_record(sequence, charge);
+        self.backlog.add_record(sequence, backlog_bytes, charge);
         Ok(())
     }
+}
+
+fn get_receipt_bytes(record: &Record) -> u64 {
+    record.receipt.as_ref().map_or(0, |receipt| receipt.response.len() as u64)
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use flotilla_budget::{Admission, Charge, Demand, WriteBudget};
+use flotilla_budget::{Demand, WriteBudget};
 use flotilla_format::{IncarnationId, Sequence, ShardId};
 use flotilla_log::{Log, LogReaders};
 use flotilla_pages::PageStore;
@@ -97,15 +97,6 @@ impl ShardContext {
 
     /// Waits until the node can log a change of a database's metadata.
     pub async fn wait_for_log_capacity(&self) {
-        self.wait_for_admission(Demand::Write).await;
-    }
-
-    /// Returns `None` if the demand is displaced from a full queue.
-    pub(crate) async fn wait_for_admission(&self, demand: Demand) -> Option<Charge> {
-        let account = self.budget.create_account();
-        match account.request_admission(demand) {
-            Admission::Granted(charge) => Some(charge),
-            Admission::Queued(receiver) => receiver.await.ok(),
-        }
+        self.budget.create_account().wait_for_admission(Demand::Write).await;
     }
 }

@@ -1,14 +1,15 @@
 //! A copy of a shard that does not serve: a snapshot, and the log records that have been replayed on it.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_budget::{Kind, WriteBudget};
+use flotilla_budget::{Charge, Kind, WriteBudget};
 use flotilla_format::{
     DatabaseName, FormatError, InheritedLog, LogEntry, Manifest, Payload, Record, Sequence, ShardId,
 };
-use flotilla_log::{LogReader, LogReaders, read_record_bytes};
+use flotilla_log::{LogReader, LogReaders, get_max_record_bytes, read_record_bytes};
 use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, Versioned};
@@ -17,6 +18,15 @@ use futures::{StreamExt, stream};
 use crate::contents::ShardContents;
 
 const MAX_CONCURRENT_BLOB_READS: usize = 32;
+
+/// Returns the most that the encoded records of `entries` take at once during their replay.
+pub(crate) fn compute_buffer_bytes(entries: &[LogEntry]) -> u64 {
+    let is_blob = |entry: &&LogEntry| matches!(entry.payload, Payload::Blob(_));
+    let mut blob_sizes: Vec<_> = entries.iter().filter(is_blob).map(get_max_record_bytes).collect();
+    blob_sizes.sort_unstable();
+    let inline_sizes = entries.iter().filter(|entry| !is_blob(entry)).map(get_max_record_bytes);
+    inline_sizes.chain(blob_sizes.into_iter().rev().take(MAX_CONCURRENT_BLOB_READS)).sum()
+}
 
 /// It fetches no page. Use it on `Pool::Background`, and discard it after an error.
 pub struct Replica {
@@ -95,8 +105,21 @@ impl Replica {
         (entries, result.map_err(PageError::from))
     }
 
-    /// Applies `entries`, which must be the next records in order.
+    /// Like `replay_within_budget`, for a replica whose budget has no limit.
     pub(crate) async fn replay_entries(&mut self, entries: Vec<LogEntry>) -> Result<(), PageError> {
+        let reservation = self.contents.account.force_charge(Kind::Inherited, 0);
+        let outcome = self.replay_within_budget(entries, reservation).await?;
+        assert!(outcome.is_continue(), "the budget has a limit");
+        Ok(())
+    }
+
+    /// Applies `entries`, which must be the next records in order, and extends `reservation` as their pages need.
+    /// If the write budget refuses that, it stops with the bytes that the replica needs up to that record.
+    pub(crate) async fn replay_within_budget(
+        &mut self,
+        entries: Vec<LogEntry>,
+        mut reservation: Charge,
+    ) -> Result<ControlFlow<u64>, PageError> {
         let store = &self.store;
         let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
             .filter(|payload| !matches!(payload, Payload::Inline(_)))
@@ -124,12 +147,25 @@ impl Replica {
             {
                 *self.dropped_changes.entry(record.name).or_default() += 1;
             } else {
-                self.contents.apply_record(&self.packs, record, bytes.len(), Kind::Inherited)?;
+                let (account, replay_bytes) =
+                    (&self.contents.account, self.contents.compute_replay_bytes(&record));
+                if let missing_bytes @ 1.. = replay_bytes.saturating_sub(reservation.get_bytes()) {
+                    let Some(charge) = account.try_extend_claim(missing_bytes) else {
+                        return Ok(ControlFlow::Break(account.get_used_bytes() + missing_bytes));
+                    };
+                    reservation.merge_charge(charge);
+                }
+                self.contents.apply_record(
+                    &self.packs,
+                    record,
+                    bytes.len(),
+                    Some(&mut reservation),
+                )?;
             }
             self.contents.sequence = skip_lost(entry.sequence);
             // The last records of another shard, which is stopped, must not wait for a long replay.
             tokio::task::coop::consume_budget().await;
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 }

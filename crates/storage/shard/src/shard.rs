@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use flotilla_budget::Kind;
 use flotilla_format::{
     Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
     Receipt, Record, Sequence, ShardId,
@@ -297,7 +296,7 @@ impl Shard {
         let unix_time_ms = self.context.get_unix_time_ms();
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
-        (state.contents.apply_record(&self.packs, record, bytes.len(), Kind::Records))
+        (state.contents.apply_record(&self.packs, record, bytes.len(), None))
             .expect("the change was validated under the same lock");
         let sequence = state.contents.sequence;
         let lsn = self.append_entry(&mut state.positions, sequence, Payload::Inline(bytes));

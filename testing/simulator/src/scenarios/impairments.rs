@@ -128,3 +128,72 @@ pub async fn run_corrupt_manifest() -> Result<(), Failure> {
     let has_share = || cluster.machines[1].get_shard_count() >= 30;
     wait_for_condition("the move of 30 shards to the new node", has_share).await
 }
+
+const CHECKPOINT_PREFIXES: [&str; 4] = ["segments/", "layers/", "shards/", "nodes/"];
+
+/// Writes to every database once a second.
+async fn write_periodically(cluster: &std::rc::Rc<Cluster>, seconds: u32) -> Result<(), Failure> {
+    for _ in 0..seconds {
+        join(cluster.write_all_databases(Target::Any), sleep(Duration::from_secs(1))).await.0?;
+    }
+    Ok(())
+}
+
+/// One kind of a node's checkpoint uploads hangs. It must fail its health check, and own no shard until the
+/// fault ends.
+pub async fn run_hanging_checkpoints() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(random::choose_item(&[2, 3]), 6, 12);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (owner, prefix) = (cluster.find_owner(0)?, random::choose_item(&CHECKPOINT_PREFIXES));
+        let fault = cluster.hold_requests(owner.index, Method::Put, prefix);
+        for _ in 0..2 {
+            write_periodically(cluster, 25).await?;
+            let (shard_count, is_ready) =
+                (owner.machine.get_shard_count(), owner.machine.is_ready());
+            require(shard_count == 0 && !is_ready, || {
+                format!("{prefix} hangs, but shard_count={shard_count} and is_ready={is_ready}")
+            })?;
+        }
+        drop(fault);
+        let has_returned = || owner.machine.is_ready() && owner.machine.get_shard_count() > 0;
+        wait_for_condition("the return of the node", has_returned).await?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
+/// The same on all nodes, of which only one has commits. No shard may move.
+pub async fn run_shared_hanging_checkpoints() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 6, 1);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (owner, prefix) = (cluster.find_owner(0)?, random::choose_item(&CHECKPOINT_PREFIXES));
+        let fault = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.is_request_for(Method::Put, prefix)
+        });
+        write_periodically(cluster, 60).await?;
+        drop(fault);
+        write_periodically(cluster, 10).await?;
+        require(cluster.find_owner(0)?.index == owner.index, || "the shard has moved".to_owned())?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
+/// Two equal sides refuse each other's connections. That with the lowest address must stay.
+pub async fn run_rejecting_partition() -> Result<(), Failure> {
+    let side_size = random::choose_item(&[1, 2, 3]);
+    run_script(ClusterConfig::new(2 * side_size, 12, 6), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let _cuts = cluster.cut_links(Effect::Fail, move |source, target| {
+            (source < side_size) != (target < side_size)
+        });
+        sleep(Duration::from_secs(10)).await;
+        require(cluster.list_incarnations()[..side_size] == incarnations[..side_size], || {
+            format!("one of the first {side_size} nodes was fenced")
+        })?;
+        cluster.write_all_databases(Target::Only(0)).await
+    })
+    .await
+}

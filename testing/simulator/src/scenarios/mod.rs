@@ -13,6 +13,7 @@ mod hazards;
 mod idempotency;
 mod impairments;
 mod limited_links;
+mod named_damage;
 mod random_faults;
 mod retention;
 mod retries;
@@ -20,6 +21,8 @@ mod revocation;
 mod script;
 mod transactions;
 mod write_budget;
+
+use std::time::Duration;
 
 pub(crate) use script::require_success;
 
@@ -180,6 +183,22 @@ pub enum Scenario {
     LostDrainReplies,
     /// A node fails while one of its watchers seals another log.
     BusySealer,
+    /// The same for batches after its last heartbeat. It fails, since nothing shows their deletion.
+    DeletedLatestBatches,
+    /// A node with a full write budget is killed while no snapshot completes.
+    TakeoverBehindCheckpoints,
+    /// One kind of an owner's checkpoint uploads hangs.
+    HangingCheckpoints,
+    /// One kind of checkpoint upload hangs on all nodes.
+    SharedHangingCheckpoints,
+    /// Two equal sides refuse each other's connections.
+    RejectingPartition,
+    /// A node with an unreadable record is killed.
+    DamagedNodeRecord,
+    /// Databases are listed while one manifest is unreadable.
+    ListingBesideDamage,
+    /// A killed node's last batches are deleted, which a heartbeat has shown to be durable.
+    DeletedLogEnd,
     /// The manifest of a busy shard is damaged.
     DamagedManifestOfLiveOwner,
     /// A node starts on a copy of the bucket, beside the original cluster.
@@ -272,6 +291,16 @@ impl Scenario {
             Self::SlowReceiver => congestion::run_slow_receiver().await,
             Self::LostDrainReplies => congestion::run_lost_drain_replies().await,
             Self::BusySealer => congestion::run_busy_sealer().await,
+            Self::DeletedLatestBatches => named_damage::run_deleted_log_end(Duration::ZERO).await,
+            Self::TakeoverBehindCheckpoints => {
+                write_budget::run_takeover_behind_checkpoints().await
+            }
+            Self::HangingCheckpoints => impairments::run_hanging_checkpoints().await,
+            Self::SharedHangingCheckpoints => impairments::run_shared_hanging_checkpoints().await,
+            Self::RejectingPartition => impairments::run_rejecting_partition().await,
+            Self::DamagedNodeRecord => named_damage::run_damaged_node_record().await,
+            Self::ListingBesideDamage => named_damage::run_listing_beside_damage().await,
+            Self::DeletedLogEnd => named_damage::run_deleted_log_end(Duration::from_secs(2)).await,
             Self::DamagedManifestOfLiveOwner => {
                 write_budget::run_damaged_manifest_of_live_owner().await
             }

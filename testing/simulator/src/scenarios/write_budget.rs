@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::format_manifest_key;
-use flotilla_node::Operation;
+use flotilla_node::{Operation, Reply};
+use futures::future::{join_all, try_join_all};
 use serde_json::Value;
 
+use super::damaged_objects::execute_sql;
 use super::script::{measure_duration, require_duration, run_script};
 use super::transactions::execute_request;
 use crate::client::{Target, create_request};
 use crate::cluster::ClusterConfig;
-use crate::environment::Method;
-use crate::executor::{run_with_timeout, sleep};
+use crate::environment::{Effect, Method, Network, Phase};
+use crate::executor::{random, run_with_timeout, sleep};
 use crate::failure::{Failure, require};
 
 /// An update of 60 MB overwrites pages that a snapshot is uploading. The next snapshot must start as soon
@@ -80,6 +82,55 @@ pub async fn run_damaged_manifest_of_live_owner() -> Result<(), Failure> {
             }
         }
         cluster.require_no_fencing()
+    })
+    .await
+}
+
+/// No snapshot completes while one or both of two nodes fill their write budget, with random or repetitive
+/// rows. After a kill, the survivor must serve reads and small writes of all databases within 5 s.
+pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let mut config = ClusterConfig::new(2, 16, 1);
+    config.node.max_backlog_bytes = 64 << 20;
+    let (value, busy_machines) = random::choose_item(&[
+        ("randomblob(30000)", 0..2),
+        ("randomblob(200000)", 0..2),
+        ("printf('%-200000d', 1)", 0..2),
+        ("printf('%-200000d', 1)", 1..2),
+    ]);
+    run_script(config, async |cluster| {
+        let mut names = Vec::new();
+        for index in 0..48 {
+            let operation = Operation::Create { max_size_bytes: None };
+            let creation = create_request(&format!("rows-{index}"), operation, Bytes::new());
+            let name = creation.database.clone();
+            let reply = cluster.send_request(Target::Any, 0, creation).await;
+            let Ok(Reply::Info(info)) = reply else { return Err(format!("{reply:?}").into()) };
+            execute_sql(cluster, &name, "CREATE TABLE t (body)").await?;
+            names.push((name, Network::parse_address(&info.owner)));
+        }
+        let _held_snapshots = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.is_request_for(Method::Put, "layers/")
+        });
+        let insert = format!("INSERT INTO t VALUES ({value})");
+        let fill_budget = async |name| {
+            while run_with_timeout(TIMEOUT, execute_sql(cluster, name, &insert)).await.is_some() {}
+        };
+        let busy_names = names.iter().filter(|(_, owner)| busy_machines.contains(owner));
+        join_all(busy_names.map(|(name, _)| fill_budget(name))).await;
+
+        cluster.machines[1].kill();
+        let use_database = async |name| {
+            execute_sql(cluster, name, "SELECT count(*) FROM t").await?;
+            execute_sql(cluster, name, "INSERT INTO t VALUES (1)").await
+        };
+        let orphans = names.iter().filter(|(_, owner)| *owner == 1);
+        let requests = try_join_all(orphans.map(|(name, _)| use_database(name)));
+        let result = run_with_timeout(TIMEOUT, requests).await;
+        result.ok_or_else(|| {
+            format!("some databases of {value} did not serve within {TIMEOUT:?}")
+        })??;
+        Ok(())
     })
     .await
 }

@@ -124,6 +124,14 @@ impl FailureDetector {
             && votes.is_majority(votes.unreachable_count)
     }
 
+    /// Returns whether the member, which is the only other voter and has the tie-breaker, has refused connections
+    /// for so long that it would have fenced the watcher if it were running.
+    pub fn wins_tie(&self, votes: Votes, now: Duration) -> bool {
+        votes.voter_count == 2
+            && self.last_result.0 == PingResult::Refused
+            && self.get_silent_time(now) >= self.get_timeout() + CHECK_TIME
+    }
+
     /// Returns whether the member has failed, after a read of its heartbeat that was sent at
     /// `send_time`. The watcher's own store requests have succeeded since `stable_since`.
     pub fn record_heartbeat(

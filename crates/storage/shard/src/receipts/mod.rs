@@ -145,7 +145,7 @@ impl Shard {
             state.contents.sequence += 1;
             let sequence = state.contents.sequence;
             let charge = reservation.split_off(Kind::Records, commit_bytes);
-            state.contents.backlog.add_record(sequence, charge);
+            state.contents.backlog.add_record(sequence, charge.get_bytes(), charge);
             self.append_entry(&mut state.positions, sequence, payload.clone());
             Ok(())
         });

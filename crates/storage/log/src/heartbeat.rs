@@ -1,0 +1,23 @@
+//! A heartbeat states how far its log was durable. Nothing else shows that the last batches were deleted.
+
+use bytes::Bytes;
+use flotilla_format::keys::format_heartbeat_key;
+use flotilla_format::{Heartbeat, IncarnationId, Lsn, decode_with_field, encode_with_field};
+use flotilla_store::Store;
+
+use crate::Log;
+
+const DURABLE_LSN_TAG: u32 = 1;
+
+impl Log {
+    pub fn encode_heartbeat(&self, heartbeat: &Heartbeat) -> Bytes {
+        encode_with_field(heartbeat, DURABLE_LSN_TAG, &self.get_durable_lsn())
+    }
+}
+
+/// Returns an LSN that was durable before the call. It is 0 if the heartbeat is unreadable, or of release 0.3.0.
+pub(crate) async fn read_durable_lsn(store: &Store, incarnation: IncarnationId) -> Lsn {
+    let object = store.get(&format_heartbeat_key(incarnation), None).await;
+    let decode_lsn = |bytes| decode_with_field::<Heartbeat, Lsn>(bytes, DURABLE_LSN_TAG).ok()?.1;
+    object.as_ref().and_then(|object| decode_lsn(&object.bytes)).unwrap_or(0)
+}

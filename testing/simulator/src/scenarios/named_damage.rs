@@ -1,0 +1,107 @@
+//! Damage that must give a prompt error with the object's key, and neither a timeout nor an older database.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_checker::get_database_name;
+use flotilla_format::ShardId;
+use flotilla_format::keys::{format_log_prefix, format_manifest_key, format_node_key};
+use flotilla_node::{ErrorCode, ListQuery};
+
+use super::damaged_objects::execute_sql;
+use crate::client::Target;
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::executor::{run_with_timeout, sleep};
+use crate::failure::{Failure, require};
+
+const ERROR_TIMEOUT: Duration = Duration::from_secs(5);
+const CORRUPT_BYTES: Bytes = Bytes::from_static(b"not an object");
+
+async fn start_cluster(mut config: ClusterConfig) -> Result<Rc<Cluster>, Failure> {
+    config.workload = config.workload.with_single_request_operations();
+    let cluster = Cluster::new(config);
+    cluster.store.profile.lock().stall_probability = 0.0;
+    cluster.start_machines(cluster.machines.len()).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    sleep(Duration::from_secs(4)).await;
+    Ok(cluster)
+}
+
+/// Requires that a read of database 0 fails with an error that contains `key`.
+async fn require_storage_error(cluster: &Cluster, key: &str) -> Result<(), Failure> {
+    let name = get_database_name(0).parse().expect("the name is valid");
+    let result = run_with_timeout(ERROR_TIMEOUT, execute_sql(cluster, &name, "SELECT 1")).await;
+    let is_expected = |message: &str| message.contains("StorageError") && message.contains(key);
+    require(matches!(&result, Some(Err(message)) if is_expected(message)), || {
+        format!("a read has the result {result:?}, expected a storage error with {key}")
+    })
+}
+
+/// A node with a corrupt record is killed. Its shards must serve again once the record is restored.
+pub async fn run_damaged_node_record() -> Result<(), Failure> {
+    let cluster = start_cluster(ClusterConfig::new(3, 6, 6)).await?;
+    cluster.write_all_databases(Target::Any).await?;
+    let owner = cluster.find_owner(0)?;
+    owner.machine.kill();
+    let key = format_node_key(owner.incarnation);
+    let intact_bytes = cluster.store.get_object(&key).map(|object| object.bytes);
+    cluster.store.replace_object(&key, Some(CORRUPT_BYTES));
+    sleep(Duration::from_secs(1)).await;
+    for _ in 0..4 {
+        require_storage_error(&cluster, &key).await?;
+    }
+    cluster.store.replace_object(&key, intact_bytes);
+    sleep(ERROR_TIMEOUT).await;
+    cluster.write_all_databases(Target::Any).await?;
+    cluster.workload.read_back(&cluster.create_client(Target::Any)).await;
+    cluster.check_history()
+}
+
+/// One shard cannot be loaded, and each node is asked for the list of databases.
+pub async fn run_listing_beside_damage() -> Result<(), Failure> {
+    let cluster = start_cluster(ClusterConfig::new(3, 6, 6)).await?;
+    cluster.machines.iter().for_each(|machine| machine.kill());
+    let key = format_manifest_key(ShardId(3));
+    cluster.store.replace_object(&key, Some(CORRUPT_BYTES));
+    cluster.start_machines(3).await?;
+    for machine in &cluster.machines {
+        let query = ListQuery { after: None, limit: None };
+        let listing = machine.send_request(async |node| node.list_databases(query).await.err());
+        let error = run_with_timeout(ERROR_TIMEOUT, listing).await.and_then(Result::ok).flatten();
+        let is_expected = error.as_ref().is_some_and(|error| {
+            error.code == ErrorCode::StorageError && error.message.contains(&key)
+        });
+        require(is_expected, || format!("a listing has the error {error:?}, expected {key}"))?;
+    }
+    Ok(())
+}
+
+/// A node is killed `idle_time` after its last commits, whose batches are deleted before the seal.
+pub async fn run_deleted_log_end(idle_time: Duration) -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 2, 2);
+    config.node.segment_period = Duration::from_secs(3600);
+    config.node.snapshot_period = Duration::from_secs(3600);
+    let cluster = start_cluster(config).await?;
+    let prefix = format_log_prefix(cluster.find_owner(0)?.incarnation);
+    let earlier_count = cluster.store.list_objects(&prefix).len();
+    for _ in 0..3 {
+        cluster.write_all_databases(Target::Any).await?;
+    }
+    sleep(idle_time).await;
+    cluster.machines[0].kill();
+    sleep(Duration::from_secs(1)).await;
+    let entries = cluster.store.list_objects(&prefix).split_off(earlier_count);
+    let batches: Vec<_> = (entries.into_iter())
+        .map(|entry| (cluster.store.get_object(&entry.key).map(|o| o.bytes), entry.key))
+        .collect();
+    batches.iter().for_each(|(_, key)| cluster.store.replace_object(key, None));
+    cluster.start_machines(1).await?;
+    require_storage_error(&cluster, &prefix).await?;
+
+    batches.into_iter().for_each(|(bytes, key)| cluster.store.replace_object(&key, bytes));
+    cluster.run_repair().await;
+    sleep(ERROR_TIMEOUT).await;
+    cluster.workload.read_back(&cluster.create_client(Target::Any)).await;
+    cluster.check_history()
+}
