@@ -11,3 +11,9 @@ until a restart.
 **Fix.** It opens `/proc/self/statm` once, and a node that cannot read it does not start. The loop has no exit.
 
 **Test.** `memory_monitor_and_commits_continue_after_descriptors_have_run_out`, which fails on 0.3.0.
+
+**Twins.** The other 24 loops that a node spawns were searched for exits, and none ends on an error. Two steps between incarnations needed
+a free descriptor, which a store outage can take: the node exited if it could not duplicate the peer listener, and it kept the stale connections
+of its listen backlog if it could not accept them. Both now wait for one.
+
+**Not changed.** Under a limit of 1,024, an outage still uses up the descriptors, and new connections wait until it ends.

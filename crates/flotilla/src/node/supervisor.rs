@@ -7,14 +7,16 @@ use anyhow::{Context, Result, bail};
 use flotilla_node::{Node, NodeConfig, NodeServices};
 use flotilla_peer::{PeerKey, serve_peers};
 use flotilla_server::{Server, ServerConfig};
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The time in which a keep-alive client can send one more request and be told to reconnect. A
 /// request that crosses the close of its connection fails with an unknown outcome.
 const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The time in which a fenced incarnation's errors are sent to their clients.
 const FENCED_RESPONSE_TIMEOUT: Duration = Duration::from_millis(200);
+const DESCRIPTOR_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Supervisor {
     pub services: NodeServices,
@@ -32,18 +34,19 @@ impl Supervisor {
         let runtime = &self.services.runtime;
         let drain_request = &self.server_config.drain_request;
         loop {
-            let start = Node::start(self.services.clone(), self.node_config.clone());
-            let Some(node) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
+            let start = async {
+                let duplicate = || fcntl_dupfd_cloexec(&self.peer_listener, 0);
+                let peer_listener = retry_without_descriptors(duplicate).await?;
+                let node = Node::start(self.services.clone(), self.node_config.clone()).await;
+                anyhow::Ok((node, peer_listener.into()))
+            };
+            let Some(start) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
+            let (node, peer_listener) = start?;
             let incarnation = node.get_status().incarnation;
             tracing::info!(%incarnation, "started an incarnation");
             let peer_runtime = runtime.create_child();
-            serve_peers(
-                &peer_runtime,
-                self.peer_listener.try_clone()?,
-                &self.peer_key,
-                node.clone(),
-            )
-            .context("cannot serve the peer port")?;
+            serve_peers(&peer_runtime, peer_listener, &self.peer_key, node.clone())
+                .context("cannot serve the peer port")?;
             let config = self.server_config.clone();
             let server = Server::start(runtime, config, node.clone(), client_listener.clone());
 
@@ -54,7 +57,7 @@ impl Supervisor {
             tracing::warn!(%incarnation, "the incarnation was fenced; closing its connections");
             server.stop(Duration::ZERO, FENCED_RESPONSE_TIMEOUT).await;
             peer_runtime.cancel();
-            discard_backlog(&client_listener);
+            drain_request.run_until_cancelled(discard_backlog(&client_listener)).await;
         }
     }
 
@@ -87,6 +90,20 @@ async fn run_until_stopped(node: &Node, step: impl Future<Output = ()>) {
 
 /// Closes the connections that the fenced incarnation had not accepted. Their requests may have
 /// waited through a pause of the process, and must not run after their clients' later ones.
-fn discard_backlog(listener: &TcpListener) {
-    while rustix::net::accept(listener).is_ok() {}
+async fn discard_backlog(listener: &TcpListener) {
+    let accept = || rustix::net::accept(listener);
+    while matches!(retry_without_descriptors(accept).await, Ok(_) | Err(Errno::CONNABORTED)) {}
+}
+
+/// A store outage, which often causes a fence, can also take the last descriptors for a while.
+async fn retry_without_descriptors<T>(open: impl Fn() -> Result<T, Errno>) -> Result<T, Errno> {
+    loop {
+        match open() {
+            Err(error @ (Errno::MFILE | Errno::NFILE)) => {
+                tracing::warn!(%error, "the next incarnation waits for a free descriptor");
+                sleep(DESCRIPTOR_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
 }
