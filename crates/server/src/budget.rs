@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use crate::error::ApiError;
 
 /// The cost of a request apart from its body, so that the budget also bounds the request count.
-const OVERHEAD_BYTES: usize = 4 << 10;
+pub const OVERHEAD_BYTES: usize = 4 << 10;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request above this size waits for memory. A smaller one is refused at once.
@@ -36,6 +36,9 @@ const FAIRNESS_TIERS: [UsageLimit; 4] = [
     UsageLimit { database_bytes: 192 << 20, node_bytes: 256 << 20 },
 ];
 
+// An owner must be able to receive all that this node forwards.
+const _: () = assert!(FAIRNESS_TIERS[0].node_bytes < flotilla_peer::MAX_PENDING_BYTES);
+
 // It must also be within the limit of its kind. Large requests leave room for small ones, and
 // both leave room for responses, whose refusal makes the outcome of a write unknown.
 const LARGE_REQUEST: UsageLimit = UsageLimit { database_bytes: 96 << 20, node_bytes: 256 << 20 };
@@ -52,6 +55,8 @@ struct Usage {
 pub struct MemoryBudget {
     usage: Mutex<Usage>,
     large_release: Notify,
+    /// The node's limits in `FAIRNESS_TIERS` are shifted right by this many bits.
+    node_limit_shift: u32,
 }
 
 /// A part of the budget, which is returned on drop.
@@ -62,6 +67,29 @@ pub struct Reservation {
 }
 
 impl MemoryBudget {
+    /// Returns a budget of half the size, for what WebSockets keep between requests. Idle clients hold that
+    /// for hours, so it must not count against requests.
+    pub fn for_socket_state() -> Self {
+        Self { node_limit_shift: 1, ..Self::default() }
+    }
+
+    /// Reserves memory for a stream or a stored SQL text, without waiting.
+    pub fn reserve_socket_state(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        byte_count: usize,
+    ) -> Result<Reservation, ApiError> {
+        let reservation =
+            self.try_reserve(database, byte_count, SMALL_REQUEST, get_memory_pressure());
+        reservation.ok_or_else(|| {
+            let message = format!(
+                "no buffer of {byte_count} bytes is free for database {database}: \
+                 WebSockets keep too many streams or SQL texts"
+            );
+            ApiError::new(ErrorCode::TooManyRequests, message)
+        })
+    }
+
     pub fn get_used_bytes(&self) -> usize {
         self.usage.lock().node_bytes
     }
@@ -141,7 +169,7 @@ impl MemoryBudget {
         let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
         let is_within = |limit: &UsageLimit| {
             database_bytes + byte_count <= limit.database_bytes
-                && usage.node_bytes + byte_count <= limit.node_bytes
+                && usage.node_bytes + byte_count <= limit.node_bytes >> self.node_limit_shift
         };
         let tier_count = match pressure {
             MemoryPressure::Normal => FAIRNESS_TIERS.len(),

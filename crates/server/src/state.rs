@@ -43,6 +43,7 @@ pub struct ServerState {
     /// Cancelling it closes all connections at once.
     pub runtime: Runtime,
     pub budget: Arc<MemoryBudget>,
+    pub socket_state_budget: Arc<MemoryBudget>,
     pub refusal_queue: RefusalQueue,
     pub metrics: RequestMetrics,
     /// Once cancelled, no connection is accepted, and each one closes after its next response.

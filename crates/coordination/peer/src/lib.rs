@@ -11,5 +11,5 @@ mod transport;
 pub use client::TcpTransport;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use key::PeerKey;
-pub use server::serve_peers;
+pub use server::{MAX_PENDING_BYTES, serve_peers};
 pub use transport::{Lane, Message, MessageHandler, Transport, TransportError};

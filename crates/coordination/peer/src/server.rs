@@ -22,8 +22,9 @@ use crate::{Message, MessageHandler, PeerKey};
 const MAX_CONNECTION_COUNT: usize = 8192;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A connection is not read while its unanswered requests have this size.
-const MAX_PENDING_BYTES: usize = 256 << 20;
+/// A connection is not read while its unanswered requests have this size. That stops the requests of all
+/// databases, so it must exceed what a node's client port admits. The handler bounds the bodies that it keeps.
+pub const MAX_PENDING_BYTES: usize = 1 << 30;
 /// The memory of a request's task, which counts towards `MAX_PENDING_BYTES`.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 const DEFERRED_REPLY_TIMEOUT: Duration = Duration::from_secs(30);

@@ -21,7 +21,7 @@ const SECRET: [u8; 32] = [7; 32];
 const CLIENT_IP: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 0, 9));
 const LARGE_BYTES: usize = 3 << 20;
 
-/// Acts on the request's header: `echo`, `repeat COUNT` or `sleep MILLISECONDS`.
+/// Acts on the request's header: `echo`, `hang`, `repeat COUNT` or `sleep MILLISECONDS`.
 #[derive(Default)]
 struct TestHandler {
     request_count: AtomicUsize,
@@ -33,6 +33,10 @@ impl MessageHandler for TestHandler {
     async fn handle_message(&self, request: Message) -> Message {
         self.request_count.fetch_add(1, SeqCst);
         self.arrival.notify_one();
+        if request.header == "hang" {
+            drop(request);
+            return std::future::pending().await;
+        }
         match str::from_utf8(&request.header).unwrap().split_once(' ') {
             Some(("repeat", count)) => {
                 Message { body: request.body.repeat(count.parse().unwrap()).into(), ..request }
@@ -244,6 +248,26 @@ fn dropped_calls_do_not_affect_later_ones() {
         }
         assert_eq!(fixture.call("sleep 100", "small").await.unwrap(), "small");
         assert!(fixture.call("echo", vec![2; LARGE_BYTES]).await.unwrap() == vec![2; LARGE_BYTES]);
+    });
+}
+
+#[test]
+fn unanswered_requests_of_a_full_client_port_do_not_block_the_connection() {
+    const REQUEST_COUNT: usize = 4500;
+    run_test(async |fixture| {
+        // Like the engine, this handler frees a body before its request waits.
+        let body = Bytes::from(vec![0; 127 << 10]);
+        let calls = join_all((0..REQUEST_COUNT).map(|_| fixture.call("hang", body.clone())));
+        let call_after_arrivals = async {
+            while fixture.handler.request_count.load(SeqCst) < REQUEST_COUNT {
+                fixture.handler.arrival.notified().await;
+            }
+            fixture.call("echo", "x").await.unwrap()
+        };
+        tokio::select! {
+            _ = calls => panic!("the connection has failed"),
+            reply = call_after_arrivals => assert_eq!(reply, "x"),
+        }
     });
 }
 

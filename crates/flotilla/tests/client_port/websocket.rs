@@ -227,3 +227,17 @@ async fn refused_request_frees_the_write_lock_of_its_transaction() {
     }
     assert_eq!(count_items(&client).await, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_sockets_hold_no_request_buffers() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    for sql_id in 0..100 {
+        socket.call(json!({"type": "store_sql", "sql_id": sql_id, "sql": COUNT})).await.unwrap();
+    }
+    let metrics = client.get_metrics().await.unwrap();
+    assert_eq!(metrics.get_value("flotilla_client_buffer_bytes"), 0.0);
+    let state_bytes = metrics.get_value("flotilla_websocket_state_bytes");
+    assert!((2000.0..50_000.0).contains(&state_bytes), "{state_bytes}");
+    socket.call(json!({"type": "execute", "stream_id": 1, "stmt": {"sql_id": 99}})).await.unwrap();
+}

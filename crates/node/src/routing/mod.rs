@@ -4,6 +4,7 @@
 //! is safe, because the owner logs a receipt with each change: see `execution::duplicates`.
 
 mod destination;
+mod forwarded_bodies;
 mod open_requests;
 mod retry;
 
@@ -13,16 +14,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_cluster::{CallError, Cluster, Member, Route};
 use flotilla_format::{IncarnationId, ShardId};
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::{Pool, Runtime, get_memory_pressure};
 use flotilla_shard::{MAX_KEPT_RESPONSE_BYTES, OwnedShards, Shard};
 
 use self::destination::{Destination, DestinationKey, Destinations};
+use self::forwarded_bodies::ForwardedBodies;
 use self::open_requests::{OpenRequest, OpenRequests};
 use self::retry::{Decision, RetryPolicy};
 use crate::errors::Failure;
 use crate::execution::{Executor, Origin};
 use crate::protocol::{Attempt, ForwardReply, ForwardedRequest, PeerRequest};
-use crate::{NodeConfig, NodeError, Reply, Request};
+use crate::{NodeConfig, NodeError, Operation, Reply, Request};
 
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
 /// The cluster signals each change, so this only bounds a wait.
@@ -47,6 +49,7 @@ pub(crate) struct Router {
     executor: Arc<Executor>,
     destinations: Destinations,
     open_requests: OpenRequests,
+    forwarded_bodies: ForwardedBodies,
     shard_count: u32,
     request_timeout: Duration,
 }
@@ -99,6 +102,7 @@ impl Router {
             cluster,
             executor,
             open_requests: OpenRequests::default(),
+            forwarded_bodies: ForwardedBodies::default(),
             shard_count,
             request_timeout: config.request_timeout,
         });
@@ -287,6 +291,14 @@ impl Router {
         let id = database.get_shard(self.shard_count);
         let shard = self.destinations.find_local_shard(id);
         if let Some(shard) = shard.filter(|shard| shard.epoch == route.epoch) {
+            let body = match operation {
+                Operation::Pipeline | Operation::Cursor => {
+                    self.forwarded_bodies.admit_body(&database, body, get_memory_pressure())
+                }
+                _ => Some(body),
+            };
+            // With an unchanged route, the request waits at its sender, which repeats it after a backoff.
+            let Some(body) = body else { return ForwardReply::Redirect(Ok(route)) };
             let request = Request { database, credential, idempotency_key, operation, body };
             let origin = Some(Origin { sender, attempt });
             match self.executor.execute_request(shard, request, origin).await {

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 pub use tls::load_tls_acceptor;
 
+use crate::budget::MemoryBudget;
 use crate::exporter::RequestMetrics;
 use crate::refusals::RefusalQueue;
 use crate::routes::build_routes;
@@ -58,6 +59,7 @@ impl Server {
             node,
             runtime: runtime.create_child(),
             budget: Arc::default(),
+            socket_state_budget: Arc::new(MemoryBudget::for_socket_state()),
             refusal_queue: RefusalQueue::new(),
             metrics: RequestMetrics::register(),
             stop_accepting: Default::default(),

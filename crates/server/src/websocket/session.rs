@@ -21,7 +21,7 @@ use super::outbox::{Outbox, Responder};
 use super::pipeline::SqlWork;
 use super::stream::{Action, Command, Stream};
 use crate::body::RequestBuffer;
-use crate::budget::{Reservation, attach_reservation};
+use crate::budget::{OVERHEAD_BYTES, Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::limits::SOCKET_TIMEOUT;
 
@@ -30,6 +30,8 @@ const MAX_STORED_SQL_COUNT: usize = 150;
 /// `@libsql/client` stores 100 texts of up to 5,000 UTF-16 code units, and ignores a failure to store one.
 /// A code unit takes up to 6 bytes in JSON.
 const MAX_STORED_SQL_BYTES: usize = 3 << 20;
+/// The memory of a stored text apart from its bytes.
+const STORED_SQL_OVERHEAD_BYTES: usize = 256;
 
 pub type NewStream = (Stream, mpsc::UnboundedReceiver<Command>);
 
@@ -133,7 +135,7 @@ impl Session {
             }
             ClientMessage::Request { request_id, request } => {
                 let responder = Responder { request_id, slot };
-                match self.handle_request(request, Message { bytes, reservation }).await? {
+                match self.handle_request(request, Message { bytes, reservation })? {
                     Dispatch::Confirm(name) => responder.confirm_request(name),
                     Dispatch::Refuse(error) => responder.send_result(Err(error)),
                     // A stream stops receiving only when the socket is abandoned.
@@ -146,7 +148,7 @@ impl Session {
         Ok(())
     }
 
-    async fn handle_request(
+    fn handle_request(
         &mut self,
         request: SocketRequest,
         message: Message,
@@ -155,7 +157,7 @@ impl Session {
         let token =
             token.ok_or_else(|| CloseReason::from_violation("the first message is not hello"))?;
         Ok(match request {
-            SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id).await?,
+            SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id)?,
             SocketRequest::CloseStream { stream_id } => match self.streams.remove(&stream_id) {
                 Some(stream) => Dispatch::Queue(stream.commands, Action::Close),
                 None => Dispatch::Confirm("close_stream"),
@@ -187,8 +189,7 @@ impl Session {
                 None => Dispatch::Confirm("close_cursor"),
             },
             SocketRequest::StoreSql { sql_id, sql_json } => {
-                let sql = attach_reservation(message.bytes, message.reservation).slice(sql_json);
-                self.store_sql(sql_id, sql)?
+                self.store_sql(sql_id, &message.bytes[sql_json])?
             }
             SocketRequest::CloseSql { sql_id } => {
                 self.stored_sql.remove(&sql_id);
@@ -198,7 +199,7 @@ impl Session {
     }
 
     /// The owner learns of the stream with its first statement.
-    async fn open_stream(&mut self, stream_id: i32) -> Result<Dispatch, CloseReason> {
+    fn open_stream(&mut self, stream_id: i32) -> Result<Dispatch, CloseReason> {
         if self.streams.contains_key(&stream_id) {
             return Err(CloseReason::from_violation(format!("stream {stream_id} is open")));
         }
@@ -207,10 +208,11 @@ impl Session {
             return Ok(build_refusal("TOO_MANY_STREAMS", message));
         }
         let SocketContext { state, database, .. } = &*self.context;
-        let reservation = match state.budget.reserve_request(database, 0).await {
-            Ok(reservation) => reservation,
-            Err(error) => return Ok(Dispatch::Refuse(error.into())),
-        };
+        let reservation =
+            match state.socket_state_budget.reserve_socket_state(database, OVERHEAD_BYTES) {
+                Ok(reservation) => reservation,
+                Err(error) => return Ok(Dispatch::Refuse(error.into())),
+            };
         let (commands, receiver) = mpsc::unbounded_channel();
         let stream = Stream::new(self.context.clone(), reservation);
         self.new_streams.unbounded_send((stream, receiver)).expect("streams outlive the session");
@@ -251,7 +253,7 @@ impl Session {
         self.streams.values_mut().find(|stream| stream.cursor_id == Some(cursor_id))
     }
 
-    fn store_sql(&mut self, sql_id: i32, sql: Bytes) -> Result<Dispatch, CloseReason> {
+    fn store_sql(&mut self, sql_id: i32, sql: &[u8]) -> Result<Dispatch, CloseReason> {
         if self.stored_sql.contains_key(&sql_id) {
             return Err(CloseReason::from_violation(format!("sql_id {sql_id} is in use")));
         }
@@ -263,7 +265,11 @@ impl Session {
             );
             return Ok(build_refusal("SQL_STORE_TOO_MANY", message));
         }
-        self.stored_sql.insert(sql_id, sql);
+        // A client may ignore a refusal, so it gets a closed socket, and stores its texts again on the next one.
+        let SocketContext { state, database, .. } = &*self.context;
+        let byte_count = sql.len() + STORED_SQL_OVERHEAD_BYTES;
+        let reservation = state.socket_state_budget.reserve_socket_state(database, byte_count)?;
+        self.stored_sql.insert(sql_id, attach_reservation(sql.to_vec(), reservation));
         Ok(Dispatch::Confirm("store_sql"))
     }
 }
