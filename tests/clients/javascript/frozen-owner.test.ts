@@ -1,4 +1,4 @@
-// The fetch wrapper of deploy/routing, while the owner is frozen.
+// The files of deploy/routing, while the owner is frozen.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -7,6 +7,18 @@ import { createClient } from "@libsql/client";
 
 import { createOwnerFetch } from "../../../deploy/routing/owner-fetch.mts";
 import { createDatabase, freezeProcess, getConfig, getNodePid, queryColumn } from "./fixture.ts";
+import { startHaproxy } from "./haproxy.ts";
+
+test("haproxy: a request at a frozen owner ends before the owner resumes", async () => {
+  const database = await createDatabase();
+  const client = createClient({ url: await startHaproxy(database), authToken: database.token });
+  await client.execute("CREATE TABLE items (value)");
+  const freeze = freezeProcess(getNodePid(-1), 7000).then(() => "resumed");
+  const request = client.execute("SELECT 1").catch(() => "closed");
+  const firstEvent = await Promise.race([freeze, request]);
+  await client.execute("INSERT INTO items VALUES (1)").finally(() => freeze);
+  assert.equal(firstEvent, "closed");
+});
 
 test("wrapper: requests leave a frozen owner, and a write runs once", async (context) => {
   const ownerFetch = createOwnerFetch();

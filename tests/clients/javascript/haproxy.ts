@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { copyFile, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { after } from "node:test";
@@ -21,6 +21,7 @@ export async function startHaproxy(database: Pick<Database, "name" | "urls">): P
     .replace(/10\.0\.0\.(\d):8080/g, (_, number) => new URL(database.urls[number - 1]).host);
   const directory = await mkdtemp(`${tmpdir()}/flotilla-haproxy-`);
   await writeFile(`${directory}/haproxy.cfg`, config);
+  await copyFile("../../../deploy/routing/silent-nodes.lua", `${directory}/silent-nodes.lua`);
   const haproxy = spawn("haproxy", ["-db", "-dW", "-n", "400", "-f", `${directory}/haproxy.cfg`], {
     env: { PATH: `${process.env.PATH}:/usr/sbin` },
     stdio: "inherit",
