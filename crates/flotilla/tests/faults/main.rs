@@ -16,6 +16,7 @@ mod minio;
 mod missing_pack;
 mod moves;
 mod random;
+mod slow_queries;
 mod sql;
 mod stalled_log;
 mod store_errors;

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::fixture::{Fixture, configure_cluster, configure_workload};
 use crate::sql::create_items;
 
-const ENDLESS_QUERY: &str = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n FROM series) SELECT count(*) FROM series";
+pub const ENDLESS_QUERY: &str = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n FROM series) SELECT count(*) FROM series";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn other_databases_commit_during_endless_queries_and_an_abandoned_transaction() -> Result<()>

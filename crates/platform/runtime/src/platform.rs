@@ -3,6 +3,8 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 
+use crate::CancellationToken;
+
 /// A set of threads. Each pool also has its own connections to the object store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
@@ -15,11 +17,20 @@ pub enum Pool {
     Background,
 }
 
+/// How a blocking job is told to give up its thread.
+#[derive(Clone)]
+pub struct JobInterruption {
+    pub token: CancellationToken,
+    /// Whether the platform cancels `token` when too many such jobs are long or blocked.
+    pub is_evictable: bool,
+}
+
 /// The services of the operating system that a node depends on.
 pub trait Platform: Send + Sync + 'static {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
 
-    /// Runs `job` on a thread that may block. A blocked job does not delay any other job.
+    /// Runs `job` on a thread that may block. A blocked job does not delay any other job, up to a
+    /// limit on the number of threads.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
     /// Like `spawn_blocking`, but other jobs overtake `job` while the processor is saturated.
@@ -27,12 +38,21 @@ pub trait Platform: Send + Sync + 'static {
         self.spawn_blocking(job);
     }
 
-    /// Blocks the calling job of `spawn_blocking` until `future` completes.
+    /// Blocks the calling job of `spawn_blocking` until `future` completes, or the job is interrupted.
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>);
 
     /// A preemption point, which a job of `spawn_blocking` calls about every 100 µs of computation.
     /// A job that has run for long may be suspended here, so that short jobs always find a free core.
     fn yield_blocking(&self);
+
+    /// Applies to the calling job until the next call. A platform without a limit on threads may ignore it.
+    fn set_job_interruption(&self, _interruption: Option<JobInterruption>) {}
+
+    /// Returns whether the token of the calling job's `JobInterruption` is cancelled. `block_on` and
+    /// `yield_blocking` then return without waiting.
+    fn is_job_interrupted(&self) -> bool {
+        false
+    }
 
     /// Returns the total time for which `yield_blocking` has suspended the calling job.
     fn get_job_waiting_time(&self) -> Duration {

@@ -7,7 +7,7 @@ use futures::future::{FutureExt, pending};
 use tokio::sync::oneshot;
 
 use crate::timeout::Timeout;
-use crate::{CancellationToken, Platform, Pool, UntilCancelled};
+use crate::{CancellationToken, JobInterruption, Platform, Pool, UntilCancelled};
 
 /// A platform, and a group of tasks that are cancelled together when an incarnation ends.
 #[derive(Clone)]
@@ -40,6 +40,25 @@ impl Runtime {
 
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.is_cancelled()
+    }
+
+    /// Returns whether the task group is cancelled, or the calling job is interrupted.
+    pub fn must_stop_job(&self) -> bool {
+        self.is_cancelled() || self.is_job_interrupted()
+    }
+
+    /// Calls `function` in a job of `run_blocking`. Returns `None` if `interruption` has taken effect at any
+    /// point, because `function` may then have skipped any part of its work.
+    pub fn run_interruptible<T>(
+        &self,
+        interruption: JobInterruption,
+        function: impl FnOnce() -> T,
+    ) -> Option<T> {
+        self.set_job_interruption(Some(interruption));
+        let output = function();
+        let is_interrupted = self.is_job_interrupted();
+        self.set_job_interruption(None);
+        (!is_interrupted).then_some(output)
     }
 
     pub async fn wait_until_cancelled(&self) {
@@ -106,7 +125,7 @@ impl Runtime {
         receive_output(receiver).await
     }
 
-    /// Blocks a job of `run_blocking` on `future`. Returns `None` if the task group is cancelled.
+    /// Blocks a job of `run_blocking` on `future`. Returns `None` if `must_stop_job` becomes true first.
     pub fn block_on<T: Send>(&self, future: impl Future<Output = T> + Send) -> Option<T> {
         let mut output = None;
         self.platform.block_on(pin!(async { output = self.run_until_cancelled(future).await }));

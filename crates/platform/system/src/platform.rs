@@ -3,7 +3,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_runtime::{Platform, Pool};
+use flotilla_runtime::{JobInterruption, Platform, Pool};
 use futures::future::BoxFuture;
 use rustix::time::ClockId;
 use tokio::runtime::{Builder, Handle};
@@ -74,6 +74,14 @@ impl Platform for SystemPlatform {
 
     fn yield_blocking(&self) {
         foreground::yield_job();
+    }
+
+    fn set_job_interruption(&self, interruption: Option<JobInterruption>) {
+        foreground::set_job_interruption(interruption);
+    }
+
+    fn is_job_interrupted(&self) -> bool {
+        foreground::is_job_interrupted()
     }
 
     fn get_job_waiting_time(&self) -> Duration {

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::{CancellationToken, JobInterruption, Pool, Runtime};
 use flotilla_system::{SystemPlatform, abort_on_panic};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -298,4 +298,59 @@ fn panic_ends_the_process_while_standard_error_is_not_read() {
     }
     child.kill().unwrap();
     assert_eq!(child.wait().unwrap().signal(), Some(Signal::ALARM.as_raw()));
+}
+
+#[test]
+fn jobs_above_the_limit_on_threads_wait_for_one() {
+    const MAX_JOB_COUNT: usize = 1024;
+    run_test(async |runtime| {
+        let (permits, start_count) = (Arc::new(Semaphore::new(0)), Arc::new(AtomicUsize::new(0)));
+        let jobs = join_all((0..MAX_JOB_COUNT + 100).map(|_| {
+            let (inner, permits, start_count) =
+                (runtime.clone(), permits.clone(), start_count.clone());
+            runtime.run_blocking(move || {
+                start_count.fetch_add(1, SeqCst);
+                drop(inner.block_on(permits.acquire()));
+            })
+        }));
+        let count_starts = async {
+            let mut previous_count = 0;
+            while previous_count == 0 || previous_count != start_count.load(SeqCst) {
+                previous_count = start_count.load(SeqCst);
+                runtime.sleep(Duration::from_millis(200)).await;
+            }
+            permits.close();
+            previous_count
+        };
+        let (_, blocked_count) = futures::join!(jobs, count_starts);
+        assert!(blocked_count <= MAX_JOB_COUNT, "{blocked_count} jobs had threads");
+    });
+}
+
+#[test]
+fn job_that_has_computed_longest_is_evicted_first_and_other_jobs_continue() {
+    run_test(async |runtime| {
+        let start_job = |is_evictable, run: fn(&Runtime)| {
+            let (inner, token) = (runtime.clone(), CancellationToken::new());
+            let interruption = JobInterruption { token: token.clone(), is_evictable };
+            let (sender, has_started) = oneshot::channel();
+            runtime.spawn_blocking(Box::new(move || {
+                inner.set_job_interruption(Some(interruption));
+                run(&inner);
+                sender.send(()).unwrap();
+                assert!(inner.block_on(std::future::pending::<()>()).is_none());
+            }));
+            async move { has_started.await.map(|()| token).unwrap() }
+        };
+        let pinned_token = start_job(false, compute_until_demoted).await;
+        let long_token = start_job(true, compute_until_demoted).await;
+        let mut blocked_tokens = Vec::new();
+        // Together they exceed the limit on threads, so they all start only if most are evicted.
+        for _ in 0..1500 {
+            blocked_tokens.push(start_job(true, |_| ()).await);
+        }
+        assert!(long_token.is_cancelled() && !pinned_token.is_cancelled());
+        assert!(!blocked_tokens[0].is_cancelled());
+        runtime.cancel();
+    });
 }

@@ -125,7 +125,7 @@ impl Database {
         self.wait_until(deadline, resource_name, queue.acquire_permit(may_be_shed)).await?
     }
 
-    async fn wait_until<T>(
+    pub async fn wait_until<T>(
         &self,
         deadline: Duration,
         resource_name: &str,

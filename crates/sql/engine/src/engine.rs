@@ -16,6 +16,7 @@ use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, generate_strea
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
 use crate::expiry::{ExpiryGuard, run_expiry};
+use crate::interruption::{AdmittedJob, ThreadPermits};
 use crate::job::Job;
 use crate::plan::Plan;
 use crate::stream::{Stream, Transaction};
@@ -37,6 +38,7 @@ pub struct Engine {
     pub(crate) volumes_with_streams: Mutex<BTreeSet<VolumeId>>,
     next_pool_key: AtomicU64,
     pub(crate) backlog: Arc<BacklogCounters>,
+    pub(crate) thread_permits: ThreadPermits,
     pub(crate) dry_run_permits: Arc<Semaphore>,
     pub(crate) dry_run_budget: Arc<MemoryBudget>,
 }
@@ -49,6 +51,7 @@ impl Engine {
             runtime: runtime.clone(),
             pool: ConnectionPool::new(budget.clone(), config.connection_pool_bytes),
             budget,
+            thread_permits: ThreadPermits::new(&config),
             config,
             databases: RwLock::default(),
             volumes_with_streams: Mutex::default(),
@@ -99,7 +102,7 @@ impl Engine {
         };
         if job.plan.is_stream_close && stream.connection.is_none() {
             // It makes no call into SQLite, so it needs no thread and joins no queue.
-            return execution::run(self, &database, &job, stream, committer);
+            return execution::run_to_end(self, &database, &job, stream, committer);
         }
         let deadline = arrival_time + self.config.queue_timeout;
         let is_new_write =
@@ -119,25 +122,13 @@ impl Engine {
             }
         };
         // A transaction that began for a caller that has left would block writers until its timeout.
-        let admission = abandonment.run_until_cancelled(admission).await.unwrap_or_else(|| {
-            Err(SqlError::refuse(ErrorCode::QueueTimeout, "the caller has stopped waiting"))
-        });
-        let admission = match admission {
+        let admission = abandonment.run_until_cancelled(admission).await;
+        let admission = match admission.unwrap_or_else(|| Err(SqlError::for_abandonment())) {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
-        // On a saturated node, a light database would otherwise wait for a job of every busy one.
-        let has_low_priority =
-            database.request_count.get_value() > 1 && !stream.has_open_transaction();
-        let engine = self.clone();
-        let run_job = move || {
-            let _guards = (admission, reservation);
-            execution::run(&engine, &database, &job, stream, committer)
-        };
-        match has_low_priority {
-            true => self.runtime.run_blocking_with_low_priority(run_job).await,
-            false => self.runtime.run_blocking(run_job).await,
-        }
+        let request = AdmittedJob { database, job, _guards: (admission, reservation) };
+        self.run_job(request, stream, committer, &abandonment, deadline).await
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.

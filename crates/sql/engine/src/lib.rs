@@ -12,6 +12,7 @@ mod database;
 mod engine;
 mod execution;
 mod expiry;
+mod interruption;
 mod job;
 mod plan;
 mod refusal;

@@ -33,7 +33,7 @@ pub struct SqlRequest {
     pub access: Access,
     /// The HTTP request body.
     pub body: Bytes,
-    /// Cancelled once nobody waits for the response. The request then leaves the queue of writers.
+    /// Cancelled once nobody waits for the response. The request then leaves its queue, or is interrupted.
     pub abandonment: CancellationToken,
 }
 
@@ -73,6 +73,10 @@ pub enum SqlError {
 }
 
 impl SqlError {
+    pub(crate) fn for_abandonment() -> Self {
+        Self::refuse(ErrorCode::QueueTimeout, "the caller has stopped waiting")
+    }
+
     pub(crate) fn refuse(code: ErrorCode, message: impl Into<String>) -> Self {
         metrics::counter!("flotilla_sql_refused_total", "code" => code.get_name()).increment(1);
         // A decoder's message may quote input of any length.

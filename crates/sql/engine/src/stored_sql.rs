@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use flotilla_hrana::Error;
-use flotilla_sqlite::{MemoryAccount, Reservation};
+use flotilla_sqlite::{MemoryAccount, MemoryLimitError, Reservation};
 
 use crate::sql;
 
@@ -12,10 +12,17 @@ const MAX_TEXT_COUNT: usize = 1000;
 const MAX_TOTAL_BYTES: usize = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 512;
 
+/// Each text, and whether it writes.
+type Texts = BTreeMap<i32, (Arc<str>, bool)>;
+
 pub(crate) struct StoredSql {
-    /// Each text, and whether it writes.
-    texts: BTreeMap<i32, (Arc<str>, bool)>,
+    texts: Texts,
     reservation: Reservation,
+}
+
+pub(crate) struct SavedTexts {
+    texts: Texts,
+    size_bytes: usize,
 }
 
 impl StoredSql {
@@ -50,6 +57,16 @@ impl StoredSql {
         let result = self.reservation.resize(size_bytes);
         result.map_err(|error| Error::new("SQLITE_NOMEM", error.to_string()))?;
         self.texts.insert(sql_id, (text.into(), sql::contains_write(text)));
+        Ok(())
+    }
+
+    pub fn save_texts(&self) -> SavedTexts {
+        SavedTexts { texts: self.texts.clone(), size_bytes: self.reservation.get_size() }
+    }
+
+    pub fn restore_texts(&mut self, saved: SavedTexts) -> Result<(), MemoryLimitError> {
+        self.reservation.resize(saved.size_bytes)?;
+        self.texts = saved.texts;
         Ok(())
     }
 

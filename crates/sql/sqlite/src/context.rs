@@ -150,7 +150,7 @@ impl Context {
         if self.has_call_committed.get() {
             return true;
         }
-        if runtime.is_cancelled() {
+        if runtime.must_stop_job() {
             self.set_cause(VolumeError::Closed.into());
             return false;
         }

@@ -3,7 +3,8 @@
 use std::fs::read_to_string;
 use std::path::Path;
 
-const MAX_JOB_COUNT: usize = 4096;
+/// A thread that has run SQL holds about 1.5 MB of the allocator's pages, which no pool counts.
+const MAX_JOB_COUNT: usize = 1024;
 
 pub fn read_job_limit() -> usize {
     compute_job_limit(|path| read_to_string(path).ok())
@@ -30,12 +31,12 @@ mod tests {
             Some(String::from(match path.to_str()? {
                 "/proc/self/cgroup" => "0::/pods/pod/container\n",
                 "/sys/fs/cgroup/pods/pod/container/pids.max" => "max\n",
-                "/sys/fs/cgroup/pods/pod/pids.max" => "4000\n",
-                "/sys/fs/cgroup/pids.max" => "2048\n",
+                "/sys/fs/cgroup/pods/pod/pids.max" => "1000\n",
+                "/sys/fs/cgroup/pids.max" => "512\n",
                 _ => return None,
             }))
         };
-        assert_eq!(compute_job_limit(read_file), 1536);
+        assert_eq!(compute_job_limit(read_file), 384);
         assert_eq!(compute_job_limit(|_| None), MAX_JOB_COUNT);
     }
 }

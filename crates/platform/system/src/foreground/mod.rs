@@ -3,8 +3,9 @@
 //!
 //! A thread works only while it has one of about a *slot* per core (`scheduler`). A job that blocks gives up
 //! its slot to another thread. So does a *long job*, after 2 ms of computation, which then runs only during
-//! time slices (`time_slices`).
+//! time slices (`time_slices`). Both kinds keep their threads, whose number is limited (`job_limit`, `eviction`).
 
+mod eviction;
 mod job_limit;
 mod run_queue;
 mod scheduler;
@@ -21,7 +22,9 @@ use tokio::runtime::Handle;
 pub use run_queue::JobPriority;
 use run_queue::Work;
 use scheduler::Scheduler;
-pub use worker::{block_on, get_job_waiting_time, yield_job};
+pub use worker::{
+    block_on, get_job_waiting_time, is_job_interrupted, set_job_interruption, yield_job,
+};
 
 pub struct ForegroundPool(Arc<Scheduler>);
 

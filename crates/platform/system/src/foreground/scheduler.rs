@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Builder;
 
+use super::eviction::EvictableJobs;
 use super::job_limit::read_job_limit;
 use super::run_queue::{RunQueue, Work};
 use super::time_slices::TimeSlices;
@@ -40,6 +41,7 @@ pub struct Scheduler {
     supervisor_signal: Condvar,
     slot_count: usize,
     pub time_slices: TimeSlices,
+    pub evictable_jobs: EvictableJobs,
     /// It has no threads of its own, and runs on the thread in `State::poller`.
     pub driver: TokioRuntime,
 }
@@ -171,6 +173,7 @@ impl Scheduler {
             is_stopped: false,
         };
         Ok(Self {
+            evictable_jobs: EvictableJobs::new(state.max_job_count / 4),
             state: Mutex::new(state),
             supervisor_signal: Condvar::new(),
             slot_count: core_count.max(2),

@@ -32,8 +32,8 @@ impl TimeSlices {
         Self { permit_count, state: Mutex::default() }
     }
 
-    /// Ends the calling thread's time slice, if it has one, and waits for its next one.
-    pub fn acquire_permit(&self, used_cpu_time: Duration) {
+    /// Ends the calling thread's time slice, if it has one, and waits for its next one, or until `is_interrupted`.
+    pub fn acquire_permit(&self, used_cpu_time: Duration, is_interrupted: impl Fn() -> bool) {
         let mut state = self.state.lock();
         state.remove_current_thread();
         let key = (Instant::now() + used_cpu_time.min(MAX_QUEUE_PENALTY), state.next_waiter_id);
@@ -42,6 +42,10 @@ impl TimeSlices {
         loop {
             self.grant_permits(&mut state);
             if !state.waiters.contains_key(&key) {
+                return;
+            }
+            if is_interrupted() {
+                state.waiters.remove(&key);
                 return;
             }
             drop(state);

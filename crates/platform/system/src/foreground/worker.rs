@@ -1,13 +1,14 @@
 //! One thread of the pool, and the calls that its job makes.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
+use flotilla_runtime::JobInterruption;
 use rustix::time::ClockId;
 
 use super::run_queue::Work;
@@ -34,13 +35,24 @@ pub fn get_thread_id() -> ThreadId {
 pub fn start_worker(scheduler: Arc<Scheduler>) -> io::Result<()> {
     let builder = thread::Builder::new().name("foreground".into()).stack_size(STACK_BYTES);
     builder.spawn(|| {
-        WORKER.with(|cell| cell.get_or_init(|| Worker { scheduler, job: Cell::new(None) }).run());
+        let worker = Worker { scheduler, job: Cell::new(None), interruption: RefCell::new(None) };
+        WORKER.with(|cell| cell.get_or_init(|| worker).run());
     })?;
     Ok(())
 }
 
-/// Blocks the calling thread until `future` completes. Its job frees its core meanwhile.
-pub fn block_on(mut future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
+/// Blocks the calling thread until `future` completes or its job is interrupted. The job frees its core
+/// meanwhile.
+pub fn block_on(future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
+    match WORKER.with(|cell| cell.get()?.interruption.borrow().clone()) {
+        Some(JobInterruption { token, .. }) => {
+            park_until_ready(pin!(token.run_until_cancelled(future)))
+        }
+        None => park_until_ready(future),
+    }
+}
+
+fn park_until_ready(mut future: Pin<&mut (impl Future + ?Sized)>) {
     THREAD_WAKER.with(|waker| {
         let mut is_pending = || future.as_mut().poll(&mut Context::from_waker(waker)).is_pending();
         if is_pending() {
@@ -66,6 +78,24 @@ pub fn get_job_waiting_time() -> Duration {
     WORKER.with(|cell| cell.get()?.job.get()).unwrap_or_default().waiting_time
 }
 
+pub fn set_job_interruption(interruption: Option<JobInterruption>) {
+    WORKER.with(|cell| {
+        let Some((worker, job)) = cell.get().and_then(|worker| Some((worker, worker.job.get()?)))
+        else {
+            return;
+        };
+        worker.interruption.replace(interruption);
+        if job.is_recorded_as_evictable {
+            worker.scheduler.evictable_jobs.remove_current_job();
+            worker.job.set(Some(JobState { is_recorded_as_evictable: false, ..job }));
+        }
+    });
+}
+
+pub fn is_job_interrupted() -> bool {
+    WORKER.with(|cell| cell.get().is_some_and(Worker::is_interrupted))
+}
+
 fn call_in_job(function: fn(&Worker, JobState) -> JobState) {
     WORKER.with(|cell| {
         if let Some(worker) = cell.get() {
@@ -79,6 +109,9 @@ struct JobState {
     /// The thread's CPU time at the job's first yield. Most jobs never yield, and skip the system call.
     initial_cpu_time: Option<Duration>,
     is_long: bool,
+    /// At the last yield since the job has become long.
+    used_cpu_time: Duration,
+    is_recorded_as_evictable: bool,
     /// The total wait for time slices.
     waiting_time: Duration,
     /// Set while the job has a time slice.
@@ -89,6 +122,7 @@ struct Worker {
     scheduler: Arc<Scheduler>,
     /// `None` outside a job.
     job: Cell<Option<JobState>>,
+    interruption: RefCell<Option<JobInterruption>>,
 }
 
 impl Worker {
@@ -108,14 +142,32 @@ impl Worker {
     fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
         self.job.set(Some(JobState::default()));
         job();
+        set_job_interruption(None);
         if let Some(job) = self.job.take().filter(|job| job.is_long) {
             self.end_time_slice(job);
             set_scheduling_class(SchedulingClass::Interactive);
         }
     }
 
+    fn is_interrupted(&self) -> bool {
+        self.interruption
+            .borrow()
+            .as_ref()
+            .is_some_and(|interruption| interruption.token.is_cancelled())
+    }
+
+    /// Called by a job that is about to wait without a slot.
+    fn record_if_evictable(&self, mut job: JobState) -> JobState {
+        if let Some(JobInterruption { token, is_evictable: true }) = &*self.interruption.borrow() {
+            self.scheduler.evictable_jobs.record_job(token, job.used_cpu_time);
+            job.is_recorded_as_evictable = true;
+        }
+        job
+    }
+
     fn suspend_job(&self, job: JobState) -> JobState {
-        // Thousands of jobs can be blocked, and each has a thread.
+        let job = self.record_if_evictable(job);
+        // Hundreds of jobs can be blocked, and each has a thread.
         disable_thread_cache();
         self.scheduler.release_slot();
         self.end_time_slice(job)
@@ -147,7 +199,8 @@ impl Worker {
             metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
         }
         let start_time = Instant::now();
-        self.scheduler.time_slices.acquire_permit(used_cpu_time);
+        job = self.record_if_evictable(JobState { used_cpu_time, ..job });
+        self.scheduler.time_slices.acquire_permit(used_cpu_time, || self.is_interrupted());
         job.waiting_time += start_time.elapsed();
         JobState { slice_deadline: Some(Instant::now() + TIME_SLICE), ..job }
     }

@@ -7,6 +7,7 @@ mod dry_run;
 mod failure;
 mod output;
 mod replay;
+mod restart;
 mod statement;
 mod transaction;
 
@@ -15,12 +16,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
+use flotilla_runtime::JobInterruption;
 use flotilla_sqlite::{Connection, Snapshot};
 
 pub(crate) use self::dry_run::{DRY_RUN_MEMORY_LIMITS, MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
+use self::restart::RestartPoint;
 use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
@@ -51,18 +54,67 @@ struct Execution<'a> {
     shown_state: transaction::ShownState,
 }
 
+/// An interrupted run, which has had no effect.
+pub(crate) struct DiscardedRun {
+    /// The stream as it was before the run, or `None` if that state is lost.
+    pub stream: Option<Stream>,
+    pub committer: Committer,
+}
+
 pub(crate) fn run(
     engine: &Engine,
     database: &Database,
     job: &Job,
     mut stream: Stream,
     committer: Committer,
-) -> Result<SqlOutcome, SqlError> {
+    interruption: JobInterruption,
+) -> Result<Result<SqlOutcome, SqlError>, Box<DiscardedRun>> {
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
     let replay_start = ReplayStart::from_stream(&stream, now);
+    let restart_point = RestartPoint::from_stream(&stream, job);
+    let mut execution = Execution::new(engine, database, job, stream, now);
+    let requests = &job.plan.pipeline.requests;
+    let result =
+        database.runtime.run_interruptible(interruption, || execution.run_requests(requests));
+    if let Some(result) = result {
+        return Ok(end_request(execution, job, result, committer, replay_start));
+    }
+    let is_cancelled = execution.is_cancelled;
+    match restart_point.and_then(|point| point.restore_stream(execution.stream)) {
+        // An operator's cancellation applies to the second run too, which then needs no time.
+        Some(stream) if is_cancelled => {
+            let mut execution =
+                Execution { is_cancelled, ..Execution::new(engine, database, job, stream, now) };
+            let result = execution.run_requests(requests);
+            Ok(end_request(execution, job, result, committer, None))
+        }
+        stream => Err(Box::new(DiscardedRun { stream, committer })),
+    }
+}
+
+/// Runs a request that makes no call into SQLite, and so needs no blocking job.
+pub(crate) fn run_to_end(
+    engine: &Engine,
+    database: &Database,
+    job: &Job,
+    stream: Stream,
+    committer: Committer,
+) -> Result<SqlOutcome, SqlError> {
+    let now = database.runtime.get_monotonic_time();
     let mut execution = Execution::new(engine, database, job, stream, now);
     let result = execution.run_requests(&job.plan.pipeline.requests);
+    end_request(execution, job, result, committer, None)
+}
+
+fn end_request(
+    execution: Execution,
+    job: &Job,
+    result: Result<(), SqlError>,
+    committer: Committer,
+    replay_start: Option<ReplayStart>,
+) -> Result<SqlOutcome, SqlError> {
+    let (engine, database) = (execution.engine, execution.database);
     let shown_state = execution.shown_state;
     let error = match result.and_then(|()| execution.finish(job, committer, replay_start)) {
         Ok(outcome) => return Ok(outcome),

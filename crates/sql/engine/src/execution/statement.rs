@@ -82,7 +82,7 @@ impl Execution<'_> {
         self.statement_count += 1;
         if self.statement_count.is_multiple_of(STATEMENTS_PER_YIELD) {
             runtime.yield_blocking();
-            if runtime.is_cancelled() {
+            if runtime.must_stop_job() {
                 return Err(SqlError::from(VolumeError::Closed).into());
             }
         }

@@ -1,5 +1,7 @@
 //! Bursts wait, and overload is refused.
 
+mod slow_requests;
+
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

@@ -1,19 +1,24 @@
 //! A platform whose clock only the test advances, so that no time limit depends on the machine's speed.
 
+use std::cell::RefCell;
 use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use flotilla_runtime::{Platform, Pool};
+use flotilla_runtime::{JobInterruption, Platform, Pool};
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 pub static TOKIO: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).build().unwrap());
+
+thread_local! {
+    static INTERRUPTION: RefCell<Option<JobInterruption>> = const { RefCell::new(None) };
+}
 
 #[derive(Default)]
 pub struct ManualClockPlatform {
@@ -25,6 +30,10 @@ pub struct ManualClockPlatform {
     pub job_lock: Arc<RwLock<()>>,
     pub scheduling_delay: RwLock<Duration>,
     pub low_priority_job_count: AtomicUsize,
+    /// The runs of requests that have begun.
+    pub run_count: AtomicUsize,
+    /// Counted down by evictable jobs, which are evicted from 0 on.
+    pub yields_until_eviction: Mutex<Option<usize>>,
 }
 
 impl ManualClockPlatform {
@@ -61,6 +70,24 @@ impl Platform for ManualClockPlatform {
 
     fn yield_blocking(&self) {
         self.yield_count.fetch_add(1, Relaxed);
+        if let Some(JobInterruption { token, is_evictable: true }) =
+            INTERRUPTION.with_borrow(Clone::clone)
+            && let Some(remaining_count) = &mut *self.yields_until_eviction.lock()
+        {
+            *remaining_count = remaining_count.saturating_sub(1);
+            if *remaining_count == 0 {
+                token.cancel();
+            }
+        }
+    }
+
+    fn set_job_interruption(&self, interruption: Option<JobInterruption>) {
+        self.run_count.fetch_add(usize::from(interruption.is_some()), Relaxed);
+        INTERRUPTION.set(interruption);
+    }
+
+    fn is_job_interrupted(&self) -> bool {
+        INTERRUPTION.with_borrow(|job| job.as_ref().is_some_and(|job| job.token.is_cancelled()))
     }
 
     fn get_job_waiting_time(&self) -> Duration {

@@ -1,0 +1,50 @@
+//! More slow queries than a node has threads for.
+
+use anyhow::{Result, bail, ensure};
+use flotilla_testkit::{Cluster, wait_until};
+use futures::future::select_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::fixture::configure_cluster;
+use crate::tenants::ENDLESS_QUERY;
+
+const DATABASE_COUNT: usize = 150;
+const QUERY_COUNT: usize = 4 * DATABASE_COUNT;
+/// The limits on first and second runs, and threads for short work.
+const MAX_THREAD_COUNT: f64 = 256.0 + 128.0 + 100.0;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_queries_get_a_bounded_number_of_threads_and_stop_with_their_clients() -> Result<()>
+{
+    let cluster = Cluster::start(configure_cluster(1)).await?;
+    let client = &cluster.get_client(0);
+    let names = Vec::from_iter((0..DATABASE_COUNT).map(|index| format!("app-{index}")));
+    let creations = stream::iter(&names).map(|name| client.create_database(name));
+    creations.buffer_unordered(32).map_ok(drop).try_collect::<()>().await?;
+    client.create_database("bystander").await?;
+    let get_metric = async |name| anyhow::Ok(client.get_metrics().await?.get_value(name));
+
+    let queries = (0..QUERY_COUNT)
+        .map(|index| Box::pin(client.query_integer(&names[index % DATABASE_COUNT], ENDLESS_QUERY)));
+    let check_saturated_node = async {
+        wait_until("each query has begun", || async {
+            let job_count = get_metric("flotilla_sql_long_jobs_total").await?;
+            ensure!(job_count >= QUERY_COUNT as f64, "{job_count} jobs are long");
+            Ok(())
+        })
+        .await?;
+        client.execute_sql("bystander", &["CREATE TABLE items (value)"]).await?;
+        get_metric("flotilla_sql_threads").await
+    };
+    let thread_count = tokio::select! {
+        (result, ..) = select_all(queries) => bail!("an endless query ended first: {result:?}"),
+        result = check_saturated_node => result?,
+    };
+    ensure!(thread_count <= MAX_THREAD_COUNT, "the node has {thread_count} threads");
+
+    // Each database has four readers at most, so these queries run only after an endless one has stopped.
+    for name in &names {
+        ensure!(client.query_integer(name, "SELECT 1").await? == 1);
+    }
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! Bounds the threads of slow requests, and stops requests that nobody awaits (journal/slow-request-threads.md).
+//!
+//! A request publishes its commits only at its end. So an interrupted run is discarded as a whole, and a request
+//! that began without a connection can run again.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_runtime::{CancellationToken, JobInterruption};
+use flotilla_sqlite::Reservation;
+use futures::future::pending;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::admission::Admission;
+use crate::database::Database;
+use crate::execution::{self, DiscardedRun};
+use crate::job::Job;
+use crate::stream::{Stream, Transaction};
+use crate::{Committer, Engine, EngineConfig, ErrorCode, SqlError, SqlOutcome};
+
+/// The node's limits on the requests that the platform may not evict.
+pub(crate) struct ThreadPermits {
+    restarted_requests: Semaphore,
+    stateful_readers: Semaphore,
+}
+
+impl ThreadPermits {
+    pub fn new(config: &EngineConfig) -> Self {
+        Self {
+            restarted_requests: Semaphore::new(config.max_restarted_requests),
+            stateful_readers: Semaphore::new(config.max_stateful_readers),
+        }
+    }
+}
+
+/// A request that its database has admitted.
+pub(crate) struct AdmittedJob {
+    pub database: Arc<Database>,
+    pub job: Job,
+    /// Dropped by the blocking job that ends the request, which then runs the next one of the database.
+    pub _guards: (Admission, Reservation),
+}
+
+impl Engine {
+    /// Runs `request` on a thread, and once more if the platform evicts it.
+    pub(crate) async fn run_job(
+        self: &Arc<Self>,
+        mut request: AdmittedJob,
+        mut stream: Stream,
+        mut committer: Committer,
+        abandonment: &CancellationToken,
+        mut deadline: Duration,
+    ) -> Result<SqlOutcome, SqlError> {
+        let database = request.database.clone();
+        let mut is_evictable = stream.connection.is_none();
+        // A database has one writer, which would keep its other writers waiting. A close only frees resources.
+        let is_exempt = stream.write_lock.is_some() || request.job.plan.is_stream_close;
+        let mut permits =
+            (!is_evictable && !is_exempt).then_some(&self.thread_permits.stateful_readers);
+        loop {
+            let _permit = match acquire_permit(&database, permits, abandonment, deadline).await {
+                Ok(permit) => permit,
+                Err(error) => return request.job.refuse(self, &database, Some(stream), error),
+            };
+            let token = CancellationToken::new();
+            let supervision = self.interrupt_abandoned_job(&stream, abandonment, &token);
+            // On a saturated node, a light database would otherwise wait for a job of every busy one.
+            let has_low_priority =
+                database.request_count.get_value() > 1 && !stream.has_open_transaction();
+            let (engine, interruption) =
+                (self.clone(), JobInterruption { token: token.clone(), is_evictable });
+            let run = move || {
+                let AdmittedJob { database, job, .. } = &request;
+                execution::run(&engine, database, job, stream, committer, interruption)
+                    .map_err(|discarded| (Box::new(request), discarded))
+            };
+            let run = async {
+                match has_low_priority {
+                    true => self.runtime.run_blocking_with_low_priority(run).await,
+                    false => self.runtime.run_blocking(run).await,
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                result = run => result,
+                never = supervision => match never {},
+            };
+            let initial_stream;
+            (request, DiscardedRun { stream: initial_stream, committer }) = match result {
+                Ok(result) => return result,
+                Err((request, discarded)) => (*request, *discarded),
+            };
+            stream = match initial_stream {
+                Some(stream) if is_evictable && !abandonment.is_cancelled() => stream,
+                stream => {
+                    metrics::counter!("flotilla_sql_interruptions_total").increment(1);
+                    let message = "the request was stopped without effect: its caller had stopped \
+                                   waiting, its transaction had timed out, or the node had no thread for it";
+                    let error = SqlError::refuse(ErrorCode::QueueTimeout, message);
+                    return request.job.refuse(self, &database, stream, error);
+                }
+            };
+            metrics::counter!("flotilla_sql_evictions_total").increment(1);
+            (is_evictable, permits) = (false, Some(&self.thread_permits.restarted_requests));
+            deadline = self.runtime.get_monotonic_time() + self.config.queue_timeout;
+        }
+    }
+
+    /// Cancels `token` after `abandonment`, or after the timeout of the transaction of `stream`. The statement
+    /// timeout is no bound, because it leaves out the wait for a core.
+    fn interrupt_abandoned_job<'a>(
+        &'a self,
+        stream: &Stream,
+        abandonment: &'a CancellationToken,
+        token: &'a CancellationToken,
+    ) -> impl Future<Output = Infallible> + use<'a> {
+        let transaction_deadline = match stream.transaction {
+            Transaction::Open { start_time, .. } => {
+                Some(start_time + self.config.transaction_timeout)
+            }
+            _ => None,
+        };
+        // A client may send a write and leave, or repeat it later and expect its receipt.
+        let has_effects = stream.write_lock.is_some() || stream.connection.is_some();
+        async move {
+            let transaction_timeout = async {
+                let Some(deadline) = transaction_deadline else { return pending().await };
+                self.runtime.sleep(deadline.saturating_sub(self.runtime.get_monotonic_time())).await
+            };
+            abandonment.run_until_cancelled(transaction_timeout).await;
+            if has_effects {
+                self.runtime.sleep(self.config.statement_timeout).await;
+            }
+            token.cancel();
+            pending().await
+        }
+    }
+}
+
+async fn acquire_permit<'a>(
+    database: &Database,
+    permits: Option<&'a Semaphore>,
+    abandonment: &CancellationToken,
+    deadline: Duration,
+) -> Result<Option<SemaphorePermit<'a>>, SqlError> {
+    let Some(permits) = permits else { return Ok(None) };
+    let acquisition = database.wait_until(deadline, "a thread", permits.acquire());
+    let permit = abandonment.run_until_cancelled(acquisition).await;
+    Ok(Some(
+        permit.unwrap_or_else(|| Err(SqlError::for_abandonment()))?.expect("nothing closes it"),
+    ))
+}
