@@ -25,3 +25,7 @@ then has the form of a valid up migration.
 
 **Tests.** `comments_that_resemble_directives_are_not_obeyed` (8 of 8 cases fail on 0.3.0), `down_section_under_an_unknown_heading_is_refused`,
 and the seeded `variants_of_directives_are_comments_or_are_refused`.
+
+**Regressions, found by a second tester.** The first version refused `-- Revert 0001` even in a `.up.sql` file, `-- Back-fill the column`, and seed data followed by the `DELETE` of other
+rows. Numbers count as words again, a word that also starts ordinary sentences counts only on its own, and a `DELETE` with a condition only if that names inserted values. A qualified
+`sqlite_sequence`, a rename to the name of a temporary view, and dbmate's option on a second section are accepted again. `ordinary_comments_are_not_taken_for_down_headings` failed before.

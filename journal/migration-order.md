@@ -15,3 +15,7 @@ The recorded integer is unchanged. So no database gets a file twice, also if the
 subdirectories keeps the numeric order of its files.
 
 **Tests.** `subdirectories_run_in_order_and_keep_their_recorded_versions`, and the seeded `times_keep_their_order_in_every_format`.
+
+**A regression, found by a second tester.** The first version took any eight or more digits for a time, so `2024010112_a` ran before `202401019_b`, and `20240102-2024-bonus` at 20:24.
+Now only a date of this century, alone or with a whole time, is one. If the order of two times agrees neither with their versions nor with their texts, or that of a time and
+another number not with their versions, they are refused while a database lacks one. The test has these cases, which failed before.

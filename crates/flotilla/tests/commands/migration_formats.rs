@@ -145,11 +145,41 @@ async fn down_section_under_an_unknown_heading_is_refused() {
         ("SELECT 1;\n/*\n * To roll back\n */\n$DOWN;", Err("statements follow")),
         ("-- +goose Up\nSELECT 1;\n-- Teardown\n$DOWN;", Err("statements follow")),
         ("-- Revert the deletion of a row\n$UP;", Ok(&[1, 2, 2])),
+        ("INSERT INTO child VALUES (2);\n-- Annuler\nDELETE FROM child WHERE id = 2;", Err(reverted)),
+        ("SELECT 1;\n-- Teardown: empties the table\n$DOWN;", Err("statements follow")),
+        ("SELECT 1;\n-- Roll back the change\n$DOWN;", Err("statements follow")),
         (helper, Ok(&[1, 2, 2])),
         (rebuild, Ok(&[1, 2])),
     ])
     .await;
     check_cases(&[(&[("1.up.sql", "$UP;\n-- Reverse the order\n$DOWN;")], Ok(&[]))]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ordinary_comments_are_not_taken_for_down_headings() {
+    check_scripts(&[
+        ("SELECT 1;\n-- Back-fill the column\n$UP;", Ok(&[1, 2, 2])),
+        ("SELECT 1;\n-- Fill it, and fall\n-- back to 0.\n$UP;", Ok(&[1, 2, 2])),
+        ("-- +goose Up\nSELECT 1;\n-- Backward compatibility\n$UP;", Ok(&[1, 2, 2])),
+        (
+            "INSERT INTO child VALUES (2);\n-- Remove the old row\nDELETE FROM child WHERE id = 1;",
+            Ok(&[2, 2]),
+        ),
+        (
+            "-- migrate:up\n$UP;\n-- migrate:down\n-- migrate:up transaction:true\n$UP;",
+            Ok(&[1, 2, 2, 2]),
+        ),
+    ])
+    .await;
+    let sequence = "CREATE TEMP TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT);
+        CREATE TABLE u (id INTEGER PRIMARY KEY AUTOINCREMENT)";
+    let rename = "CREATE TEMP VIEW v AS SELECT 1; CREATE TABLE t (id); ALTER TABLE t RENAME TO v";
+    check_cases(&[
+        (&[("1.up.sql", "-- Revert #1234\n$UP;")], Ok(&[1, 2, 2])),
+        (&[("1.sql", sequence), ("2.sql", "DELETE FROM main.sqlite_sequence")], Ok(&[1, 2])),
+        (&[("1.sql", rename)], Ok(&[1, 2])),
+    ])
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,6 +195,8 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
             [202509011200000000, 202509011200000001, 20250902120000],
         ),
         (["0_init", "20231231120000_b", "20240101_c"], [0, 20231231120000, 20240101]),
+        (["202401011_a", "202401019_b", "2024010112_c"], [202401011, 202401019, 2024010112]),
+        (["0002-50-50-a", "99999999_b", "100000000_c"], [25050, 99999999, 100000000]),
     ] {
         let name = create_database(&harness).await;
         let paths = names.map(|name| format!("{name}/up.sql"));
@@ -180,7 +212,9 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
     }
     let journal = r#"{"entries": [{"tag": "0001_b"}, {"tag": "0000_a"}]}"#;
     check_cases(&[
-        (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("the same version")),
+        (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("is ambiguous")),
+        (&[("20240102-2024-a/up.sql", UP), ("20240102120000_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("2024010112_a/up.sql", UP), ("20231231120000_b/up.sql", UP)], Err("is ambiguous")),
         (
             &[("0000_a.sql", UP), ("0001_b.sql", UP), ("meta/_journal.json", journal)],
             Err("lists 0001_b.sql before 0000_a.sql"),

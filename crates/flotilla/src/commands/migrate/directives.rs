@@ -135,8 +135,11 @@ impl<'a> Sections<'a> {
                     (self.current, section) != (Section::Down, Section::Down),
                     "{line:?} follows another down directive"
                 );
+                let [directive, first_directive] =
+                    [line, first_line].map(|line| line.split(" transaction:").next());
                 ensure!(
-                    (self.current, section) != (Section::Down, Section::Up) || line == first_line,
+                    (self.current, section) != (Section::Down, Section::Up)
+                        || directive == first_directive,
                     "{line:?} is in a down section; to start an up section, write {first_line:?}"
                 );
             }

@@ -1,13 +1,12 @@
 //! Detects a down section that no known directive marks. A match only refuses the file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_sqlite::lexer::{Lexer, Token};
 
 pub const DOWN_WORDS: &[&str] = &["down", "downgrade", "downs", "revert", "rollback", "undo"];
-/// Also common in the descriptions and the names of up migrations.
+/// These also start ordinary sentences, and count only on their own.
 const AMBIGUOUS_DOWN_WORDS: &[&str] = &[
-    "back",
     "backout",
     "backward",
     "backwards",
@@ -47,25 +46,29 @@ enum Addition {
     Rows(String),
 }
 
-/// Returns the words of each line of `comment`, without punctuation, in which the tools differ.
-fn split_heading_lines(comment: &str) -> impl Iterator<Item = Vec<String>> {
-    comment.lines().map(|line| {
-        let words = line.split(|character: char| !character.is_alphabetic()).map(str::to_lowercase);
-        words.filter(|word| !word.is_empty() && !HEADING_WORDS.contains(&&**word)).collect()
-    })
+/// Returns the words and numbers of `text`, without punctuation, in which the tools differ.
+fn split_heading(text: &str) -> Vec<String> {
+    let words = text.split(|character: char| !character.is_alphanumeric()).map(str::to_lowercase);
+    words.filter(|word| !word.is_empty() && !HEADING_WORDS.contains(&&**word)).collect()
 }
 
 /// Returns whether `comment` is only a heading, such as `-- ==== DOWN ====`.
 pub fn is_down_heading(comment: &str) -> bool {
-    let mut words = split_heading_lines(comment).flatten().peekable();
-    words.peek().is_some() && words.all(|word| DOWN_WORDS.contains(&&*word))
+    let words = split_heading(comment);
+    !words.is_empty() && words.iter().all(|word| DOWN_WORDS.contains(&&**word))
 }
 
-/// Returns whether a line of `comment` starts like `Rollback: drops the table` or `To roll back`.
+/// Returns whether a line of `comment` starts like `Rollback drops the table`, `To roll back` or `Teardown:`.
 pub fn starts_with_down_word(comment: &str) -> bool {
-    split_heading_lines(comment).any(|words| {
-        let word = words.iter().find(|word| !["roll", "tear", "to"].contains(&word.as_str()));
-        word.is_some_and(|word| [DOWN_WORDS, AMBIGUOUS_DOWN_WORDS].concat().contains(&&**word))
+    comment.lines().flat_map(|line| [line, line.split(':').next().unwrap_or(line)]).any(|text| {
+        let words = split_heading(text);
+        let is_relevant = |word: &&str| *word != "to" && !word.starts_with(char::is_numeric);
+        match words.iter().map(String::as_str).filter(is_relevant).collect::<Vec<_>>()[..] {
+            ["roll", "back", ..] | ["tear", "down", ..] => true,
+            [word] if AMBIGUOUS_DOWN_WORDS.contains(&word) => true,
+            [word, ..] => DOWN_WORDS.contains(&word),
+            [] => false,
+        }
     })
 }
 
@@ -74,12 +77,15 @@ pub fn starts_with_down_word(comment: &str) -> bool {
 pub fn find_reverting_statement<'a>(sql: &str, statements: &[&'a str]) -> Option<(usize, &'a str)> {
     // The unused additions, each with the number of commented statements up to its own.
     let (mut additions, mut comment_count, mut previous_end) = (BTreeMap::new(), 0, 0);
+    let mut inserted_values = BTreeSet::new();
     for statement in statements {
         let start = statement.as_ptr().addr() - sql.as_ptr().addr();
         comment_count += usize::from(sql[previous_end..start].contains(['-', '/']));
         previous_end = start + statement.len();
         let lexer = Lexer::new(statement);
-        if let Some(removed) = parse_removal(lexer.clone()) {
+        if let Some(removed) = parse_removal(lexer.clone())
+            && !selects_other_rows(lexer.clone(), &inserted_values)
+        {
             if additions.remove(&removed).is_some_and(|count| count < comment_count) {
                 return Some((sql[..start].split('\n').count(), statement));
             }
@@ -95,11 +101,26 @@ pub fn find_reverting_statement<'a>(sql: &str, statements: &[&'a str]) -> Option
                 }
             });
         }
-        if let Some(addition) = parse_addition(lexer) {
+        if let Some(addition) = parse_addition(lexer.clone()) {
+            inserted_values.extend(list_literals(lexer));
             additions.entry(addition).or_insert(comment_count);
         }
     }
     None
+}
+
+/// Returns whether the statement has a condition that does not consist of `inserted_values`.
+fn selects_other_rows(mut lexer: Lexer, inserted_values: &BTreeSet<&str>) -> bool {
+    lexer.any(|token| token.is("WHERE")) && {
+        let values = list_literals(lexer);
+        values.is_empty() || !values.is_subset(inserted_values)
+    }
+}
+
+fn list_literals(lexer: Lexer<'_>) -> BTreeSet<&str> {
+    let is_literal =
+        |text: &&str| text.starts_with(|first: char| first == '\'' || first.is_ascii_digit());
+    lexer.map(|token| token.text).filter(is_literal).collect()
 }
 
 fn parse_name(lexer: &mut Lexer) -> Option<String> {

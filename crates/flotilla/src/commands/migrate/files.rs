@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use flotilla_transfer::read_text;
 use serde::Deserialize;
 use walkdir::WalkDir;
@@ -13,7 +13,7 @@ use super::checksum::compute_checksums;
 use super::directives::extract_up_statements;
 use super::down_sections::DOWN_WORDS;
 use super::steps::{Step, build_steps};
-use super::versions::{parse_order_key, parse_version};
+use super::versions::{has_certain_order, parse_order_key, parse_version};
 
 const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
 /// Notes, metadata and editors' backups. Any other file with a version may be a program that migrates.
@@ -76,7 +76,7 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     ensure!(!migrations.is_empty(), "{} is not a directory with a .sql file", directory.display());
     let mut migrations: Vec<_> = migrations.into_values().collect();
     if migrations.iter().any(|migration| migration.path.contains('/')) {
-        sort_subdirectories(&mut migrations)?;
+        sort_subdirectories(&mut migrations);
     }
     if has_journal {
         check_journal(&journal_path, &migrations)
@@ -85,17 +85,20 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     Ok(migrations)
 }
 
-fn sort_subdirectories(migrations: &mut [Migration]) -> Result<()> {
+fn sort_subdirectories(migrations: &mut [Migration]) {
     migrations.sort_by_cached_key(|migration| parse_order_key(&migration.path));
-    for [Migration { path: first, .. }, Migration { path: second, .. }] in
-        migrations.array_windows()
-    {
-        ensure!(
-            parse_order_key(first) != parse_order_key(second),
-            "{first} and {second} have the same version; renumber the one that no database has"
-        );
+    for index in 1..migrations.len() {
+        let [first, second] = [&migrations[index - 1], &migrations[index]];
+        if !has_certain_order((&first.path, first.version), (&second.path, second.version)) {
+            let message = format!(
+                "the order of {} and {} is ambiguous; renumber the one that no database has",
+                first.path, second.path
+            );
+            for migration in &mut migrations[index - 1..=index] {
+                migration.steps = Err(anyhow!(message.clone()));
+            }
+        }
     }
-    Ok(())
 }
 
 fn classify_file(path: &str) -> Result<FileKind> {

@@ -64,7 +64,8 @@ struct FileState {
     /// Whether the last assignment to `foreign_keys` was `ON`.
     has_enabled_foreign_keys: bool,
     is_deferring: bool,
-    has_temporary_objects: bool,
+    /// The names of the file's temporary objects, in lower case.
+    temporary_names: BTreeSet<String>,
     final_statements: BTreeSet<String>,
 }
 
@@ -72,8 +73,10 @@ struct FileState {
 /// on the others of its run.
 pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
     let (mut steps, mut state) = (Vec::new(), FileState::default());
-    let names: BTreeSet<_> = (statements.iter().flat_map(|statement| Lexer::new(statement)))
-        .map(|token| token.get_name().to_ascii_lowercase())
+    let tokens: Vec<_> = statements.iter().flat_map(|statement| Lexer::new(statement)).collect();
+    let names: BTreeSet<_> = (tokens.array_windows())
+        .filter(|[previous, _]| !previous.is("."))
+        .map(|[_, token]| token.get_name().to_ascii_lowercase())
         .filter(|name| INTERNAL_TABLES.contains(&name.as_str()))
         .collect();
     steps.extend(
@@ -111,11 +114,11 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     if state.has_enabled_foreign_keys {
         state.final_statements.extend(build_orphan_assertion(lexer.clone()));
     }
-    if let Some(sql) = build_temporary_drop(lexer.clone()) {
-        state.has_temporary_objects = true;
-        state.final_statements.insert(sql);
-    } else if state.has_temporary_objects {
-        state.final_statements.extend(build_renamed_table_drop(lexer.clone()));
+    let renamed_table = || parse_temporary_rename(lexer.clone(), &state.temporary_names);
+    if let Some((kind, name)) = parse_temporary_creation(lexer.clone()).or_else(renamed_table) {
+        // The object could hide a table from later files.
+        state.final_statements.insert(format!("DROP {kind} IF EXISTS temp.{}", name.text));
+        state.temporary_names.insert(name.get_name().to_ascii_lowercase());
     }
     if !lexer.accept(&["PRAGMA"]) {
         let is_check = ["SELECT", "*", "FROM", "pragma_foreign_key_check"]
@@ -184,24 +187,26 @@ fn build_orphan_assertion(mut lexer: Lexer) -> Option<String> {
     )))
 }
 
-/// Returns the `DROP` of a temporary object that the statement creates, which could hide a table from later files.
-fn build_temporary_drop(mut lexer: Lexer) -> Option<String> {
+/// Returns the kind and the name of a temporary object that the statement creates.
+fn parse_temporary_creation(mut lexer: Lexer<'_>) -> Option<(&str, Token<'_>)> {
     lexer.accept(&["CREATE"]).then_some(())?;
     let has_keyword = lexer.accept(&["TEMP", "TEMPORARY"]);
     lexer.accept(&["VIRTUAL"]);
     let kind = lexer.next().filter(|token| token.is_any(&["TABLE", "TRIGGER", "VIEW"]))?;
     while lexer.accept(&["IF", "NOT", "EXISTS"]) {}
     let (schema, name) = lexer.parse_qualified_name()?;
-    (has_keyword || schema?.get_name().eq_ignore_ascii_case("temp"))
-        .then(|| format!("DROP {} IF EXISTS temp.{}", kind.text, name.text))
+    (has_keyword || schema?.get_name().eq_ignore_ascii_case("temp")).then_some((kind.text, name))
 }
 
-/// Returns the `DROP` of the table that the statement renames, which has no effect unless that is temporary.
-fn build_renamed_table_drop(mut lexer: Lexer) -> Option<String> {
+/// Returns the kind and the new name of a table of `temporary_names` that the statement renames.
+fn parse_temporary_rename<'a>(
+    mut lexer: Lexer<'a>,
+    temporary_names: &BTreeSet<String>,
+) -> Option<(&'a str, Token<'a>)> {
     (lexer.accept(&["ALTER"]) && lexer.accept(&["TABLE"])).then_some(())?;
-    lexer.parse_qualified_name()?;
+    temporary_names.get(&lexer.parse_qualified_name()?.1.get_name().to_ascii_lowercase())?;
     (lexer.accept(&["RENAME"]) && lexer.accept(&["TO"])).then_some(())?;
-    Some(format!("DROP TABLE IF EXISTS temp.{}", lexer.next()?.text))
+    Some(("TABLE", lexer.next()?))
 }
 
 fn build_visibility_assertion(table: &str) -> String {

@@ -5,6 +5,12 @@ use anyhow::{Context, Result};
 const DATE_DIGIT_COUNT: usize = 8;
 const TIME_DIGIT_COUNT: usize = 6;
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct OrderKey {
+    numbers: Vec<u128>,
+    is_time: bool,
+}
+
 /// Returns the number by which databases record the migration at `path`, which is in lower case. It must never
 /// change for a path, or they would get the file again. It does not order subdirectories.
 pub fn parse_version(path: &str) -> Result<i64> {
@@ -26,17 +32,17 @@ pub fn parse_version(path: &str) -> Result<i64> {
 
 /// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields its date
 /// and its time of day, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
-pub fn parse_order_key(path: &str) -> Vec<u128> {
+pub fn parse_order_key(path: &str) -> OrderKey {
     let mut numbers = split_numbers(path.trim_start_matches(['V', 'v', '-']));
+    let has_year = numbers.first().is_some_and(|first| first.starts_with("20"));
     let lengths: Vec<_> = numbers.iter().map(String::len).collect();
-    if let [4, 2, 2, ..] = lengths[..] {
+    if has_year && let [4, 2, 2, ..] = lengths[..] {
         let date = numbers.drain(..3).collect();
         numbers.insert(0, date);
     }
-    if numbers
-        .first()
-        .is_some_and(|first| first.len() >= DATE_DIGIT_COUNT && !first.starts_with('0'))
-    {
+    // A date, alone or with minutes, seconds or their fractions. Other lengths have a counter.
+    let is_time = has_year && matches!(numbers[0].len(), DATE_DIGIT_COUNT | 12 | 14..);
+    if is_time {
         let mut time = numbers[0].split_off(DATE_DIGIT_COUNT);
         // A shorter number after a date is a counter.
         if time.is_empty() && numbers.get(1).is_some_and(|number| number.len() >= 4) {
@@ -46,7 +52,20 @@ pub fn parse_order_key(path: &str) -> Vec<u128> {
         let time = format!("{time:0<TIME_DIGIT_COUNT$}");
         numbers.splice(1..1, [time, fraction].into_iter().filter(|digits| !digits.is_empty()));
     }
-    numbers.iter().map(|digits| digits.parse().unwrap_or(u128::MAX)).collect()
+    let numbers = numbers.iter().map(|digits| digits.parse().unwrap_or(u128::MAX)).collect();
+    OrderKey { numbers, is_time }
+}
+
+/// Returns whether `first`, whose key is not greater, certainly precedes `second`. Each is a path and its version.
+/// A guess at a time must agree with the order of the versions or with that of the texts.
+pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
+    let [first_key, second_key] = [first.0, second.0].map(parse_order_key);
+    first_key != second_key
+        && match (first_key.is_time, second_key.is_time) {
+            (false, false) => true,
+            (true, true) => first.1 < second.1 || first.0 < second.0,
+            _ => first.1 < second.1,
+        }
 }
 
 /// Returns the leading digits of `path`, and the numbers that follow after hyphens. `2fa` is not a number.
