@@ -21,3 +21,17 @@ A dump's error in its first 256 KiB is now the response, where it used to close 
 
 **Tests.** `both_exports_of_tables_with_failing_or_stale_expressions_are_imported`, which also requires that damage beside such a column is refused;
 the seeded `table_with_a_failing_column_restores_exactly`; `dump_restores_whatever_sql_has_stored`; `dump_keeps_rowids_and_sequences`; `row_that_could_not_be_restored_fails_the_dump`.
+
+## Twins that a second tester found
+
+| Database | Cause | Fix |
+|---|---|---|
+| A `STRICT` table with a failing column | The substitute definition had no type | It has `ANY` |
+| An unknown collation beside an unknown function | The first error hid the second | Either selects the substitute |
+| A row within 30 bytes of 32 MiB | The record's header was not counted | It is, and the dump fails |
+
+`dump_restores_failing_expressions_beside_types_and_collations` and `row_that_exceeds_the_limit_by_its_header_fails_the_dump` failed before.
+
+**Open.** A unique partial index with `LIKE` can be filled under `case_sensitive_like` with rows that violate it under the default. SQLite calls that file corrupt, and neither export
+can be imported until the index is dropped. Checking under both settings fails for a table with rows of each, and an index that ignored the pragma would miss rows in queries.
+`dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like` is expected to fail.

@@ -20,7 +20,7 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
         if let [name, .., last] = &item[..]
             && failing_columns.contains(&index)
         {
-            edits.push((name.get_end()..last.get_end(), " AS (NULL)"));
+            edits.push((name.get_end()..last.get_end(), " ANY AS (NULL)"));
             continue;
         }
         for offset in 0..item.len() {
@@ -28,9 +28,7 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
                 [keyword, open, close, ..] if keyword.is("CHECK") && open.is("(") => {
                     edits.push((open.get_end()..close.start, "1"));
                 }
-                [keyword, open, _, kind, ..]
-                    if keyword.is("AS") && open.is("(") && kind.is("STORED") =>
-                {
+                tokens @ [keyword, _, _, kind, ..] if starts_stored_expression(tokens) => {
                     let has_prefix = offset >= 3 && item[offset - 1].is("ALWAYS");
                     let first = if has_prefix { &item[offset - 2] } else { keyword };
                     edits.push((first.start..kind.get_end(), ""));
@@ -44,6 +42,19 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
         text.replace_range(range, replacement);
     }
     text
+}
+
+/// Returns the name and the expression of each stored generated column, as they are written.
+pub(super) fn list_stored_expressions(sql: &str) -> Vec<(&str, &str)> {
+    let find_expression = |item: &Item<'_>| {
+        let tokens = item.windows(4).find(|tokens| starts_stored_expression(tokens))?;
+        Some((&sql[item[0].start..item[0].get_end()], &sql[tokens[1].start..tokens[2].get_end()]))
+    };
+    split_items(sql).iter().filter_map(find_expression).collect()
+}
+
+fn starts_stored_expression(tokens: &[Token]) -> bool {
+    matches!(tokens, [keyword, open, _, kind, ..] if keyword.is("AS") && open.is("(") && kind.is("STORED"))
 }
 
 fn split_items(sql: &str) -> Vec<Item<'_>> {

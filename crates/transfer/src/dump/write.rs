@@ -4,13 +4,13 @@ use std::io::Write;
 use std::path::Path;
 use std::string::FromUtf8Error;
 
-use flotilla_sqlite::lexer::quote_identifier;
+use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use flotilla_sqlite::{MAX_VALUE_BYTES, confine_connection};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
 use super::Splitter;
-use super::definition::{has_random_rowid, remove_expressions};
+use super::definition::{has_random_rowid, list_stored_expressions, remove_expressions};
 use super::literal::write_literal;
 use super::restore::SEQUENCE_TABLE_SQL;
 use crate::TransferError;
@@ -135,7 +135,7 @@ fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), 
     Ok(())
 }
 
-/// A table with an expression that cannot be evaluated gets its rows under a definition without it.
+/// A table with an expression that cannot be evaluated, or would change a stored value, gets its rows under a definition without it.
 fn write_table(
     connection: &Connection,
     output: &mut impl Write,
@@ -147,7 +147,10 @@ fn write_table(
         has_stored_columns: false,
     };
     let failing_columns = find_failing_columns(connection, name)?;
-    if failing_columns.is_empty() && !has_unknown_function(sql)? {
+    if failing_columns.is_empty()
+        && !may_have_unknown_function(sql)?
+        && !has_stale_values(connection, name, sql)?
+    {
         write_definition(output, sql)?;
         return write_rows(connection, output, name, options);
     }
@@ -180,12 +183,42 @@ fn find_failing_columns(
     Ok(indexes)
 }
 
-/// A file can have such a definition, which `CREATE TABLE` refuses.
-fn has_unknown_function(sql: &[u8]) -> rusqlite::Result<bool> {
+/// Returns whether a restore could compute another value for a stored generated column. The row may have been written
+/// by another version of SQLite or under a pragma, and a dump is restored in UTF-8.
+fn has_stale_values(
+    connection: &Connection,
+    table_name: &str,
+    sql: &[u8],
+) -> rusqlite::Result<bool> {
+    let (sql, table) = (String::from_utf8_lossy(sql), quote_identifier(table_name));
+    for (column, expression) in list_stored_expressions(&sql) {
+        // Calls, casts, concatenations of blobs and the order of texts can depend on the encoding.
+        let may_use_encoding = Lexer::new(expression)
+            .skip(1)
+            .any(|token| token.text.starts_with(['(', '<', '>', '|']) || token.is("BETWEEN"));
+        let query = format!(
+            "SELECT 'stale' FROM {table} NOT INDEXED WHERE {table}.{column} COLLATE BINARY IS NOT {expression}
+             UNION ALL SELECT encoding FROM temp.pragma_encoding WHERE {may_use_encoding} AND encoding != 'UTF-8' LIMIT 1"
+        );
+        match query_texts(connection, &query) {
+            Ok(rows) if rows.is_empty() => {}
+            Err(error) if !is_expression_error(&error) => return Err(error),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+/// A file can have such a definition, which `CREATE TABLE` refuses. The error of an unknown collation hides any other.
+fn may_have_unknown_function(sql: &[u8]) -> rusqlite::Result<bool> {
     let connection = Connection::open_in_memory()?;
     confine_connection(&connection)?;
     let error = RawStatement::prepare(&connection, sql).err();
-    Ok(error.is_some_and(|error| error.to_string().starts_with("no such function")))
+    Ok(error.is_some_and(|error| {
+        ["no such function", "no such collation"]
+            .iter()
+            .any(|text| error.to_string().starts_with(text))
+    }))
 }
 
 fn has_autoincrement(connection: &Connection, table_name: &str) -> Result<bool, TransferError> {
@@ -286,9 +319,16 @@ fn write_insert(
     values: &[ValueRef],
 ) -> Result<(), TransferError> {
     let row_bytes = values.iter().map(|value| value.as_bytes().map_or(0, <[u8]>::len)).sum();
-    if row_bytes > MAX_VALUE_BYTES {
+    // At most the length of the record's header, and for each value its type and any number.
+    let get_overhead = |value: &ValueRef| match value {
+        ValueRef::Null => 1,
+        ValueRef::Text(_) | ValueRef::Blob(_) => 4,
+        ValueRef::Integer(_) | ValueRef::Real(_) => 9,
+    };
+    let max_bytes = MAX_VALUE_BYTES - 2 - values.iter().map(get_overhead).sum::<usize>();
+    if row_bytes > max_bytes {
         return Err(TransferError::TooLarge(format!(
-            "a row of {target:.100} has {row_bytes} bytes, and a dump can restore {MAX_VALUE_BYTES}; \
+            "a row of {target:.100} has {row_bytes} bytes, and a dump can restore {max_bytes}; \
              export a SQLite file"
         )));
     }

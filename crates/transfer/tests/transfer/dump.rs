@@ -114,6 +114,56 @@ fn dump_keeps_rowids_and_sequences() {
 }
 
 #[test]
+fn dump_keeps_stored_values_that_their_expressions_no_longer_yield() {
+    for sql in [
+        "CREATE TABLE t(a, b AS (a LIKE 'x%') STORED); PRAGMA case_sensitive_like = ON;",
+        "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(a, b AS (CAST(a AS BLOB)) STORED);",
+    ] {
+        let original = create_database(&format!("{sql} INSERT INTO t VALUES ('X')"));
+        let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+        let query = "SELECT b FROM t";
+        assert_eq!(query_rows(restored.path(), query), query_rows(original.path(), query), "{sql}");
+    }
+    let ordinary =
+        "CREATE TABLE t(a, b REAL AS (a * 2 -- c\n) STORED); INSERT INTO t VALUES (1), (NULL)";
+    assert!(!dump_database(create_database(ordinary).path()).contains("writable_schema"));
+}
+
+#[test]
+fn dump_restores_failing_expressions_beside_types_and_collations() {
+    for sql in [
+        "CREATE TABLE t(a TEXT) STRICT; INSERT INTO t VALUES (''); ALTER TABLE t ADD b ANY AS (a ->> 'b')",
+        "CREATE TABLE t(a, b); INSERT INTO t VALUES ('', 1); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a COLLATE custom, b CHECK (custom(b)))'",
+    ] {
+        let original = create_database(sql);
+        let restored = restore_database(dump_database(original.path()).as_bytes()).expect(sql);
+        for query in ["SELECT sql FROM sqlite_schema", "SELECT count(*) FROM t"] {
+            assert_eq!(query_rows(restored.path(), query), query_rows(original.path(), query));
+        }
+    }
+}
+
+#[test]
+fn row_that_exceeds_the_limit_by_its_header_fails_the_dump() {
+    let sql = format!("CREATE TABLE t AS SELECT zeroblob({}), 1.5", (32 << 20) - 8);
+    let result =
+        write_dump(create_database(&sql).path(), &mut std::io::sink(), &Supervisor::default());
+    assert!(result.unwrap_err().to_string().contains("export a SQLite file"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an index that depends on a pragma")]
+fn dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like() {
+    let original = create_database(
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%';
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+    );
+    let dump = dump_database(original.path());
+    restore_database(dump.as_bytes()).expect("known issue: an index that depends on a pragma");
+}
+
+#[test]
 fn row_that_could_not_be_restored_fails_the_dump() {
     let database =
         create_database("CREATE TABLE t AS SELECT zeroblob(17000000), zeroblob(17000000)");
