@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, format_manifest_key};
+use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, NODE_PREFIX, format_manifest_key};
 use flotilla_format::{ClusterRecord, FORMAT_VERSION, Manifest, ShardId, get_format_version};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_object};
@@ -83,13 +83,17 @@ async fn check_earlier_nodes_are_stopped(store: &Store) -> Result<(), StartError
 
 /// Every manifest exists before the cluster record does, so a missing one is never an empty shard.
 async fn read_or_initialize(store: &Store, shard_count: u32) -> Result<ClusterRecord, StartError> {
-    let mut has_used_shard = false;
+    if let Some(cluster) = read_cluster(store).await? {
+        return Ok(cluster);
+    }
+    // Node records follow the cluster record, and are never deleted.
+    let mut has_data = !store.list(NODE_PREFIX).await.is_empty();
     let shards: Vec<_> = (0..shard_count).map(ShardId).collect();
     let mut steps = shards.chunks(MANIFESTS_PER_STEP);
     loop {
         if let Some(cluster) = read_cluster(store).await? {
             return Ok(cluster);
-        } else if has_used_shard {
+        } else if has_data {
             return Err(StartError(format!("the prefix has data, but no object `{CLUSTER_KEY}`")));
         }
         let Some(step) = steps.next() else { break };
@@ -97,7 +101,7 @@ async fn read_or_initialize(store: &Store, shard_count: u32) -> Result<ClusterRe
             store.swap_value(&format_manifest_key(shard), None, Manifest::default()).await
         });
         let mut manifests = try_join_all(creations).await?.into_iter();
-        has_used_shard = manifests.any(|outcome| outcome.into_current().value.epoch > 0);
+        has_data = manifests.any(|outcome| outcome.into_current().value.epoch > 0);
     }
     let mut secret = [0; 32];
     for word in secret.as_chunks_mut().0 {

@@ -178,3 +178,14 @@ async fn repair_names_the_databases_of_a_lost_batch_before_its_first_write() {
     let output = Outcome::wait_for_process(process).await.stdout;
     assert!(output.contains(&format!("database {} may lose", fixture.names[VICTIM])), "{output}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_without_the_cluster_object_creates_no_manifest() {
+    let fixture = Fixture::start("100ms").await;
+    fixture.kill_node().await;
+    fixture.delete_objects(&["cluster".to_owned(), format_manifest_key(ShardId(0))]).await;
+    let node = fixture.harness.cluster.add_node().await.unwrap();
+    assert_eq!(node.wait_for_exit().await.unwrap().code(), Some(1));
+    assert!(node.read_log().contains("the prefix has data, but no object `cluster`"));
+    assert_eq!(fixture.list_keys("shards").await, [format_manifest_key(ShardId(1))]);
+}

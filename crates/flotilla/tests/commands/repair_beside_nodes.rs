@@ -85,3 +85,23 @@ async fn reset_fences_the_owner_that_serves_the_shard_from_memory() {
     harness.cluster.wait_until_healthy().await.unwrap();
     assert_eq!(fixture.count_rows(VICTIM).await.unwrap(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reset_is_refused_while_an_owner_has_the_only_intact_copy_of_another_shard() {
+    for directory in ["shards", "segments"] {
+        let fixture = Fixture::start("100ms").await;
+        let keys = match directory {
+            "shards" => vec![format_manifest_key(ShardId(0))],
+            _ => fixture.insert_tracked_row(directory).await,
+        };
+        fixture.delete_objects(&[&keys[..], &[format_manifest_key(ShardId(1))]].concat()).await;
+        let outcome =
+            fixture.harness.run_command("repair --store STORE --yes --reset-shard 1").await;
+        let output = outcome.expect_failure(4, "is damaged");
+        assert!(
+            output.contains("shard 1: it is not reset") && output.contains(&keys[0]),
+            "{output}"
+        );
+        fixture.insert_row(VICTIM).await;
+    }
+}

@@ -109,3 +109,14 @@ async fn open_reader(store: Store) -> Result<BucketReader> {
     };
     Ok(BucketReader::open(store).await?)
 }
+
+/// Separates damage, as the inner error, from a failure to reach the store.
+fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(error) => match error.downcast_ref() {
+            None | Some(PageError::Timeout(_)) => Err(error),
+            Some(damage) => Ok(Err(damage.to_string())),
+        },
+    }
+}

@@ -15,7 +15,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 use super::layers::{MAX_ATTEMPT_COUNT, is_pack_replaced};
 use super::node_records::verify_log;
-use super::{Bucket, BucketArguments, run_on_bucket};
+use super::{Bucket, BucketArguments, describe_damage, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_size, print_result, start_progress};
 
@@ -199,17 +199,6 @@ impl ShardCheck<'_> {
 
 fn find_version(view: &ShardView, name: &DatabaseName) -> Option<Arc<Version>> {
     view.databases.get(name).map(|database| database.version.clone())
-}
-
-/// Separates damage, as the inner error, from a failure to reach the store.
-fn describe_damage<T>(result: Result<T>) -> Result<Result<T, String>> {
-    match result {
-        Ok(value) => Ok(Ok(value)),
-        Err(error) => match error.downcast_ref() {
-            None | Some(PageError::Timeout(_)) => Err(error),
-            Some(damage) => Ok(Err(damage.to_string())),
-        },
-    }
 }
 
 fn format_report(report: &Report) -> String {
