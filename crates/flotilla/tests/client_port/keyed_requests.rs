@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_testkit::{Client, build_pipeline};
+use flotilla_testkit::{Client, build_execute_request, build_pipeline};
 use flotilla_teststore::{Fault, FaultEffect};
 use serde_json::{Value, json};
 
@@ -83,4 +83,19 @@ async fn stored_response_is_withheld_while_reads_are_blocked() {
     check_error(&send_keyed_request(&client, "key", &body).await.unwrap(), 403, "BLOCKED");
     configure_database(&client, json!({"block_reads": false, "block_writes": true})).await;
     assert_eq!(send_keyed_request(&client, "key", &body).await.unwrap().body, first_response.body);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_only_token_stores_no_response() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let reader = client.with_token(Some(&token));
+    // A text that an earlier request has stored may be a write.
+    let unknown_text = json!({"type": "execute", "stmt": {"sql_id": 1}});
+    let body = json!({"requests": [build_execute_request("SELECT random()"), unknown_text]});
+    let read_value = async || {
+        let response = send_keyed_request(&reader, "key", &body.to_string()).await.unwrap();
+        response.parse_json().unwrap()["results"][0]["response"]["result"]["rows"].clone()
+    };
+    assert_ne!(read_value().await, read_value().await);
 }

@@ -74,3 +74,14 @@ async fn options_of_sqld_are_accepted_only_if_they_are_off() {
     let response = send("POST", "a/fork/d", json!({"max_size_bytes": "64KiB"})).await;
     check_error(&response, 413, "TRANSFER_TOO_LARGE");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_accepts_a_size_limit_with_or_without_a_unit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for (name, limit, expected_bytes) in [("a", "2GiB", 2_u64 << 30), ("b", "1000001", 1_000_001)] {
+        let path = format!("/v1/namespaces/{name}/import?max_size_bytes={limit}");
+        let response = client.send_request("POST", &path, &[], "CREATE TABLE t (a);").await;
+        let database = response.unwrap().require_success().unwrap().parse_json().unwrap();
+        assert_eq!(database["max_size_bytes"], expected_bytes);
+    }
+}

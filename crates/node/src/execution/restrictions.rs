@@ -1,35 +1,78 @@
 //! Enforces what an operator has forbidden.
 
-use flotilla_engine::{Access, continues_transaction};
-use flotilla_format::DatabaseMetadata;
+use std::sync::{Arc, OnceLock};
 
-use super::{Execution, create_volume_id};
+use flotilla_engine::{Access, continues_transaction};
+use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
+
+use super::{Execution, Executor, create_volume_id};
 use crate::errors::Failure;
-use crate::{ErrorCode, NodeError};
+use crate::{Credential, ErrorCode, NodeError};
+
+/// Counts one request against its database's rate limit, at most once.
+pub(super) struct RateCharge {
+    executor: Arc<Executor>,
+    database_id: DatabaseId,
+    requests_per_second: u32,
+    is_admitted: OnceLock<bool>,
+}
+
+impl RateCharge {
+    /// Returns the message of `RATE_LIMITED` if the request exceeds the limit.
+    pub fn admit_request(&self, name: &DatabaseName) -> Result<(), String> {
+        let Self { executor, database_id, requests_per_second: limit, is_admitted } = self;
+        let now = executor.runtime.get_monotonic_time();
+        match is_admitted
+            .get_or_init(|| executor.rate_limiter.admit_request(*database_id, *limit, now))
+        {
+            true => Ok(()),
+            false => {
+                Err(format!("database {name} has max_requests_per_second = {limit}; retry later"))
+            }
+        }
+    }
+}
 
 impl Execution {
-    pub(super) fn admit_restricted_request(
+    /// Returns the charge of a request inside a transaction, which is due only if it continues after that
+    /// transaction. A refusal inside one would waste its work, and keep its lock until its timeout.
+    pub(super) fn admit_sql_request(
         &self,
         database: &DatabaseMetadata,
-    ) -> Result<(), Failure> {
+    ) -> Result<Option<RateCharge>, Failure> {
         self.check_blocks(database, Access::ReadOnly)?;
-        let (executor, limit) =
-            (&self.executor, database.settings.restrictions.max_requests_per_second);
-        // A refusal inside a transaction would waste its work, and keep its lock until its timeout.
-        let is_in_transaction = || {
-            continues_transaction(&self.request.body)
-                && executor.engine.has_open_transaction(create_volume_id(&self.shard, database.id))
-        };
-        let now = executor.runtime.get_monotonic_time();
-        if limit == 0
-            || is_in_transaction()
-            || executor.rate_limiter.admit_request(database.id, limit, now)
+        let Some(charge) = self.create_rate_charge(database) else { return Ok(None) };
+        let volume_id = create_volume_id(&self.shard, database.id);
+        if continues_transaction(&self.request.body)
+            && self.executor.engine.has_open_transaction(volume_id)
         {
+            return Ok(Some(charge));
+        }
+        self.apply_rate_charge(&charge).map(|()| None)
+    }
+
+    /// The admin token is exempt, so that no restriction stops a backup.
+    pub(super) fn admit_export(&self, database: &DatabaseMetadata) -> Result<(), Failure> {
+        if matches!(self.request.credential, Credential::Admin) {
             return Ok(());
         }
-        let name = &self.request.database;
-        let message = format!("database {name} has max_requests_per_second = {limit}; retry later");
-        Err(NodeError::new(ErrorCode::RateLimited, message).into())
+        self.check_blocks(database, Access::ReadOnly)?;
+        self.create_rate_charge(database).map_or(Ok(()), |charge| self.apply_rate_charge(&charge))
+    }
+
+    fn create_rate_charge(&self, database: &DatabaseMetadata) -> Option<RateCharge> {
+        let requests_per_second = database.settings.restrictions.max_requests_per_second;
+        (requests_per_second != 0).then(|| RateCharge {
+            executor: self.executor.clone(),
+            database_id: database.id,
+            requests_per_second,
+            is_admitted: OnceLock::new(),
+        })
+    }
+
+    fn apply_rate_charge(&self, charge: &RateCharge) -> Result<(), Failure> {
+        let admission = charge.admit_request(&self.request.database);
+        Ok(admission.map_err(|message| NodeError::new(ErrorCode::RateLimited, message))?)
     }
 
     pub(super) fn check_blocks(

@@ -5,7 +5,7 @@ use flotilla_engine::{
     Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
     continues_transaction,
 };
-use flotilla_format::{DatabaseId, Receipt, Restrictions};
+use flotilla_format::{DatabaseId, Receipt};
 use flotilla_runtime::CancellationToken;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_shard::{Commit, CommitTicket, ShardError};
@@ -69,9 +69,7 @@ impl Execution {
             check_access(self).await?;
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
-        if database.metadata.settings.restrictions != Restrictions::default() {
-            self.admit_restricted_request(&database.metadata)?;
-        }
+        let rate_charge = self.admit_sql_request(&database.metadata)?;
         // A client that leaves will repeat its keyed request, and needs its transaction for that.
         let abandonment = match client_lock.is_some() && continues_transaction(&self.request.body) {
             true => CancellationToken::new(),
@@ -91,7 +89,7 @@ impl Execution {
         };
         let load = executor.context.page_store.load_initial_blocks(&database.version);
         let load_guard = self.wait_unless_abandoned(load).await?;
-        let volume = ShardVolume::new(self, database);
+        let volume = ShardVolume::new(self, database, rate_charge);
         let receipt_key = self.receipt.as_ref().map(|receipt| receipt.key.clone());
         let (committer, mut commit_receiver) = self.create_committer(database_id);
         let start_time = executor.runtime.get_monotonic_time();

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_engine::Access;
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
 use flotilla_pages::{Layer, PageError};
 use flotilla_runtime::Pool;
@@ -58,9 +57,7 @@ impl Execution {
         if metadata.id != id {
             return Err(Failure::Moved);
         }
-        if !matches!(self.request.credential, Credential::Admin) {
-            self.check_blocks(&metadata, Access::ReadOnly)?;
-        }
+        self.admit_export(&metadata)?;
         // A transfer whose id nobody gets would keep its slot until it expires.
         self.confirm_ownership().await?;
         let VersionPin { page_size, page_count, .. } = *pin;

@@ -10,6 +10,7 @@ use flotilla_pages::{PageError, ReadHistory};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
 use super::Execution;
+use super::restrictions::RateCharge;
 use crate::Credential;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
@@ -25,6 +26,7 @@ pub(super) struct ShardVolume {
     ticket: ConfirmationTicket,
     database_id: DatabaseId,
     page_size: u32,
+    rate_charge: Option<RateCharge>,
 }
 
 struct ShardSnapshot {
@@ -38,7 +40,11 @@ struct ShardSnapshot {
 }
 
 impl ShardVolume {
-    pub fn new(execution: &Execution, database: DatabaseView) -> Self {
+    pub fn new(
+        execution: &Execution,
+        database: DatabaseView,
+        rate_charge: Option<RateCharge>,
+    ) -> Self {
         let Execution { executor, shard, request, ticket, .. } = execution;
         Self {
             context: executor.context.clone(),
@@ -49,6 +55,7 @@ impl ShardVolume {
             credential: request.credential.clone(),
             database_id: database.metadata.id,
             page_size: database.version.page_size,
+            rate_charge,
         }
     }
 
@@ -82,6 +89,10 @@ impl Volume for ShardVolume {
             && self.credential.is_still_valid_for(&metadata)
             && !self.credential.is_expired(&self.context.runtime);
         is_allowed.then_some(metadata.settings.max_size_bytes).ok_or(VolumeError::Closed)
+    }
+
+    fn admit_statement(&self) -> Result<(), String> {
+        self.rate_charge.as_ref().map_or(Ok(()), |charge| charge.admit_request(&self.name))
     }
 
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot> {

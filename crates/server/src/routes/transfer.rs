@@ -37,6 +37,13 @@ struct ExportOptions {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+struct ImportQuery {
+    max_size_bytes: Option<ByteSize>,
+    checkpointed: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct ForkOptions {
     #[serde(alias = "max_db_size")]
     max_size_bytes: Option<ByteSize>,
@@ -47,9 +54,11 @@ async fn import_database(
     _: Admin,
     State(state): State<Arc<ServerState>>,
     NamePath(database): NamePath,
-    QueryOptions(options): QueryOptions<ImportOptions>,
+    QueryOptions(query): QueryOptions<ImportQuery>,
     body: Body,
 ) -> Result<Json<Namespace>, ApiError> {
+    let max_size_bytes = query.max_size_bytes.map(|size| size.as_u64());
+    let options = ImportOptions { max_size_bytes, checkpointed: query.checkpointed };
     let input = body.into_data_stream().map_err(io::Error::other).boxed();
     let import =
         state.config.transfers.import_database(state.node.clone(), database, options, input);

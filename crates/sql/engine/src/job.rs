@@ -93,7 +93,7 @@ impl Job {
             transaction_id: 0,
             needs_confirmation: false,
             needs_recent_confirmation: false,
-            may_write: self.plan.may_write(),
+            may_write: self.access == Access::ReadWrite && self.plan.may_write(),
             has_changed_stream: self.baton.is_some(),
             has_consumed_baton: self.baton.is_some(),
             has_lost_stream: self.has_lost_stream,

@@ -30,6 +30,12 @@ pub trait Volume: Send + Sync {
     /// it has selected the snapshot.
     fn check_access(&self) -> Result<u64, VolumeError>;
 
+    /// Called before each statement outside a transaction. A request that was admitted as part of an open
+    /// transaction may be refused once that has ended. Returns the message of `RATE_LIMITED`, the same for each call.
+    fn admit_statement(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Returns the state that a writer starts from. It may not be durable yet.
     fn get_latest_snapshot(&self) -> Arc<dyn Snapshot>;
 

@@ -30,8 +30,7 @@ use crate::{Supervisor, TransferError, restore_dump};
 
 const COPY_BUFFER_BYTES: usize = 256 << 10;
 
-#[derive(Clone, Copy, Debug, Default, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ImportOptions {
     pub max_size_bytes: Option<u64>,
     /// The caller's assurance that a file in WAL mode has no commits in a `-wal` file.
