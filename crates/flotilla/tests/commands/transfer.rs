@@ -2,7 +2,9 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::ensure;
-use flotilla_testkit::{CacheState, wait_until};
+use flotilla_format::DatabaseName;
+use flotilla_format::keys::format_pack_prefix;
+use flotilla_testkit::{CacheState, STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -13,38 +15,51 @@ use crate::proxy::Proxy;
 const SAMPLE_SQL: &str = include_str!("../../../transfer/tests/transfer/sample.sql");
 const COUNT_SQL: &str = "SELECT count(*) FROM items";
 
-/// Returns a name that is unused, and whose shard belongs to the node `owner_index`.
-async fn find_name(harness: &Harness, prefix: &str, owner_index: usize) -> String {
-    let client = harness.cluster.get_client(0);
+/// Runs `command` through node 0 with a new name for `NAME`, and kills that database's owner while it uploads a layer.
+/// Returns the name. The store tells which node that is, since a shard can move after any lookup of its owner.
+async fn run_with_killed_owner(harness: &Harness, command: &str, prefix: &str) -> String {
+    let store = harness.cluster.get_store();
+    let status = harness.cluster.get_client(0).get_status().await.unwrap();
+    let shard_count = status["shard_count"].as_u64().unwrap();
     for number in 0.. {
-        let name = format!("{prefix}-{number}");
-        client.create_database(&name).await.unwrap();
-        let owner = harness.cluster.find_owner(&name, 0).await.unwrap();
-        client.delete_database(&name).await.unwrap();
-        if owner.index == owner_index {
-            return name;
+        let (name, mut faults) = (format!("{prefix}-{number}"), Vec::new());
+        let shard = name.parse::<DatabaseName>().unwrap().get_shard(shard_count as u32);
+        for node in harness.cluster.get_started_nodes().into_iter().skip(1) {
+            let fault = Fault::new(FaultEffect::Hang)
+                .with_caller(&node.access_key_id)
+                .with_key_prefix(format!("{STORE_PREFIX}/{}", format_pack_prefix(shard)))
+                .with_kind(RequestKind::Put)
+                .with_skip_count(1);
+            faults.push((node, store.add_fault(fault).await.unwrap()));
         }
+        let remove_faults = async || {
+            for (_, fault) in &faults {
+                store.remove_fault(*fault).await.unwrap();
+            }
+        };
+        let find_uploader = || async {
+            for (node, fault) in &faults {
+                if store.get_trigger_count(*fault).await? > 0 {
+                    return Ok(node);
+                }
+            }
+            anyhow::bail!("no upload hangs")
+        };
+        let command = command.replace("NAME", &name);
+        let mut outcome = std::pin::pin!(harness.run_command(&command));
+        tokio::select! {
+            owner = wait_until("the owner uploads a layer", find_uploader) => {
+                owner.unwrap().kill();
+                remove_faults().await;
+                outcome.await.expect_success();
+                return name;
+            }
+            // Node 0 is the owner, and must stay alive.
+            outcome = &mut outcome => drop(outcome.expect_success()),
+        }
+        remove_faults().await;
     }
     unreachable!()
-}
-
-/// Runs a command, and kills the node `owner_index` while that node uploads a layer.
-async fn run_with_killed_owner(harness: &Harness, arguments: &str, owner_index: usize) -> Outcome {
-    let (store, owner) = (harness.cluster.get_store(), harness.cluster.get_node(owner_index));
-    let fault = Fault::new(FaultEffect::Hang)
-        .with_caller(&owner.access_key_id)
-        .with_class(KeyClass::Layers)
-        .with_kind(RequestKind::Put)
-        .with_skip_count(1);
-    let fault = store.add_fault(fault).await.unwrap();
-    let process = harness.spawn_command(arguments);
-    let check_upload = || async {
-        ensure!(store.get_trigger_count(fault).await? > 0);
-        Ok(())
-    };
-    wait_until("the owner uploads a layer", check_upload).await.unwrap();
-    owner.kill();
-    Outcome::wait_for_process(process).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -150,16 +165,16 @@ async fn export_is_consistent_while_writes_go_on() {
 async fn transfers_survive_the_death_of_the_owner() {
     let harness = Harness::start(4).await;
     harness.create_file("app.db", &format_items_sql(70_000));
-    let name = find_name(&harness, "app", 1).await;
-    run_with_killed_owner(&harness, &format!("db import {name} app.db"), 1).await.expect_success();
+    let name = run_with_killed_owner(&harness, "db import NAME app.db", "app").await;
     harness.cluster.wait_until_settled().await.unwrap();
-    let fork = find_name(&harness, "fork", 2).await;
-    run_with_killed_owner(&harness, &format!("db fork {name} {fork}"), 2).await.expect_success();
+    let fork = run_with_killed_owner(&harness, &format!("db fork {name} NAME"), "fork").await;
     harness.cluster.wait_until_settled().await.unwrap();
 
-    // The owner dies while a piped export waits for its reader, and an export to a file for the store.
+    // The owner dies while a piped export waits for its reader, and an export to a file for a relay or the store.
     let owner = harness.cluster.find_owner(&fork, 0).await.unwrap();
-    let url = harness.cluster.get_client(if owner.index == 0 { 3 } else { 0 }).get_url().to_owned();
+    let mut nodes = harness.cluster.get_started_nodes().into_iter();
+    let entry_node = nodes.find(|node| node.index != owner.index).unwrap();
+    let url = entry_node.client.get_url();
     let mut piped_export =
         harness.spawn_command(&format!("db export {fork} - --format sqlite --url {url}"));
     let mut pipe = piped_export.stdout.take().unwrap();
@@ -167,18 +182,46 @@ async fn transfers_survive_the_death_of_the_owner() {
     let store = harness.cluster.get_store();
     let fault = Fault::new(FaultEffect::Hang)
         .with_caller(&owner.access_key_id)
-        .with_class(KeyClass::Layers);
+        .with_class(KeyClass::Layers)
+        .with_kind(RequestKind::Get);
     let fault = store.add_fault(fault).await.unwrap();
-    let file_export = harness.spawn_command(&format!("db export {fork} fork.db --url {url}"));
     let check_download = || async {
         ensure!(store.get_trigger_count(fault).await? > 0);
         Ok(())
     };
-    wait_until("the owner downloads a layer", check_download).await.unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_address = relay.local_addr().unwrap();
+    let accept_connection = async || {
+        let client = relay.accept().await.unwrap().0;
+        (client, TcpStream::connect(entry_node.client_address).await.unwrap())
+    };
+    let file_export =
+        harness.spawn_command(&format!("db export {fork} fork.db --url http://{relay_address}"));
+    let (mut client, mut node) = accept_connection().await;
+    let (mut response, mut request) = node.split();
+    let mut first_byte = [0];
+    // An owner that has the database in its cache downloads nothing.
+    let has_response = tokio::select! {
+        _ = tokio::io::copy(&mut client, &mut request) => panic!("the export has ended before the kill"),
+        length = response.peek(&mut first_byte) => length.unwrap() > 0,
+        result = wait_until("the owner downloads a layer", check_download) => result.map(|()| false).unwrap(),
+    };
     owner.kill();
     tokio::io::copy(&mut pipe, &mut tokio::io::sink()).await.unwrap();
     Outcome::wait_for_process(piped_export).await.expect_failure(1, "the export is incomplete");
-    Outcome::wait_for_process(file_export).await.expect_success();
+    let relay_connections = async {
+        loop {
+            drop(tokio::io::copy_bidirectional(&mut client, &mut node).await);
+            drop(client.shutdown().await);
+            (client, node) = accept_connection().await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = Outcome::wait_for_process(file_export) => outcome,
+        never = relay_connections => never,
+    };
+    assert!(!has_response || outcome.stderr.contains("restarting it"), "{outcome:?}");
+    outcome.expect_success();
     harness.assert_equal_files("app.db", "fork.db");
 }
 
