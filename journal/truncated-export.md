@@ -9,7 +9,7 @@
 **Fix.** The output checks its own content before it gets its name. A dump's last statement must be `COMMIT;`. The statements are split, since a view's text can contain the
 same lines. A SQLite file must have the size in its header. A failed check restarts the download, as a broken connection does.
 
-**Twins.** The checks also cover standard output, `export --store`, and a proxy's page with status 200. The rename was not synced, and now is. An import
+**Twins.** The checks also cover standard output, a dump of `export --store`, and a proxy's page with status 200. A SQLite file of `export --store` crosses no proxy, and is not checked, so that a damaged header prevents no rescue. The rename was not synced, and now is. An import
 already ends its body only at the end of the input, and the node refuses a truncated one.
 
 **Cost.** The command scans each dump once.

@@ -1,7 +1,7 @@
 //! The `db export` command, and the output file that it shares with `export`.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -58,6 +58,8 @@ pub struct Output<'a> {
 enum Check {
     Dump(DumpCheck),
     File(FileCheck),
+    /// The command has written the file itself. Its header may be damaged, which must not prevent a rescue.
+    None,
 }
 
 impl ExportArguments {
@@ -125,6 +127,7 @@ impl Output<'_> {
         match &mut self.check {
             Check::Dump(check) => check.append_bytes(bytes),
             Check::File(check) => check.append_bytes(bytes),
+            Check::None => {}
         }
     }
 
@@ -133,16 +136,14 @@ impl Output<'_> {
         &mut self,
         write: impl AsyncFnOnce(&NamedTempFile) -> Result<()>,
     ) -> Result<()> {
+        self.check = Check::None;
         let Some(file) = &self.file else {
             let file = NamedTempFile::new().context("cannot create a temporary file")?;
             write(&file).await?;
             return io::copy(&mut file.reopen()?, self).map(drop).map_err(convert_output_error);
         };
         write(file).await?;
-        let (mut reader, mut buffer) = (file.reopen()?, vec![0; 1 << 20]);
-        while let length @ 1.. = reader.read(&mut buffer)? {
-            self.record_bytes(&buffer[..length]);
-        }
+        self.size_bytes = file.as_file().metadata()?.len();
         Ok(())
     }
 
@@ -164,6 +165,7 @@ impl Output<'_> {
         match &mut self.check {
             Check::Dump(check) => check.check_end(),
             Check::File(check) => check.check_end(),
+            Check::None => Ok(()),
         }
         .context(IncompleteExport)?;
         let Some(file) = self.file.take() else { return Ok(()) };

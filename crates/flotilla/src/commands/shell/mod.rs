@@ -8,6 +8,7 @@ use std::io::{self, BufRead, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
+use flotilla_sqlite::lexer::scan_element;
 use flotilla_transfer::{Splitter, Statement};
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
@@ -82,11 +83,27 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
     result
 }
 
+/// A script whose lines end in CR is one line, which a `--` comment ends.
+fn has_carriage_return_in_comment(line: &str) -> bool {
+    let mut rest = line;
+    while let Some((length, _)) = scan_element(rest.as_bytes()) {
+        if rest.starts_with("--") {
+            return rest.trim_end().contains('\r');
+        }
+        rest = &rest[length..];
+    }
+    false
+}
+
 impl Shell {
     /// Piped input may be truncated, so only an argument may omit its last semicolon.
     async fn run_script(&mut self, input: impl BufRead, is_argument: bool) -> Result<()> {
         for (index, line) in input.lines().enumerate() {
             let line = line.with_context(|| format!("cannot read line {}", index + 1))?;
+            ensure!(
+                index > 0 || !has_carriage_return_in_comment(&line),
+                "line 1: a comment contains a CR, and would hide the statements after it; end lines with LF or CRLF"
+            );
             self.run_line(line.trim_start_matches(|first| index == 0 && first == '\u{feff}'))
                 .await?;
             if self.has_quit {
