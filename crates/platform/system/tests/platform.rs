@@ -301,6 +301,27 @@ fn panic_ends_the_process_while_standard_error_is_not_read() {
 }
 
 #[test]
+fn process_aborts_when_tasks_block_all_foreground_threads() {
+    const CHILD_VARIABLE: &str = "FLOTILLA_TEST_BLOCKED_TASKS_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        abort_on_panic();
+        let runtime = Runtime::new(SystemPlatform::with_core_count(2).unwrap());
+        for _ in 0..2 {
+            runtime.spawn(Pool::Foreground, async { std::thread::sleep(2 * TIMEOUT) });
+        }
+        std::thread::sleep(2 * TIMEOUT);
+        return;
+    }
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["process_aborts_when_tasks_block_all_foreground_threads", "--nocapture"])
+        .env(CHILD_VARIABLE, "1")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("have been blocked in tasks"));
+}
+
+#[test]
 fn jobs_above_the_limit_on_threads_wait_for_one() {
     const MAX_JOB_COUNT: usize = 1024;
     run_test(async |runtime| {

@@ -33,6 +33,8 @@ const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
 /// The supervisor stops its timer once no work has started for this long.
 const SUPERVISOR_IDLE_TIMEOUT: Duration = Duration::from_millis(4);
+/// At least 10 s. Periods are counted, so that a pause of the whole process adds only one.
+const MAX_STALLED_PERIOD_COUNT: u32 = 10_000;
 const THREAD_START_RETRY_DELAY: Duration = Duration::from_secs(1);
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -278,7 +280,11 @@ impl Scheduler {
     }
 
     /// Replaces threads that are in one long operation, wait for a mutex, or have been preempted.
+    ///
+    /// Panics if blocked tasks keep all slots. The node would serve nothing, and yet keep its shards, because
+    /// `Pool::Log` answers its peers' pings.
     pub fn run_supervisor(self: &Arc<Self>) {
+        let (mut previous_start_time, mut stalled_period_count) = (Instant::now(), 0);
         loop {
             let now = Instant::now();
             let mut state = self.state.lock();
@@ -293,6 +299,16 @@ impl Scheduler {
             if state.is_stopped {
                 return;
             }
+            let is_stalled = state.slots.len() >= self.slot_count
+                && state.last_start_time == previous_start_time;
+            previous_start_time = state.last_start_time;
+            stalled_period_count = if is_stalled { stalled_period_count + 1 } else { 0 };
+            assert!(
+                stalled_period_count < MAX_STALLED_PERIOD_COUNT,
+                "all {} foreground threads have been blocked in tasks for {:?}",
+                self.slot_count,
+                previous_start_time.elapsed()
+            );
             state.is_supervisor_idle = state.slots.is_empty()
                 && state.poller_waker.is_some()
                 && state.has_spare_thread()
