@@ -79,6 +79,14 @@ mod tests {
         }
     }
 
+    /// Light tenants wait as long if they share that connection's pool, and health checks wait behind its reconnections.
+    #[test]
+    #[should_panic(expected = "known issue: a saturated node keeps the connection of a refusal")]
+    fn refusal_frees_its_connection_at_once() {
+        let is_sent = RefusalQueue::new().wait_for_turn(pending()).now_or_never().is_some();
+        assert!(is_sent, "known issue: a saturated node keeps the connection of a refusal");
+    }
+
     #[tokio::test]
     async fn refusals_leave_in_order_and_need_no_credit_beside_a_spare_thread() {
         let queue = RefusalQueue::new();

@@ -58,6 +58,32 @@ test("haproxy: nodes that fail the strict check are avoided only as a minority",
   }
 });
 
+test("haproxy: nodes that all answer their checks late keep their requests", async (context) => {
+  let delayMs = 0;
+  const startMockNode = async () => {
+    const server = createServer(async (request, response) => {
+      await setTimeout(request.url?.startsWith("/health") ? delayMs : 4 * delayMs);
+      response.end();
+    });
+    context.after(() => server.close());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  };
+  const url = await startHaproxy({
+    name: "shop",
+    urls: await Promise.all([0, 1, 2].map(startMockNode)),
+  });
+  delayMs = 1500;
+  const earlyResponse = fetch(url);
+  await setTimeout(4000);
+  delayMs = 0;
+  const responses = await Promise.all([earlyResponse, fetch(url)]);
+  assert.deepEqual(
+    responses.map((response) => response.status),
+    [200, 200],
+  );
+});
+
 test("wrapper: a transaction waits for an owner that still answers", async () => {
   const client = createClient({ ...getConfig(await createDatabase()), fetch: createOwnerFetch() });
   await client.execute("CREATE TABLE items (value)");

@@ -4,8 +4,9 @@ use flotilla_testkit::{ADMIN_TOKEN, build_pipeline, wait_until};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_tungstenite::MaybeTlsStream;
 
-use crate::socket::Socket;
+use crate::socket::{Socket, build_execute};
 use crate::{configure_cluster, count_items, start_cluster};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -36,6 +37,21 @@ async fn drain_finishes_a_request_in_progress_and_exits() {
     let last_node = cluster.get_node(1 - owner.index);
     assert_eq!(count_items(&last_node.client).await, 1);
     assert!(last_node.terminate().await.unwrap().success());
+}
+
+/// Hrana has no message that asks a client to stop sending, and no response may follow a close frame.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a request that crosses a drain's close frame fails")]
+async fn drain_answers_a_websocket_request_that_is_in_transit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut websocket = Socket::open(&client, ADMIN_TOKEN).await;
+    client.post_json("/v1/drain", &json!({})).await.unwrap().require_success().unwrap();
+    // The client has not yet read what the node has sent, as on a link with a long delay.
+    let MaybeTlsStream::Plain(connection) = websocket.stream.get_ref() else { unreachable!() };
+    connection.peek(&mut [0]).await.unwrap();
+    websocket.send_request(build_execute(1, "SELECT 1")).await;
+    let message = websocket.receive_message().await;
+    assert!(message.is_text(), "known issue: a request that crosses a drain's close frame fails");
 }
 
 #[tokio::test(flavor = "multi_thread")]
