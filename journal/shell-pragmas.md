@@ -13,3 +13,7 @@ pragmas that write, nor `foreign_keys` inside a transaction, where SQLite ignore
 that a name could then mean the real table. The error now says that they are lost. A script ends at its first error, and was not affected.
 
 **Test.** `pragmas_outlast_a_refusal_and_an_interruption`, on a pseudo-terminal from util-linux's `script`.
+
+**Twins, found by a second tester.** The new stream also starts with a `last_insert_rowid()` of 0, and without a pending `auto_vacuum` or `defer_foreign_keys`. The shell cannot know
+whether the interrupted statement changed them, so its error now names them. That error also called an abandoned transaction "no longer open" while its statement still held the lock, which it does
+within the limits on time. It now says so.

@@ -1,8 +1,9 @@
 //! The `db import` command.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::task::Poll;
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
 use flotilla_server::responses::Namespace;
 use flotilla_transfer::LocalInput;
+use futures::StreamExt;
 use indicatif::ProgressBar;
 use reqwest::{Body, Method};
 use tokio::sync::mpsc;
@@ -73,17 +75,22 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
     });
     // The body ends only at the marker `None`. After a read error it stays open until the request is
     // dropped, so that the node cannot take a part of the input for all of it.
-    let chunks = futures::stream::poll_fn(move |context| match receiver.poll_recv(context) {
+    let mut chunks = futures::stream::poll_fn(move |context| match receiver.poll_recv(context) {
         Poll::Ready(Some(chunk)) => Poll::Ready(chunk.map(Ok::<_, io::Error>)),
         Poll::Ready(None) | Poll::Pending => Poll::Pending,
-    });
+    })
+    .peekable();
     let request = client
         .build_transfer_request(Method::POST, &format!("v1/namespaces/{name}/import"))
         .query(&[("checkpointed", checkpointed || length.is_some())])
-        .query(&[("max_size_bytes", max_size.map(|size| size.as_u64()))])
-        .body(Body::wrap_stream(chunks));
+        .query(&[("max_size_bytes", max_size.map(|size| size.as_u64()))]);
+    let import = async {
+        // The producer may be an export that waits for the transfer slot which this import would take.
+        Pin::new(&mut chunks).peek().await;
+        client.fetch_json(request.body(Body::wrap_stream(chunks))).await
+    };
     let result = tokio::select! {
-        result = client.fetch_json(request) => result,
+        result = import => result,
         Ok(Err(error)) = reader => Err(error).context(input_context),
     };
     progress.finish_and_clear();
@@ -91,17 +98,37 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
 }
 
 fn send_chunks(
-    mut input: impl Read,
+    input: impl Read,
     sender: &mpsc::Sender<Option<Bytes>>,
     progress: &ProgressBar,
 ) -> io::Result<()> {
+    let mut input = BufReader::with_capacity(CHUNK_BYTES, input);
     loop {
-        let mut chunk = Vec::with_capacity(CHUNK_BYTES);
-        let length = input.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
-        if sender.blocking_send((length > 0).then(|| chunk.into())).is_err() || length == 0 {
+        let chunk = Bytes::copy_from_slice(input.fill_buf()?);
+        let length = chunk.len();
+        input.consume(length);
+        if sender.blocking_send((length > 0).then_some(chunk)).is_err() || length == 0 {
             progress.set_message("checking and storing");
             return Ok(());
         }
         progress.inc(length as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_of_a_slow_producer_are_sent_as_they_arrive() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        let (sender, mut receiver) = mpsc::channel(1);
+        spawn_blocking(move || send_chunks(reader, &sender, &ProgressBar::hidden()));
+        writer.write_all(b"SELECT").unwrap();
+        let chunk = tokio::time::timeout(Duration::from_secs(20), receiver.recv()).await;
+        assert_eq!(chunk.unwrap(), Some(Some("SELECT".into())));
     }
 }

@@ -19,7 +19,7 @@ pub static LOG_QUEUE: LogQueue = LogQueue::new();
 pub struct LogQueue {
     state: Mutex<State>,
     push_signal: Condvar,
-    empty_signal: Condvar,
+    write_signal: Condvar,
 }
 
 struct State {
@@ -33,7 +33,7 @@ struct State {
 impl LogQueue {
     const fn new() -> Self {
         let state = State { lines: VecDeque::new(), size_bytes: 0, dropped_count: 0 };
-        Self { state: Mutex::new(state), push_signal: Condvar::new(), empty_signal: Condvar::new() }
+        Self { state: Mutex::new(state), push_signal: Condvar::new(), write_signal: Condvar::new() }
     }
 
     /// Returns whether a request that adds an audit entry may start.
@@ -53,10 +53,22 @@ impl LogQueue {
         self.push_signal.notify_one();
     }
 
-    /// Waits up to `FLUSH_TIMEOUT` until all lines are written. Call it before the process ends.
+    /// Waits until the lines that are queued now are written, or until one takes `FLUSH_TIMEOUT`. Call it before the process ends.
     pub fn flush_lines(&self) {
         let mut state = self.state.lock();
-        self.empty_signal.wait_while_for(&mut state, |state| state.size_bytes > 0, FLUSH_TIMEOUT);
+        for _ in 0..=state.lines.len() {
+            if state.size_bytes == 0
+                || self.write_signal.wait_for(&mut state, FLUSH_TIMEOUT).timed_out()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Like `flush_lines`, but for `FLUSH_TIMEOUT` in all, since a node that has panicked must not go on.
+    pub fn flush_lines_after_panic(&self) {
+        let mut state = self.state.lock();
+        self.write_signal.wait_while_for(&mut state, |state| state.size_bytes > 0, FLUSH_TIMEOUT);
     }
 
     /// Waits for a line, and writes it with one call, so that it does not mix with another process's.
@@ -69,8 +81,8 @@ impl LogQueue {
         drop(output.write_all(&line));
         let mut state = self.state.lock();
         state.size_bytes -= line.len();
+        self.write_signal.notify_all();
         if state.size_bytes == 0 {
-            self.empty_signal.notify_all();
             let line_count = std::mem::take(&mut state.dropped_count);
             drop(state);
             if line_count > 0 {

@@ -34,7 +34,7 @@ pub fn start_logging(arguments: &LogArguments) -> Result<()> {
     std::thread::Builder::new().name("stderr".to_owned()).spawn(write_lines)?;
     let handle_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic_info| {
-        LOG_QUEUE.flush_lines();
+        LOG_QUEUE.flush_lines_after_panic();
         handle_panic(panic_info);
     }));
     // The subscriber would report its own errors directly to standard error.

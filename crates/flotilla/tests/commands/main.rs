@@ -9,6 +9,7 @@ mod fixture;
 mod harness;
 mod migrate;
 mod migration_formats;
+mod pipelines;
 mod proxy;
 mod repair;
 mod repair_beside_nodes;

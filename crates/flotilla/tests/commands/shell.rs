@@ -126,6 +126,7 @@ async fn pragmas_outlast_a_refusal_and_an_interruption() {
         Ok(())
     };
     wait_until("the query runs", check_query).await.unwrap();
-    send_input(&mut shell, "\x03").await;
+    let interruption = send_input(&mut shell, "\x03").await;
+    assert!(interruption.contains("last_insert_rowid()"), "{interruption}");
     check_replacement(&mut shell).await;
 }

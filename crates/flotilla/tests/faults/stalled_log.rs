@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::time::Duration;
 
 use flotilla_testkit::{Client, Cluster};
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -54,4 +55,23 @@ async fn admin_request_is_refused_rather_than_omitted_from_the_audit_log() {
     let entries = BufReader::new(&pipe).lines().map(Result::unwrap);
     entries.filter(|line| line.contains("method=DELETE")).nth(accepted_count - 1).unwrap();
     client.delete_database("app").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_waits_for_a_slow_reader_of_a_full_audit_log() {
+    let (cluster, pipe) = start_node_with_pipe().await;
+    let client = cluster.get_client(0);
+    while send_audited_request(&client).await {}
+    assert_eq!(client.send_request("POST", "/v1/drain", &[], "").await.unwrap().status, 200);
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        // The 512 entries take several seconds.
+        let mut lines = BufReader::new(&pipe).lines().map(Result::unwrap).inspect(|_| {
+            std::thread::sleep(Duration::from_millis(8));
+        });
+        sender.send(lines.any(|line| line.contains("/v1/drain")))
+    });
+    assert!(cluster.get_node(0).wait_for_exit().await.unwrap().success());
+    let has_entry = tokio::time::timeout(Duration::from_secs(20), receiver).await;
+    assert!(has_entry.expect("the last audit entry is lost").unwrap());
 }

@@ -21,13 +21,15 @@ impl AuditEntry {
     /// Returns `None` if `request` needs no entry, and an error if the log cannot take its entry.
     pub fn begin(config: &ServerConfig, request: &Request) -> Result<Option<Self>, ApiError> {
         let (method, uri) = (request.method(), request.uri());
-        let is_admin_route = uri.path().starts_with("/v1/namespaces/") || uri.path() == "/v1/drain";
+        let is_drain = method == Method::POST && uri.path() == "/v1/drain";
+        let is_admin_route = uri.path().starts_with("/v1/namespaces/") || is_drain;
         if !is_admin_route || method.is_safe() && !uri.path().ends_with("/export") {
             return Ok(None);
         }
         let token = get_bearer_token(request.headers());
         let Some(index) = config.authenticator.find_admin_token(token) else { return Ok(None) };
-        if !(config.has_audit_capacity)() {
+        // A drain ends the node, so it cannot fill the log.
+        if !is_drain && !(config.has_audit_capacity)() {
             let message = "the node's audit log is full, because its standard error is not read";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }

@@ -11,8 +11,9 @@ use crate::TransferError;
 
 #[derive(Clone, Copy)]
 pub(super) enum TransferKind {
-    /// An import or an export of the admin. Its client decides how long it runs.
-    AdminStream,
+    /// Its client decides how long it runs, as for an export.
+    Import,
+    AdminExport,
     /// An export with a database's token.
     TokenStream,
     /// Depends on no client, so it does not wait for those that do.
@@ -29,7 +30,8 @@ struct Queue {
 }
 
 pub(super) struct Admission {
-    admin_streams: Queue,
+    imports: Queue,
+    admin_exports: Queue,
     token_streams: Queue,
     forks: Queue,
 }
@@ -45,8 +47,17 @@ impl Admission {
         let streams = create_gate(config.max_running_count);
         // Half of the streams, so that tenants with slow downloads cannot block the admin.
         let token_share = create_gate(config.max_running_count.div_ceil(2));
+        let imports = create_queue(vec![streams.clone()], config.timeout);
+        // An export may wait for the import that reads it, so exports leave a slot.
+        let export_share = create_gate((config.max_running_count - 1).max(1));
+        let admin_exports = Queue {
+            admission: imports.admission.clone(),
+            gates: vec![export_share, streams.clone()],
+            ..imports
+        };
         Self {
-            admin_streams: create_queue(vec![streams.clone()], config.timeout),
+            imports,
+            admin_exports,
             token_streams: create_queue(vec![token_share, streams], config.idle_timeout),
             forks: create_queue(vec![create_gate(config.max_running_count)], config.timeout),
         }
@@ -59,7 +70,8 @@ impl Admission {
         kind: TransferKind,
     ) -> Result<Vec<OwnedSemaphorePermit>, TransferError> {
         let queue = match kind {
-            TransferKind::AdminStream => &self.admin_streams,
+            TransferKind::Import => &self.imports,
+            TransferKind::AdminExport => &self.admin_exports,
             TransferKind::TokenStream => &self.token_streams,
             TransferKind::Fork => &self.forks,
         };

@@ -49,7 +49,7 @@ impl Transfers {
         format: ExportFormat,
     ) -> Result<Export, NodeError> {
         let kind = match credential {
-            Credential::Admin => TransferKind::AdminStream,
+            Credential::Admin => TransferKind::AdminExport,
             Credential::Token { .. } => TransferKind::TokenStream,
         };
         let guard = self.start_job(executor, credential, kind).await?;

@@ -53,7 +53,7 @@ impl Transfers {
         options: ImportOptions,
         input: BoxStream<'static, io::Result<Bytes>>,
     ) -> Result<DatabaseInfo, NodeError> {
-        let guard = self.start_job(executor, Credential::Admin, TransferKind::AdminStream).await?;
+        let guard = self.start_job(executor, Credential::Admin, TransferKind::Import).await?;
         guard.run_in_background(|job| run_import(job, database, options, input)).await
     }
 

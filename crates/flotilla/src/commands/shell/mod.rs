@@ -34,7 +34,7 @@ End a statement with a semicolon. Ctrl-C discards the input, and Ctrl-D exits.
 #[command(after_help = format!("\
 {HELP}
 
-With SQL or piped input, the first error ends the shell with exit code 1.
+With SQL or piped input, the first error ends the shell with exit code 1, or 3 if the outcome is unknown.
 
 Examples:
   flotilla shell shop

@@ -143,13 +143,21 @@ impl Session {
 
     /// Forgets the stream after `error`, because its baton may have been consumed.
     pub fn abandon_stream(&mut self, error: anyhow::Error) -> anyhow::Error {
-        (self.baton, self.needs_pragmas) = (None, true);
+        self.needs_pragmas = true;
+        let error = match self.baton.take() {
+            Some(_) => {
+                error.context("last_insert_rowid(), changes() and pending pragmas are reset")
+            }
+            None => error,
+        };
         let error = match std::mem::take(&mut self.state.has_temporary_objects) {
             true => error.context("the temporary tables, views and triggers are lost"),
             false => error,
         };
         match std::mem::take(&mut self.is_in_transaction) {
-            true => error.context("the transaction is no longer open"),
+            true => error.context(
+                "the transaction is abandoned, and keeps its lock until its statement has ended",
+            ),
             false => error,
         }
     }
