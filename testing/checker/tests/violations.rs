@@ -192,9 +192,9 @@ fn partial_interleaved_or_reordered_transaction_violates_p3() {
 }
 
 #[test]
-fn commits_of_one_pipeline_out_of_order_violate_p3() {
+fn commits_of_one_pipeline_in_part_or_out_of_order_violate_p3() {
     for (write_ids, is_valid) in
-        [(&[2][..], true), (&[2, 3], true), (&[3], false), (&[3, 2], false)]
+        [(&[][..], true), (&[2], false), (&[2, 3], true), (&[3], false), (&[3, 2], false)]
     {
         let mut builder = Builder::new();
         builder.add_dependent_commits();

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use flotilla_simulator::{Experiment, Scenario, Summary};
+use flotilla_simulator::{Experiment, Failure, Scenario, Summary};
 
 fn assert_seeds_pass(scenario: Scenario, seed_count: u64) -> Summary {
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(4);
@@ -58,7 +58,7 @@ fn bucket_has_all_records_throughout_moves() {
 
 #[test]
 fn concurrent_drains_limit_the_fetches_of_their_receiver() {
-    assert_seeds_pass(Scenario::ConcurrentDrains, 3);
+    assert_seeds_pass(Scenario::ConcurrentDrains, 8);
 }
 
 #[test]
@@ -443,12 +443,55 @@ fn takeover_serves_all_databases_without_a_snapshot() {
 #[test]
 #[should_panic(expected = "known issue: deleted batches after the last heartbeat go unnoticed")]
 fn deleted_batches_after_the_last_heartbeat_are_an_error() {
-    let experiment = Experiment { scenario: Scenario::DeletedLatestBatches, mutation: None };
-    let failures = experiment.run_seeds(0..3, 1, |_, _| true).failures;
-    let is_served = |description: &str| description.starts_with("a read has the result Some(Ok");
-    assert!(failures.values().all(|failure| is_served(&failure.description)), "{failures:#?}");
-    assert!(
-        failures.is_empty(),
+    let failure_count =
+        count_failures(Scenario::DeletedLatestBatches, 3, "a read has the result Some(Ok");
+    assert_eq!(
+        failure_count, 0,
         "known issue: deleted batches after the last heartbeat go unnoticed"
     );
+}
+
+/// Requires that the description of each failure starts with `expected_prefix`.
+fn count_failures(scenario: Scenario, seed_count: u64, expected_prefix: &str) -> usize {
+    let experiment = Experiment { scenario, mutation: None };
+    let failures = experiment.run_seeds(0..seed_count, 1, |_, _| true).failures;
+    let is_expected = |failure: &Failure| failure.description.starts_with(expected_prefix);
+    assert!(failures.values().all(is_expected), "{failures:#?}");
+    failures.len()
+}
+
+#[test]
+fn busy_cluster_replaces_an_owner_with_a_hanging_log_within_5_s() {
+    assert_seeds_pass(Scenario::HangingLogUnderLoad, 5);
+}
+
+#[test]
+fn hang_of_all_logs_or_all_reads_fences_no_node() {
+    assert_seeds_pass(Scenario::SharedHang, 12);
+}
+
+#[test]
+#[should_panic(expected = "known issue: hanging blob uploads take over 5 s to confirm")]
+fn busy_cluster_replaces_an_owner_with_hanging_blobs_within_5_s() {
+    let failure_count = count_failures(Scenario::HangingBlobsUnderLoad, 2, "the takeover took");
+    assert_eq!(failure_count, 0, "known issue: hanging blob uploads take over 5 s to confirm");
+}
+
+#[test]
+#[should_panic(expected = "known issue: placement counts requests, not bytes")]
+fn databases_with_large_commits_spread_over_the_nodes() {
+    let failure_count = count_failures(Scenario::UnevenCommitSizes, 2, "large writers by node");
+    assert_eq!(failure_count, 0, "known issue: placement counts requests, not bytes");
+}
+
+#[test]
+fn tail_recovers_from_three_slow_nodes_in_seed_33() {
+    let experiment = Experiment { scenario: Scenario::ThreeSlowNodes, mutation: None };
+    let failure = experiment.run_seed(33).failure;
+    assert!(failure.is_none(), "{failure:?}");
+}
+
+#[test]
+fn node_with_a_slow_link_takes_no_shard_of_a_slow_node() {
+    assert_seeds_pass(Scenario::SlowLinkOfReceiver, 4);
 }

@@ -33,6 +33,8 @@ const MAX_PROBE_CONCURRENCY: usize = 64;
 pub(crate) struct CapacityMonitor {
     controller: Mutex<CapacityController>,
     sample_signal: Notify,
+    /// The time and the result of the last `has_fast_link`.
+    link_test: tokio::sync::Mutex<Option<(Duration, bool)>>,
     min_shedding_load: u32,
     /// Before this time the node has too few samples, and too little load, for peers to compare with.
     first_report_time: Duration,
@@ -55,6 +57,7 @@ impl CapacityMonitor {
         let monitor = Arc::new(Self {
             controller: Mutex::default(),
             sample_signal: Notify::new(),
+            link_test: tokio::sync::Mutex::default(),
             min_shedding_load: services.min_shedding_load,
             first_report_time: messenger.runtime.get_monotonic_time() + WINDOW_DURATION,
             runtime: messenger.runtime.clone(),
@@ -202,6 +205,24 @@ impl CapacityMonitor {
         self.get_watched_delays()
             .is_some_and(|reference| self.controller.lock().is_slowing_down(&reference, now))
             && self.has_cluster_load()
+    }
+
+    /// Returns whether one probe has the latency that a returning node must have. Small log uploads do not show
+    /// that a link has slowed down, and the download of a shard would then delay all of the store's responses.
+    pub async fn has_fast_link(&self) -> bool {
+        let mut link_test = self.link_test.lock().await;
+        let now = self.runtime.get_monotonic_time();
+        if let Some((_, is_fast)) = link_test.filter(|(time, _)| now < *time + SLOW_DURATION) {
+            return is_fast;
+        }
+        let Some(delays) = self.get_watched_delays() else { return true };
+        let (_, latency) = PeerReport { delays, upload_rate: 0 }.compute_probe_target();
+        let key = self.health_monitor.generate_probe_key();
+        let probe = self.store.put(&key, PROBE_BYTES);
+        let is_fast = self.runtime.run_with_timeout(latency, probe).await.is_some();
+        self.store.enqueue_deletion(vec![key]);
+        *link_test = Some((now, is_fast));
+        is_fast
     }
 
     fn suspects_slowness(&self) -> bool {

@@ -186,6 +186,11 @@ impl Cluster {
             && !self.capacity_monitor.is_slowing_down()
     }
 
+    /// Returns whether this node can take the shards of a slow one, whose cause it may share.
+    pub async fn has_fast_link(&self) -> bool {
+        self.capacity_monitor.has_fast_link().await
+    }
+
     /// Stops accepting shards for good.
     pub fn begin_drain(&self) {
         self.announcer.advance_phase(Phase::Draining);

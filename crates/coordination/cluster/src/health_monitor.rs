@@ -103,7 +103,9 @@ impl HealthMonitor {
             let (monitor, operation) = (self.clone(), operation(self.clone()));
             self.runtime.spawn(Pool::Log, async move {
                 operation.await;
-                monitor.health.lock().end_operation(kind);
+                let mut health = monitor.health.lock();
+                health.end_operation(kind);
+                health.record_success(kind, monitor.runtime.get_monotonic_time());
             });
         }
     }

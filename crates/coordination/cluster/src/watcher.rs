@@ -178,10 +178,13 @@ impl Watcher {
         let start_time = self.runtime.get_monotonic_time();
         self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.probe_store()).await?;
         let probe_time = self.runtime.get_elapsed_time(start_time);
-        // The probe may have ended an outage, from which the member needs as long to recover.
+        // The probe may have ended an outage, from which the member needs as long to recover. That time
+        // starts earlier if this node's own requests of that kind have worked during the member's stall.
+        let working_time =
+            self.health_monitor.health.lock().get_working_time(impairment, start_time + probe_time);
         let recovery_time = match impairment {
             Impairment::Writes => PING_INTERVAL + 2 * probe_time,
-            _ => MAX_TIMEOUT,
+            _ => MAX_TIMEOUT.saturating_sub(working_time),
         };
         self.runtime.sleep(recovery_time).await;
         let send_time = self.runtime.get_monotonic_time();

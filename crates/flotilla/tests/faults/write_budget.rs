@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use flotilla_testkit::{Client, build_execute_request, wait_until};
-use flotilla_teststore::{FaultEffect, KeyClass};
+use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -201,23 +201,32 @@ async fn replays_of_compressible_commits_stay_within_the_limit() -> Result<()> {
         }
     }
     let fault = fixture.add_fault(build_upload_fault(FaultEffect::Hold, KeyClass::Layers)).await?;
-    // Together they have 43 MB of pages, in records of under 1 MB.
+    // Together they have 43 MB of pages, in blobs of 2 MB. All replays begin before the first blob arrives.
+    let sql = "CREATE TABLE t AS SELECT printf('%-1700000d', 1), randomblob(100000)";
     for name in &names {
-        client.execute_sql(name, &["CREATE TABLE t AS SELECT printf('%-1800000d', 1)"]).await?;
+        client.execute_sql(name, &[sql]).await?;
     }
+    let delay = Fault::new(FaultEffect::Delay { delay_ms: 700 }).with_kind(RequestKind::Get);
+    fixture.add_fault(delay.with_class(KeyClass::Blobs)).await?;
     (1..NODE_COUNT).for_each(|index| fixture.cluster.get_node(index).kill());
-    wait_until("a claim waits for the budget", || async {
+    let get_metrics = async || {
         let metrics = client.get_metrics().await?;
         let inherited_bytes = metrics.get_value(r#"flotilla_write_budget_bytes{kind="inherited"}"#);
-        assert!(
-            inherited_bytes as i64 <= MAX_BACKLOG_BYTES,
-            "{inherited_bytes} bytes are inherited"
-        );
-        ensure!(inherited_bytes as i64 > MAX_BACKLOG_BYTES / 2, "{inherited_bytes} are inherited");
-        ensure!(metrics.get_value("flotilla_write_budget_waiters") > 0.0, "none does");
+        assert!(inherited_bytes as i64 <= MAX_BACKLOG_BYTES, "{inherited_bytes} are inherited");
+        anyhow::Ok((inherited_bytes as i64, metrics.get_value("flotilla_write_budget_waiters")))
+    };
+    wait_until("a claim waits for the budget", || async {
+        let (inherited_bytes, waiter_count) = get_metrics().await?;
+        ensure!(inherited_bytes > MAX_BACKLOG_BYTES / 2, "{inherited_bytes} bytes are inherited");
+        ensure!(waiter_count > 0.0, "none does");
         Ok(())
     })
     .await?;
+    // Those bytes may be reservations, whose blobs have yet to arrive.
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        get_metrics().await?;
+    }
     fixture.end_fault(fault).await?;
     for name in &names {
         assert_eq!(client.query_integer(name, "SELECT count(*) FROM t").await?, 1);

@@ -60,6 +60,13 @@ impl Node {
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored = shared.try_lock_owned().ok()?;
+        let owner = self.cluster.get_member(log.incarnation);
+        let is_shed = owner
+            .as_ref()
+            .is_some_and(|owner| owner.is_accepting() && owner.get_capacity().get_weight() == 0.0);
+        if is_shed && stored.is_none() && !self.cluster.has_fast_link().await {
+            return None;
+        }
         let _permit = match *stored {
             None => {
                 let permit = self.ownership.preparation_permits.0.acquire();
@@ -67,7 +74,6 @@ impl Node {
             }
             Some(_) => None,
         };
-        let owner = self.cluster.get_member(log.incarnation);
         let is_urgent = owner.is_none_or(|owner| owner.get_capacity().is_limited());
         let context = self.context.clone();
         let preparation = async move {

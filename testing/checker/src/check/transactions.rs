@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Reporter;
 use super::timeline::{KnownEntry, Timelines};
-use crate::{Entry, Operation, Outcome, Rule, Transaction};
+use crate::{Entry, Operation, OperationKind, Outcome, Rule, Transaction};
 
 /// The origin of each write, by write id.
 pub(super) type Writers<'a> = BTreeMap<u64, (&'a Operation, &'a Transaction)>;
@@ -21,8 +21,13 @@ pub(super) fn check_transactions<'a>(
         }
     }
     let visible_entries = check_origins(timelines, &writers, reporter);
+    let read_back = operations.last().filter(|last| last.kind == OperationKind::ReadBack);
+    let final_generation = read_back.and_then(|last| Some(last.get_read_entry()?.generation));
     for operation in operations {
         check_read_boundary(operation, &writers, reporter);
+        if let Some(generation) = final_generation {
+            check_request_atomicity(operation, &visible_entries, generation, reporter);
+        }
         let mut previous: Option<&Entry> = None;
         let mut is_previous_visible = true;
         for transaction in &operation.transactions {
@@ -50,6 +55,28 @@ pub(super) fn check_transactions<'a>(
         }
     }
     writers
+}
+
+/// The commits of one request become durable together, so an unanswered one never leaves a proper prefix.
+/// All entries are known only of `final_generation`.
+fn check_request_atomicity(
+    operation: &Operation,
+    visible_entries: &BTreeMap<u64, Entry>,
+    final_generation: u64,
+    reporter: &mut Reporter,
+) {
+    let find_entry = |transaction: &Transaction| visible_entries.get(&transaction.write_ids.start);
+    if let [earlier @ .., last] = &operation.transactions[..]
+        && last.outcome == Outcome::Unknown
+        && find_entry(last).is_none()
+        && let Some(entry) = earlier.iter().find_map(find_entry)
+        && entry.generation == final_generation
+    {
+        reporter.add_violation(
+            Rule::P3Atomicity,
+            format_args!("{operation} has left {entry}, but not its last commit"),
+        );
+    }
 }
 
 fn is_prefix_known(timelines: &Timelines, entry: &Entry) -> bool {

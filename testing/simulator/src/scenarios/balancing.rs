@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use flotilla_checker::OperationKind::{self, Read};
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
@@ -39,19 +39,51 @@ pub async fn run_busy_databases() -> Result<(), Failure> {
     .await
 }
 
-/// One database is too busy to move, and all other shards are alike. Once they have left its node,
-/// no move helps.
+/// One database is too busy to move, and all other shards are alike. Those that share its node may
+/// leave it once. No other shard may move.
 pub async fn run_dominant_database() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(MACHINE_COUNT, 16, 128);
     config.node.base_load = 10;
     run_script(config, async |cluster| {
         let mut databases = cluster.list_one_database_per_shard();
+        let list_owners = |databases: &[usize]| -> Result<Vec<_>, Failure> {
+            databases.iter().map(|&database| Ok(cluster.find_owner(database)?.index)).collect()
+        };
+        let initial_owners = list_owners(&databases)?;
         databases.extend([databases[0]; 8]);
         let initial_count = get_move_count();
         let interval = Duration::from_millis(200);
         cluster.run_periodically(Read, &databases, interval, Duration::from_secs(20)).await?;
-        require(get_move_count() - initial_count <= 4, || "over 4 shards have moved".to_owned())?;
+        let (owners, move_count) = (list_owners(&databases)?, get_move_count() - initial_count);
+        let is_relief = |&index: &usize| {
+            initial_owners[index] == initial_owners[0] && owners[index] != owners[0]
+        };
+        let relief_count = (1..initial_owners.len()).filter(is_relief).count() as u64;
+        require(owners[0] == initial_owners[0] && move_count == relief_count, || {
+            format!("{move_count} moves have changed the owners {initial_owners:?} to {owners:?}")
+        })?;
         cluster.require_stable_placement(Read, &databases, interval).await
+    })
+    .await
+}
+
+/// All shards have equal request rates, but those of one node have large commits. These must spread.
+pub async fn run_uneven_commit_sizes() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(MACHINE_COUNT, 16, 128);
+    config.node.base_load = 10;
+    run_script(config, async |cluster| {
+        let (large, small): (Vec<_>, Vec<_>) = (cluster.list_one_database_per_shard().into_iter())
+            .partition(|&database| {
+                cluster.find_owner(database).is_ok_and(|owner| owner.index == 1)
+            });
+        let (interval, duration) = (Duration::from_millis(500), Duration::from_secs(20));
+        try_join(
+            cluster.run_periodically(OperationKind::LargeWrite, &large, interval, duration),
+            cluster.run_periodically(OperationKind::Write, &small, interval, duration),
+        )
+        .await?;
+        let counts = cluster.count_by_owner(&large)?;
+        require(counts[1] <= large.len() / 2, || format!("large writers by node: {counts:?}"))
     })
     .await
 }

@@ -189,7 +189,8 @@ async fn drain_and_restart_machine(cluster: &Rc<Cluster>) -> Result<(), Failure>
 pub async fn run_concurrent_drains() -> Result<(), Failure> {
     const MAX_CONCURRENT_MOVES: usize = 4;
     const MAX_FETCHES_PER_SHARD: usize = 4;
-    let mut config = ClusterConfig::new(4, 12, 192);
+    let (shard_count, database_count) = random::choose_item(&[(24, 96), (12, 192)]);
+    let mut config = ClusterConfig::new(4, shard_count, database_count);
     config.node.snapshot_period = Duration::from_secs(2);
     config.workload.mix.retain(|(kind, _)| *kind != OperationKind::FailingBatch);
     run_script(config, async |cluster| {

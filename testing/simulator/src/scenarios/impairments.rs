@@ -1,20 +1,24 @@
 //! Store faults that must cost one node its shards, and others that must cost no node anything.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
 use flotilla_format::ShardId;
 use flotilla_format::keys::format_manifest_key;
-use futures::future::join;
+use futures::future::{Either, join, join_all, select};
 
-use super::script::{require_success, run_script, wait_for_condition};
+use super::script::{
+    measure_duration, require_duration, require_success, run_script, wait_for_condition,
+};
 use crate::client::Target;
-use crate::cluster::{Cluster, ClusterConfig};
+use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::{get_time, random, sleep, wait_until};
 use crate::failure::{Failure, require};
+use crate::statistics::get_statistics;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Hang {
@@ -68,6 +72,99 @@ pub async fn run_impaired_owner(hang: Hang) -> Result<(), Failure> {
             format!("the node has rejoined despite {hang:?}")
         })?;
         cluster.write_all_databases(others).await
+    })
+    .await
+}
+
+/// Runs `script` while every database is written ten times a second, through all nodes but `except`.
+async fn run_beside_writes<T>(
+    cluster: &std::rc::Rc<Cluster>,
+    except: usize,
+    script: impl Future<Output = T>,
+) -> T {
+    let load = async {
+        loop {
+            let target = Target::AnyExcept(except);
+            cluster
+                .add_pending_operations(cluster.run_on_all_databases(target, OperationKind::Write));
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    match select(pin!(script), pin!(load)).await {
+        Either::Left((output, _)) => output,
+        Either::Right(_) => unreachable!("the load has no end"),
+    }
+}
+
+/// An owner's uploads under `prefix` hang in a busy cluster. A write of `kind` must succeed within 5 s.
+pub async fn run_hang_in_busy_cluster(
+    prefix: &'static str,
+    kind: OperationKind,
+) -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 24), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        let script = async {
+            sleep(random::generate_duration(Duration::from_secs(4)..Duration::from_secs(5))).await;
+            let _fault = cluster.hold_requests(index, Method::Put, prefix);
+            // Every other payload compresses too well for a blob.
+            let writes = (0..8).map(|_| cluster.run_operation(Target::AnyExcept(index), kind, 0));
+            measure_duration(join_all(writes)).await
+        };
+        let (outcomes, duration) = run_beside_writes(cluster, index, script).await;
+        require_success("a waiting write", outcomes)?;
+        require_duration("the takeover", duration, Duration::from_secs(5))
+    })
+    .await
+}
+
+/// The log uploads or the GETs of all nodes of a busy cluster are lost for a time. No node may be fenced.
+pub async fn run_shared_hang() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 24), async |cluster| {
+        let (method, prefix) = random::choose_item(&[(Method::Put, "log/"), (Method::Get, "")]);
+        let script = async {
+            sleep(random::generate_duration(Duration::from_secs(4)..Duration::from_secs(5))).await;
+            let fault = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+                request.is_request_for(method, prefix)
+            });
+            sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(8))).await;
+            fault.discard_messages();
+            sleep(Duration::from_secs(10)).await;
+        };
+        run_beside_writes(cluster, TOOL_MACHINE, script).await;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
+/// The link of node 1 slows down just as node 0 sheds its shards. Their download would stall its log.
+pub async fn run_slow_link_of_receiver() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(5, 80, 40), async |cluster| {
+        let links = [0, 1].map(|index| cluster.store.get_link(index));
+        let script = async {
+            sleep(Duration::from_secs(10)).await;
+            links[0].profile.lock().added_delay = Duration::from_millis(35);
+            let start_time = get_time();
+            while get_statistics().get_count("flotilla_capacity_reductions_total") == 0 {
+                require(get_time() < start_time + Duration::from_secs(5), || {
+                    "node 0 was not found slow".to_owned()
+                })?;
+                sleep(Duration::from_micros(100)).await;
+            }
+            links[1].profile.lock().bytes_per_second = Some(800_000);
+            let initial_count = cluster.machines[1].get_shard_count();
+            let has_more_shards = || cluster.machines[1].get_shard_count() > initial_count;
+            let downloads = cluster.observe_store(|request| {
+                request.machine == 1 && request.is_request_for(Method::Get, "segments/")
+            });
+            let has_shard = wait_until(Duration::from_millis(300), has_more_shards).await;
+            require(!has_shard && downloads.get_match_count() == 0, || {
+                "node 1 has replayed a shard".to_owned()
+            })?;
+            wait_for_condition("the shedding", || cluster.machines[0].get_shard_count() == 0).await
+        };
+        let result = run_beside_writes(cluster, TOOL_MACHINE, script).await;
+        links.iter().for_each(|link| *link.profile.lock() = Default::default());
+        result.and(cluster.require_no_fencing())
     })
     .await
 }

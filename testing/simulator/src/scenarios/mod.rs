@@ -24,6 +24,8 @@ mod write_budget;
 
 use std::time::Duration;
 
+use flotilla_checker::OperationKind;
+
 pub(crate) use script::require_success;
 
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
@@ -105,6 +107,8 @@ pub enum Scenario {
     JoinBesideOpenTransactions,
     /// Kills, returns, restarts, a store outage and twice the load, on links of 1.3 to 10 times the demand.
     FaultsOnLimitedLinks,
+    /// The same, with the default cost of an idle shard.
+    FaultsWithDefaultBaseLoad,
     /// One node has the standard load on a link of 32 MB/s.
     NearlyFullLink,
     /// A node is killed and returns, on links of twice the demand.
@@ -157,6 +161,16 @@ pub enum Scenario {
     HangingBlobs,
     /// An owner's log uploads hang.
     HangingLog,
+    /// The same in a busy cluster, where the takeover must end within 5 s.
+    HangingLogUnderLoad,
+    /// The same for blob uploads. It fails, since their hang is confirmed later.
+    HangingBlobsUnderLoad,
+    /// The log uploads or the GETs of all nodes hang for a time.
+    SharedHang,
+    /// A node's link slows down just as another node sheds its shards.
+    SlowLinkOfReceiver,
+    /// One node has all large commits. It fails, since placement counts requests.
+    UnevenCommitSizes,
     /// The store refuses most writes, or limits those of each key.
     ThrottledStore,
     /// A node joins while one manifest is unreadable.
@@ -183,7 +197,7 @@ pub enum Scenario {
     LostDrainReplies,
     /// A node fails while one of its watchers seals another log.
     BusySealer,
-    /// The same for batches after its last heartbeat. It fails, since nothing shows their deletion.
+    /// A killed node's batches after its last heartbeat are deleted. It fails, since nothing shows that.
     DeletedLatestBatches,
     /// A node with a full write budget is killed while no snapshot completes.
     TakeoverBehindCheckpoints,
@@ -251,7 +265,8 @@ impl Scenario {
                 hand_over::run_join_beside_open_transactions().await
             }
             Self::ReadBesideBusyNode => hand_over::run_read_beside_busy_node().await,
-            Self::FaultsOnLimitedLinks => limited_links::run_fault_sequence().await,
+            Self::FaultsOnLimitedLinks => limited_links::run_fault_sequence(true).await,
+            Self::FaultsWithDefaultBaseLoad => limited_links::run_fault_sequence(false).await,
             Self::NearlyFullLink => limited_links::run_nearly_full_link().await,
             Self::KillOnLimitedLinks => limited_links::run_kill_and_return().await,
             Self::RestartsOnLimitedLinks => limited_links::run_rolling_restart().await,
@@ -277,6 +292,15 @@ impl Scenario {
             Self::LostResponses => run_impaired_owner(Hang::Responses).await,
             Self::HangingGets => run_impaired_owner(Hang::Gets).await,
             Self::HangingBlobs => run_impaired_owner(Hang::BlobPuts).await,
+            Self::HangingLogUnderLoad => {
+                impairments::run_hang_in_busy_cluster("log/", OperationKind::Write).await
+            }
+            Self::HangingBlobsUnderLoad => {
+                impairments::run_hang_in_busy_cluster("blobs/", OperationKind::LargeWrite).await
+            }
+            Self::SlowLinkOfReceiver => impairments::run_slow_link_of_receiver().await,
+            Self::SharedHang => impairments::run_shared_hang().await,
+            Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
             Self::ThrottledStore => impairments::run_throttled_store().await,
             Self::CorruptManifest => impairments::run_corrupt_manifest().await,

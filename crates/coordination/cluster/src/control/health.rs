@@ -1,5 +1,6 @@
 //! Decides whether this node can do its work, and when it sends a heartbeat.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub(crate) struct Activity {
 pub(crate) struct Health {
     /// By `Impairment`, since when an operation has been waiting. That of `Writes` is the heartbeat.
     start_times: [Option<Duration>; 5],
+    /// By `Impairment`, the recent successes after which no operation has stalled, the oldest first.
+    success_times: [VecDeque<Duration>; 5],
     impairment: Option<Impairment>,
     /// The latencies of heartbeats, repetitions included.
     heartbeat_delays: DelayWindow,
@@ -88,6 +91,26 @@ impl Health {
         self.start_times[kind as usize] = None;
     }
 
+    pub fn record_success(&mut self, kind: Impairment, now: Duration) {
+        self.success_times[kind as usize].push_back(now);
+    }
+
+    /// Returns for how long this node's operations of `kind` have worked while those of a member hung, which
+    /// has just reported that.
+    pub fn get_working_time(&self, kind: Impairment, now: Duration) -> Duration {
+        let first_time = self.success_times[kind as usize].front();
+        first_time.map_or(Duration::ZERO, |time| now.saturating_sub(*time))
+    }
+
+    /// The member's stall began at least `MAX_TIMEOUT` ago. A success just after that may have been in flight.
+    fn remove_old_successes(&mut self, now: Duration) {
+        for kind in Impairment::iter() {
+            let is_stalled = self.get_stalled_time(kind, now) >= CHECK_TIME;
+            self.success_times[kind as usize]
+                .retain(|time| !is_stalled && now + CHECK_TIME < *time + MAX_TIMEOUT);
+        }
+    }
+
     pub fn get_stalled_time(&self, kind: Impairment, now: Duration) -> Duration {
         let get_start_time = |kind| self.start_times[kind as usize].unwrap_or(now);
         now.saturating_sub(match kind {
@@ -115,8 +138,10 @@ impl Health {
     pub fn update(&mut self, log: Activity, now: Duration) -> Option<u64> {
         if std::mem::replace(&mut self.log, log).durable_lsn < log.durable_lsn {
             self.last_write_time = now.saturating_sub(log.stalled_time);
+            self.record_success(Impairment::Log, now);
         }
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
+        self.remove_old_successes(now);
         self.impairment = Impairment::iter().find(|&kind| {
             let timeout = match kind {
                 Impairment::Peers => MAX_TIMEOUT,

@@ -250,7 +250,17 @@ impl Placement {
             // Idle shards are no relief for a member that has too much load.
             let is_useful =
                 load >= self.shard_cost || get_count(&receiver, 1.0) < get_count(&donor, 0.0);
+            // A receiver that is filled beyond its share passes a shard on, unless nobody has more room.
+            let has_more_room = |member: &Usage| {
+                self.get_utilization(member, 1.5 * cost) < self.get_utilization(&receiver, cost)
+            };
+            let is_needed = self.get_excess_cost(&receiver) + cost / 2.0 < 0.0
+                || !self
+                    .members
+                    .iter()
+                    .any(|member| member.member != receiver.member && has_more_room(member));
             let is_selected = is_useful
+                && is_needed
                 && max_load > 0.0
                 && cost * 0.75 <= max_cost
                 && self.get_excess_cost(&donor) > 0.0

@@ -20,13 +20,19 @@ const BASE_RECOVERY_TIME: Duration = Duration::from_secs(15);
 const STABLE_DURATION: Duration = CLIENT_TIMEOUT.saturating_add(Duration::from_secs(1));
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-pub async fn run_fault_sequence() -> Result<(), Failure> {
+pub async fn run_fault_sequence(scales_base_load: bool) -> Result<(), Failure> {
     let link_ratio = random::choose_item(&LINK_RATIOS);
     let node_count = random::choose_item(&[3, 3, 3, 6]);
     count_event(&format!("load.link_ratio_{link_ratio}"));
     let insert_share = random::choose_item(&[0.4, 0.8]);
-    let config =
-        LoadConfig { node_count, insert_share, link_ratio, database_bytes: 100_000, ..SCALED_LOAD };
+    let config = LoadConfig {
+        node_count,
+        insert_share,
+        link_ratio,
+        database_bytes: 100_000,
+        scales_base_load,
+        ..SCALED_LOAD
+    };
     run_under_load(config, async |load| {
         let cluster = &load.cluster;
         sleep(STEADY_DURATION).await;

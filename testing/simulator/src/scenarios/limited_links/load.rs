@@ -32,8 +32,10 @@ pub struct LoadConfig {
     pub database_bytes: usize,
     /// The other commits are updates.
     pub insert_share: f64,
-    /// Divides the standard commit rate and import size, and the nodes' default limits on memory and `base_load`.
+    /// Divides the standard commit rate and import size, and the nodes' default limits on memory.
     pub scale_divisor: usize,
+    /// Whether it also divides `base_load`. Otherwise placement tolerates larger differences in load.
+    pub scales_base_load: bool,
     /// The rate of each link as a multiple of a node's demand.
     pub link_ratio: f64,
 }
@@ -55,7 +57,9 @@ impl LoadConfig {
         let mut config = ClusterConfig::new(self.node_count, shard_count, self.node_count);
         config.node.max_backlog_bytes /= self.scale_divisor as u64;
         config.node.memory_cache_bytes /= self.scale_divisor as u64;
-        config.node.base_load /= self.scale_divisor as u32;
+        if self.scales_base_load {
+            config.node.base_load /= self.scale_divisor as u32;
+        }
         config
     }
 }

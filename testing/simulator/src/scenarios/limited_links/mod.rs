@@ -22,6 +22,7 @@ const SCALED_LOAD: LoadConfig = LoadConfig {
     database_bytes: 1_000_000,
     insert_share: 0.4,
     scale_divisor: 5,
+    scales_base_load: true,
     link_ratio: 2.0,
 };
 /// Most of a snapshot period, so that the backlog is near its steady size.
