@@ -16,3 +16,5 @@ The vote of a joining node and that after a timeout already used the address.
 
 The scenario `rejecting-partition`, with sides of one to three nodes. If exactly half of the nodes are killed, that with the lowest address among them, the takeover starts after 0.9 s in a cluster of two
 and after 1.7 s in a larger one. It started after 0.1 s.
+
+The fix made 11 of 200 seeds of `busy-sealer` fail. A watcher now needs one more vote, so it could reach a record that another had long frozen, and it counted as busy while it read that. It no longer does.

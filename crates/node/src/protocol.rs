@@ -111,7 +111,7 @@ async fn dispatch_request(
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::PrepareShard(preparation) => {
-            encode_reply(&node.prepare_replica(preparation).await, Bytes::new())
+            encode_reply(&node.prepare_replica(preparation, body).await, Bytes::new())
         }
         PeerRequest::WarmCache(warming) => {
             let reply = node.runtime.run_on(Pool::Background, node.clone().warm_cache(warming));

@@ -386,6 +386,19 @@ fn manifest_from_before_a_move_is_an_error() {
 }
 
 #[test]
+fn outdated_manifest_is_an_error_on_a_restarted_node() {
+    assert_seeds_pass(Scenario::UndoneMoveAndRestart, 8);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cold start accepts an outdated manifest")]
+fn outdated_manifest_is_an_error_after_all_nodes_have_restarted() {
+    let failure_count =
+        count_failures(Scenario::UndoneMoveAndColdStart, 2, "a read has the outcome Succeeded");
+    assert_eq!(failure_count, 0, "known issue: a cold start accepts an outdated manifest");
+}
+
+#[test]
 fn claim_of_an_own_manifest_replays_the_own_log() {
     assert_seeds_pass(Scenario::UndoneRelease, 3);
 }

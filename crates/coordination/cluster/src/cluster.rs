@@ -22,7 +22,7 @@ use crate::health_monitor::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
-use crate::view::Phase;
+use crate::view::{Phase, WATCHED_MEMBER_COUNT};
 use crate::watcher::Watcher;
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
@@ -134,6 +134,7 @@ impl Cluster {
         while !self.contact_members().await {
             self.runtime.sleep_with_jitter(CHECK_TIME).await;
         }
+        self.fetch_orphan_epochs().await;
         self.announcer.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
         self.runtime.spawn(Pool::Foreground, self.announcer.clone().gossip());
@@ -158,6 +159,23 @@ impl Cluster {
             tracing::warn!(?votes, "this node cannot reach most of its peers, and takes no shards");
         }
         has_majority
+    }
+
+    /// Members announce only their own shards. Without the epochs of the others, this node would accept an
+    /// outdated manifest that its peers refuse.
+    async fn fetch_orphan_epochs(&self) {
+        let shards: Vec<_> = self.get_view().get_orphans().keys().copied().collect();
+        let mut peers = self.get_peers();
+        peers.retain(|peer| peer.get_phase() != Phase::Joining && !shards.is_empty());
+        let shards = &shards;
+        let calls = peers.iter().take(WATCHED_MEMBER_COUNT).map(|peer| async move {
+            let request = ControlRequest::FindEpochs(shards.clone());
+            let epochs = self.messenger.call_control::<Vec<Epoch>>(peer, request).await;
+            for (shard, epoch) in shards.iter().zip(epochs.unwrap_or_default()) {
+                self.record_epoch(*shard, epoch);
+            }
+        });
+        self.runtime.run_with_timeout(MAX_TIMEOUT, join_all(calls)).await;
     }
 
     /// Returns whether this node can do its work, and delays no request that it forwards.
@@ -285,6 +303,11 @@ impl Cluster {
                 self.record_announcement(sender, announcement);
             }
             ControlRequest::CheckSender => {}
+            ControlRequest::FindEpochs(shards) => {
+                let epochs: Vec<_> =
+                    shards.iter().map(|shard| self.get_min_epoch(*shard)).collect();
+                return encode_reply(&epochs, Bytes::new());
+            }
             ControlRequest::ProbeCheckpoints(shard) => {
                 let probe = self.checkpoint_monitor.probe_store(shard);
                 if self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_none() {

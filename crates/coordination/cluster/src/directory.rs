@@ -1,5 +1,6 @@
 //! Keeps this node's `View` up to date with what it hears from peers and reads in the store.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,6 +33,8 @@ pub struct Directory {
     uncollected: Mutex<Vec<IncarnationId>>,
     /// When a member with shards was last sealed.
     takeover_time: Mutex<Option<Duration>>,
+    /// What peers knew of the shards whose owner did not answer when this node joined.
+    reported_epochs: Mutex<BTreeMap<ShardId, Epoch>>,
     change_signal: Notify,
     pub(crate) is_suspended: AtomicBool,
 }
@@ -59,6 +62,7 @@ impl Directory {
             view: view.into(),
             uncollected,
             takeover_time,
+            reported_epochs: Mutex::default(),
             change_signal,
             is_suspended: AtomicBool::new(false),
         }
@@ -117,6 +121,18 @@ impl Directory {
 
     pub fn get_peers(&self) -> Vec<Arc<Member>> {
         self.get_view().get_successors(self.own.incarnation).cloned().collect()
+    }
+
+    /// Returns an epoch that `shard` is known to have reached.
+    pub fn get_min_epoch(&self, shard: ShardId) -> Epoch {
+        let reported_epoch = self.reported_epochs.lock().get(&shard).copied();
+        self.get_view().get_route(shard).epoch.max(reported_epoch.unwrap_or(0))
+    }
+
+    pub(crate) fn record_epoch(&self, shard: ShardId, epoch: Epoch) {
+        let mut epochs = self.reported_epochs.lock();
+        let known_epoch = epochs.entry(shard).or_default();
+        *known_epoch = epoch.max(*known_epoch);
     }
 
     /// Returns whether `route` is new.

@@ -51,6 +51,8 @@ pub(crate) enum ControlRequest {
     CheckSender,
     /// The member replies once it has made the uploads of a checkpoint of this shard, with test data.
     ProbeCheckpoints(ShardId),
+    /// The reply has the highest epoch that the member knows for each of these shards.
+    FindEpochs(Vec<ShardId>),
 }
 
 #[derive(Serialize, Deserialize)]

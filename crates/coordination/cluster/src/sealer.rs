@@ -138,8 +138,9 @@ impl Sealer {
                 .sleep((BUSY_SEALER_DELAY * seal_count).min(CHECK_TIME - BUSY_SEALER_DELAY))
                 .await;
         }
-        // A freeze counts as a seal in progress, but the wait for another sealer does not.
-        let seal_marker = self.seal_marker.clone();
+        // A freeze counts as a seal in progress, unless another sealer has announced its own.
+        let is_frozen = self.directory.get_view().get_failed_members().contains(&target);
+        let seal_marker = (!is_frozen).then(|| self.seal_marker.clone());
         let record = match freeze_log(store, own, target).await? {
             FreezeOutcome::Frozen(record) => record,
             FreezeOutcome::AlreadyFrozen(record) => {

@@ -217,7 +217,7 @@ impl Node {
 
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
         let replica = self.ownership.replicas.take_replica(id).await;
-        let min_epoch = self.cluster.get_view().get_route(id).epoch;
+        let min_epoch = self.cluster.get_min_epoch(id);
         let mut outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
         if let Ok(ClaimOutcome::Owned { owner, .. }) = outcome
             && let Err(error) = self.cluster.complete_seal(owner).await

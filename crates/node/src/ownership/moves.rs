@@ -15,7 +15,7 @@ use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 
-use super::replicas::{PREPARATION_TIMEOUT, Preparation};
+use super::replicas::{PREPARATION_TIMEOUT, Preparation, SHEDDING_BODY};
 use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
@@ -119,7 +119,7 @@ impl Node {
             runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, shard.suspend_snapshots())
         };
         let mut snapshot_lock = suspend_snapshots().await;
-        self.prepare_target(&shard, target).await?;
+        self.prepare_target(&shard, target, reason).await?;
 
         let deadline = runtime.get_monotonic_time() + timeout;
         let Range { start, end } = SUSPENSION_TIME_RANGE;
@@ -133,10 +133,11 @@ impl Node {
                 MoveReason::Shed => None,
                 _ => Some(self.ownership.stop_permits.0.acquire().await),
             };
-            self.prepare_target(&shard, target).await?;
+            self.prepare_target(&shard, target, reason).await?;
             let start_time = runtime.get_monotonic_time();
             retry_delay *= 2;
-            let is_last_attempt = start_time + suspension_time + retry_delay >= deadline;
+            // The last attempt may abort transactions, so it needs at least the longest suspension.
+            let is_last_attempt = start_time + suspension_time + retry_delay + end >= deadline;
             let may_abort = is_last_attempt && reason != MoveReason::Balance;
             let end_time = if may_abort { deadline } else { start_time + suspension_time };
             if self.stop_between_transactions(&shard, end_time, may_abort).await {
@@ -171,14 +172,20 @@ impl Node {
     }
 
     /// Has `target` replay the records that are durable now. Returns `None` if it does not.
-    async fn prepare_target(&self, shard: &Shard, target: Option<&Member>) -> Option<()> {
+    async fn prepare_target(
+        &self,
+        shard: &Shard,
+        target: Option<&Member>,
+        reason: MoveReason,
+    ) -> Option<()> {
         let Some(target) = target else { return Some(()) };
         // The target waits for its turn, and then replays.
         let timeout = 2 * PREPARATION_TIMEOUT;
         let log = shard.locate_records();
         let request =
             PeerRequest::PrepareShard(Preparation { shard: shard.id, log, reserved: None });
-        let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
+        let body = if reason == MoveReason::Shed { SHEDDING_BODY } else { Bytes::new() };
+        let call = self.cluster.call::<Option<()>>(target, &request, body);
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let get_weight = || target.get_capacity().get_weight();
         let (initial_weight, call) = (get_weight(), self.runtime.run_with_timeout(timeout, call));

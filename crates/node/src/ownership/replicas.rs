@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::{IncarnationId, InheritedLog, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
@@ -18,6 +19,10 @@ const REPLICA_RETENTION: Duration = Duration::from_secs(15);
 pub(super) const PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// More moves at once would fill the link with their records, and delay the commits of this node.
 pub(super) const MAX_CONCURRENT_PREPARATIONS: usize = 8;
+
+/// The body of a `Preparation` from a node that sheds its shards, whose weight the receiver may not know yet.
+/// Older releases ignore it.
+pub(super) const SHEDDING_BODY: Bytes = Bytes::from_static(b"shed");
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Preparation {
@@ -53,18 +58,18 @@ impl Replicas {
 
 impl Node {
     /// The receiving side of `prepare_target`. `None` is a refusal.
-    pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
+    pub(crate) async fn prepare_replica(
+        self: &Arc<Self>,
+        preparation: Preparation,
+        body: Bytes,
+    ) -> Option<()> {
         let Preparation { shard: id, log, .. } = preparation;
         if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored = shared.try_lock_owned().ok()?;
-        let owner = self.cluster.get_member(log.incarnation);
-        let is_shed = owner
-            .as_ref()
-            .is_some_and(|owner| owner.is_accepting() && owner.get_capacity().get_weight() == 0.0);
-        if is_shed && stored.is_none() && !self.cluster.has_fast_link().await {
+        if body == SHEDDING_BODY && stored.is_none() && !self.cluster.has_fast_link().await {
             return None;
         }
         let _permit = match *stored {
@@ -74,6 +79,7 @@ impl Node {
             }
             Some(_) => None,
         };
+        let owner = self.cluster.get_member(log.incarnation);
         let is_urgent = owner.is_none_or(|owner| owner.get_capacity().is_limited());
         let context = self.context.clone();
         let preparation = async move {

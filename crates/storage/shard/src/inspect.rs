@@ -16,6 +16,7 @@ use flotilla_store::{ObjectError, Store, Versioned};
 use tokio::sync::Mutex;
 
 use crate::Replica;
+pub use crate::collection::find_outdated_manifests;
 use crate::collection::has_manifest;
 pub use crate::receipts::verify_receipt_files;
 
@@ -131,7 +132,7 @@ impl BucketReader {
     /// Returns whether a shard needs records of the log of `incarnation` that no repair has covered.
     pub async fn is_log_needed(&self, incarnation: IncarnationId) -> bool {
         let needs_log =
-            |manifest: &Manifest| manifest.needs_log(incarnation, manifest.lost.last_sequence);
+            |_, manifest: &Manifest| manifest.needs_log(incarnation, manifest.lost.last_sequence);
         let shards = (0..self.shard_count).map(ShardId).collect();
         has_manifest(&self.store, shards, needs_log).await.unwrap_or(true)
     }

@@ -7,18 +7,20 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_checker::{OperationKind, Outcome};
+use flotilla_checker::{OperationKind, Outcome, check_history};
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Manifest, StoredFormat};
 use flotilla_node::Operation;
 use flotilla_peer::{Message, MessageHandler};
+use flotilla_shard::collect_sealed_log;
+use flotilla_shard::inspect::find_outdated_manifests;
 use parking_lot::Mutex;
 
 use super::script::{run_script, wait_for_condition, wait_for_match};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, Store};
-use crate::executor::{ProcessId, sleep};
+use crate::executor::{ProcessId, random, sleep};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
 
@@ -130,9 +132,17 @@ pub async fn run_undone_release() -> Result<(), Failure> {
     .await
 }
 
-/// The manifest from before a move names the giver. It must not load the shard from it, since the
-/// receiver's log has later commits.
-pub async fn run_undone_move() -> Result<(), Failure> {
+/// The nodes that restart while a manifest is outdated.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Restart {
+    None,
+    Receiver,
+    All,
+}
+
+/// The manifest from before a move names the giver. No node may load the shard from it, since the
+/// receiver's log has later commits. Those must return with the latest manifest.
+pub async fn run_undone_move(restart: Restart) -> Result<(), Failure> {
     let mut config = ClusterConfig::new(2, 2, 8);
     config.node.snapshot_period = Duration::from_secs(3600);
     config.workload = config.workload.with_single_request_operations();
@@ -147,13 +157,44 @@ pub async fn run_undone_move() -> Result<(), Failure> {
     cluster.write_all_databases(Target::Any).await?;
     let is_moved = |database: &usize| cluster.find_owner(*database).is_ok_and(|o| o.index == 1);
     let database = (0..8).find(is_moved).ok_or("no database has moved".to_owned())?;
+    // A stalled repetition of the claim would replace the outdated copy.
+    sleep(Duration::from_secs(1)).await;
+    let (receiver, latest_manifest) =
+        (cluster.find_owner(database)?.incarnation, read_manifest(database));
     cluster.machines[1].kill();
     cluster.store.replace_object(&get_key(database), manifests[database].clone());
+    sleep(random::choose_item(&[Duration::ZERO, Duration::from_secs(5)])).await;
+    if restart == Restart::All {
+        cluster.machines[0].kill();
+    }
+    if restart != Restart::None {
+        cluster.start_machines(2).await?;
+    }
+    sleep(Duration::from_secs(12)).await;
+    for machine in cluster.get_running_machines() {
+        let target = Target::Only(machine.index);
+        let outcome = cluster.run_operation(target, OperationKind::Read, database).await;
+        let error = cluster.first_server_error.get();
+        let is_key_named = error.is_some_and(|error| error.message.contains(&get_key(database)));
+        require(outcome != Outcome::Succeeded && is_key_named, || {
+            format!("a read has the outcome {outcome:?} and the error {error:?}")
+        })?;
+    }
+
+    let record = cluster.read_node_record(receiver).ok_or("no node record".to_owned())?;
+    let tool = async move |store: flotilla_store::Store| {
+        let errors = find_outdated_manifests(&store, receiver, &record).await;
+        (errors.len(), collect_sealed_log(&store, receiver, receiver).await)
+    };
+    let (error_count, collection) = cluster.run_store_tool(tool).await;
+    require(error_count == 1, || format!("{error_count} manifests are outdated, expected 1"))?;
+    collection.map_err(|error| error.to_string())?;
+    cluster.store.replace_object(&get_key(database), latest_manifest);
     sleep(Duration::from_secs(5)).await;
-    let outcome = cluster.run_operation(Target::Only(0), OperationKind::Read, database).await;
-    let error = cluster.first_server_error.get();
-    let is_key_named = error.is_some_and(|error| error.message.contains(&get_key(database)));
-    require(outcome != Outcome::Succeeded && is_key_named, || {
-        format!("a read has the outcome {outcome:?} and the error {error:?}")
-    })
+    cluster.workload.read_back(&cluster.create_client(Target::Any)).await;
+    let mut history = cluster.workload.inspect_history(Clone::clone);
+    // The checker takes the expected storage errors for corruption.
+    history.anomalies.clear();
+    let report = check_history(&history);
+    require(report.violation_counts.is_empty(), || report.to_string())
 }

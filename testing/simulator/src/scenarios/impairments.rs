@@ -143,6 +143,11 @@ pub async fn run_slow_link_of_receiver() -> Result<(), Failure> {
         let script = async {
             sleep(Duration::from_secs(10)).await;
             links[0].profile.lock().added_delay = Duration::from_millis(35);
+            // The link must be slow before the first request of the shedding arrives.
+            let delay = Effect::Delay(Duration::from_micros(200));
+            let _late_calls =
+                (cluster.network.interceptor)
+                    .add_rule(Phase::Request, delay, |call| (call.source, call.target) == (0, 1));
             let start_time = get_time();
             while get_statistics().get_count("flotilla_capacity_reductions_total") == 0 {
                 require(get_time() < start_time + Duration::from_secs(5), || {

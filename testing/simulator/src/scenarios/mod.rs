@@ -28,6 +28,7 @@ use flotilla_checker::OperationKind;
 
 pub(crate) use script::require_success;
 
+use self::copied_objects::Restart;
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
@@ -223,6 +224,10 @@ pub enum Scenario {
     UndoneRelease,
     /// A manifest is replaced by its copy from before a move.
     UndoneMove,
+    /// The same, and the later owner restarts.
+    UndoneMoveAndRestart,
+    /// The same, and all nodes restart. It fails, since none knows of the later owner.
+    UndoneMoveAndColdStart,
 }
 
 impl Scenario {
@@ -331,7 +336,9 @@ impl Scenario {
             Self::CopiedBucket => copied_objects::run_copied_bucket().await,
             Self::CopyBesideOlderRelease => copied_objects::run_copy_beside_older_release().await,
             Self::UndoneRelease => copied_objects::run_undone_release().await,
-            Self::UndoneMove => copied_objects::run_undone_move().await,
+            Self::UndoneMove => copied_objects::run_undone_move(Restart::None).await,
+            Self::UndoneMoveAndRestart => copied_objects::run_undone_move(Restart::Receiver).await,
+            Self::UndoneMoveAndColdStart => copied_objects::run_undone_move(Restart::All).await,
         }
     }
 }

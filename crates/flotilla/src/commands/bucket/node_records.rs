@@ -6,10 +6,10 @@ use flotilla_format::{
     SlotContent, StoredFormat,
 };
 use flotilla_log::read_slots;
-use flotilla_shard::inspect::BucketReader;
+use flotilla_shard::inspect::{BucketReader, find_outdated_manifests};
 use flotilla_store::{ObjectError, Store, decode_object};
 
-/// Returns an error for each missing or damaged object of the log of `incarnation`.
+/// Returns an error for each missing or damaged object of the log of `incarnation`, and for each manifest that omits its records.
 pub async fn verify_log(
     store: &Store,
     reader: &BucketReader,
@@ -40,6 +40,7 @@ pub async fn verify_log(
     {
         errors.clear();
     }
+    errors.extend(find_outdated_manifests(store, incarnation, &record).await);
     Ok(errors)
 }
 
