@@ -194,3 +194,17 @@ test("a URL without its trailing slash gives an error that names the slash", asy
   const client = createClient({ url: url.slice(0, -1), authToken });
   await assert.rejects(client.execute("SELECT 1"), /slash/);
 });
+
+test("ws: requests that wait for a transaction's lock do not block its COMMIT", async (context) => {
+  const client = createClient({ ...getConfig(await createDatabase(), "ws"), concurrency: 1000 });
+  context.after(() => client.close());
+  await client.execute("CREATE TABLE items (value)");
+  const transaction = await client.transaction("write");
+  await transaction.execute("INSERT INTO items VALUES (0)");
+  // Each has two unanswered requests: its statement, and the close of its stream.
+  const writes = Array.from({ length: 230 }, () => client.execute("INSERT INTO items VALUES (1)"));
+  await new Promise(setImmediate);
+  await transaction.commit();
+  await Promise.all(writes);
+  assert.deepEqual(await queryColumn(client, "SELECT count(*) FROM items"), [231]);
+});

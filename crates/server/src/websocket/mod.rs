@@ -29,6 +29,7 @@ use futures::StreamExt;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
+use tokio::sync::watch;
 use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
 
@@ -52,6 +53,8 @@ struct SocketContext {
     is_abandoned: AtomicBool,
     /// `libsql-client-go` keeps one stream for the life of its socket, and awaits each response.
     is_go_client: bool,
+    /// The streams that wait for their next request inside a transaction.
+    idle_transaction_count: watch::Sender<usize>,
 }
 
 pub async fn upgrade_connection(
@@ -74,7 +77,13 @@ pub async fn upgrade_connection(
         select_database(request.uri(), request.headers(), state.config.domain.as_deref())?;
     let upgrade = hyper::upgrade::on(&mut request);
     state.clone().spawn_connection(async move {
-        let context = SocketContext { state, database, is_abandoned: false.into(), is_go_client };
+        let context = SocketContext {
+            state,
+            database,
+            is_abandoned: false.into(),
+            is_go_client,
+            idle_transaction_count: watch::Sender::new(0),
+        };
         if let Err(error) = serve_socket(Arc::new(context), upgrade).await {
             tracing::debug!(%error, "a WebSocket connection failed");
         }

@@ -3,25 +3,36 @@
 use std::io;
 use std::sync::Arc;
 
+use futures::future::Either;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::frames::write_frame;
 use super::messages::{JsonText, RequestResult, encode_response};
+use crate::budget::Reservation;
 
 /// At this count of unanswered messages, the socket is not read. That bounds all of its queues.
-const MAX_PENDING_COUNT: usize = 256;
+const MAX_PENDING_COUNT: usize = 4096;
+/// A further slot needs a reservation for its response.
+const UNRESERVED_SLOT_COUNT: usize = 256;
+
+/// What an unanswered message holds.
+struct SlotGuard {
+    _pending_permit: OwnedSemaphorePermit,
+    _memory: Either<OwnedSemaphorePermit, Reservation>,
+}
 
 struct OutgoingFrame {
     opcode: OpCode,
     payload: JsonText,
-    _permit: OwnedSemaphorePermit,
+    _guard: SlotGuard,
 }
 
 pub struct Outbox {
     sender: mpsc::UnboundedSender<OutgoingFrame>,
     permits: Arc<Semaphore>,
+    unreserved_permits: Arc<Semaphore>,
     /// Whether a message is unanswered.
     pub is_busy: watch::Sender<bool>,
 }
@@ -36,22 +47,40 @@ pub fn create_outbox() -> (Outbox, OutboxReceiver) {
     let (sender, frames) = mpsc::unbounded_channel();
     let permits = Arc::new(Semaphore::new(MAX_PENDING_COUNT));
     let is_busy = watch::Sender::new(false);
-    let outbox = Outbox { sender, permits: permits.clone(), is_busy: is_busy.clone() };
+    let outbox = Outbox {
+        sender,
+        permits: permits.clone(),
+        unreserved_permits: Arc::new(Semaphore::new(UNRESERVED_SLOT_COUNT)),
+        is_busy: is_busy.clone(),
+    };
     (outbox, OutboxReceiver { frames, permits, is_busy })
 }
 
 impl Outbox {
-    pub async fn reserve_slot(&self) -> ResponseSlot {
-        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore stays open");
+    /// Waits for one of the unreserved slots, or for `reservation`.
+    pub async fn reserve_slot(
+        &self,
+        reservation: impl Future<Output = Reservation>,
+    ) -> ResponseSlot {
+        let acquire_permit = async |permits: &Arc<Semaphore>| {
+            permits.clone().acquire_owned().await.expect("the semaphore stays open")
+        };
+        let pending_permit = acquire_permit(&self.permits).await;
+        let memory = tokio::select! {
+            biased;
+            permit = acquire_permit(&self.unreserved_permits) => Either::Left(permit),
+            reservation = reservation => Either::Right(reservation),
+        };
         self.is_busy.send_replace(true);
-        ResponseSlot { sender: self.sender.clone(), permit }
+        let guard = SlotGuard { _pending_permit: pending_permit, _memory: memory };
+        ResponseSlot { sender: self.sender.clone(), guard }
     }
 }
 
 /// The right to send one frame.
 pub struct ResponseSlot {
     sender: mpsc::UnboundedSender<OutgoingFrame>,
-    permit: OwnedSemaphorePermit,
+    guard: SlotGuard,
 }
 
 impl ResponseSlot {
@@ -65,7 +94,7 @@ impl ResponseSlot {
 
     fn send_frame(self, opcode: OpCode, payload: JsonText) {
         // The receiver is gone if the socket has failed, which ends the session anyway.
-        drop(self.sender.send(OutgoingFrame { opcode, payload, _permit: self.permit }));
+        drop(self.sender.send(OutgoingFrame { opcode, payload, _guard: self.guard }));
     }
 }
 

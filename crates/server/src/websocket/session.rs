@@ -17,7 +17,7 @@ use super::frames::{CloseReason, FrameReader, Received};
 use super::messages::{
     ClientMessage, ErrorJson, SocketRequest, SqlSource, encode_hello_response, parse_message,
 };
-use super::outbox::{Outbox, Responder};
+use super::outbox::{Outbox, Responder, ResponseSlot};
 use super::pipeline::SqlWork;
 use super::stream::{Action, Command, Stream};
 use crate::body::RequestBuffer;
@@ -98,12 +98,12 @@ impl Session {
             reader.wait_for_input().await?;
             let reception = async {
                 while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
-                    self.outbox.reserve_slot().await.send_pong(payload);
+                    self.reserve_slot().await.send_pong(payload);
                     if !reader.is_in_message() {
                         return Ok(None);
                     }
                 }
-                Ok::<_, CloseReason>(Some(self.outbox.reserve_slot().await))
+                Ok::<_, CloseReason>(Some(self.reserve_slot().await))
             };
             let refusal = async {
                 let Some(credential) = &self.credential else { return pending().await };
@@ -146,6 +146,19 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// The unanswered requests may wait for the lock of a transaction whose COMMIT is behind them on this socket.
+    async fn reserve_slot(&self) -> ResponseSlot {
+        let SocketContext { state, database, idle_transaction_count, .. } = &*self.context;
+        let reservation = async {
+            drop(idle_transaction_count.subscribe().wait_for(|count| *count > 0).await);
+            match Box::pin(state.budget.reserve_request(database, 0)).await {
+                Ok(reservation) => reservation,
+                Err(_) => pending().await,
+            }
+        };
+        self.outbox.reserve_slot(reservation).await
     }
 
     fn handle_request(

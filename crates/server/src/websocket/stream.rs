@@ -99,10 +99,23 @@ impl Stream {
                 }
             }
             if next_command.is_none() {
-                next_command = commands.recv().await;
+                next_command = self.wait_for_command(&mut commands).await;
             }
         }
         Box::pin(self.close_on_owner()).await;
+    }
+
+    async fn wait_for_command(
+        &self,
+        commands: &mut mpsc::UnboundedReceiver<Command>,
+    ) -> Option<Command> {
+        if !self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton)) {
+            return commands.recv().await;
+        }
+        self.context.idle_transaction_count.send_modify(|count| *count += 1);
+        let command = commands.recv().await;
+        self.context.idle_transaction_count.send_modify(|count| *count -= 1);
+        command
     }
 
     async fn execute_work(
