@@ -21,6 +21,15 @@ function hasBaton(body: ArrayBuffer): boolean {
   return new TextDecoder().decode(body.slice(0, 10)) === '{"baton":"';
 }
 
+/** The failure of a repetition says nothing about the first attempt, which may have committed. */
+function reportUnknownOutcome(firstError: unknown, repetitionError: unknown): Response {
+  const message =
+    `the request may have taken effect: its first attempt failed (${firstError}), ` +
+    `and so did its repetition (${repetitionError})`;
+  const body = JSON.stringify({ code: "OUTCOME_UNKNOWN", message, error: message });
+  return new Response(body, { status: 504, headers: { "content-type": "application/json" } });
+}
+
 /** Share the result among all clients of a process. It keeps `maxRouteCount` owners. */
 export function createOwnerFetch(baseFetch: Fetch = fetch, maxRouteCount = 100_000): Fetch {
   /** The origin of the owner by the database's URL, from the least to the most recently used. */
@@ -92,7 +101,19 @@ export function createOwnerFetch(baseFetch: Fetch = fetch, maxRouteCount = 100_0
       if (owner === undefined || !isRepeatable) {
         throw error;
       }
-      response = await sendTo(origin);
+      if (isConnectError(error)) {
+        response = await sendTo(origin);
+      } else {
+        try {
+          response = await sendTo(origin);
+          if (!response.ok) {
+            throw new Error(`status ${response.status}: ${await response.text()}`);
+          }
+        } catch (repetitionError) {
+          request.signal.throwIfAborted();
+          return reportUnknownOutcome(error, repetitionError);
+        }
+      }
     }
 
     owners.delete(key);

@@ -87,6 +87,30 @@ test("wrapper: a request whose response is lost runs once", async () => {
   assert.deepEqual(await queryColumn(plainClient, "SELECT count(*) FROM items"), [rowCount]);
 });
 
+const REPETITION_FAILURES: Record<string, (request: Request) => Promise<Response>> = {
+  "cannot connect": () =>
+    Promise.reject(new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } })),
+  "is refused": (request) => {
+    request.headers.set("authorization", "Bearer a");
+    return fetch(request);
+  },
+};
+
+for (const [name, sendRepetition] of Object.entries(REPETITION_FAILURES)) {
+  test(`wrapper: the outcome is unknown if the repetition ${name}`, async () => {
+    const loseResponse = (request: Request) =>
+      fetch(request).then(() => Promise.reject(new Error("the response is lost")));
+    const attempts = [fetch, loseResponse, sendRepetition];
+    const ownerFetch = createOwnerFetch((request) =>
+      request.method === "POST" ? (attempts.shift() ?? fetch)(request) : fetch(request),
+    );
+    const client = createClient({ ...getConfig(database), fetch: ownerFetch });
+    await insertRow(client);
+    await assert.rejects(insertRow(client), { code: "OUTCOME_UNKNOWN" });
+    assert.deepEqual(await queryColumn(plainClient, "SELECT count(*) FROM items"), [rowCount]);
+  });
+}
+
 test("a dead route falls back, and the next owner is learned", async () => {
   await runFixture("kill-owner", database.name);
   await Promise.all(Object.values(routingClients).map(insertRow));

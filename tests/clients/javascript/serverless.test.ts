@@ -4,9 +4,19 @@ import { test } from "node:test";
 import { type Connection, type Transaction, connect } from "@tursodatabase/serverless";
 import { createClient } from "@tursodatabase/serverless/compat";
 
-import { createDatabase, createObserver, getConfig, queryColumn } from "./fixture.ts";
+import {
+  type Database,
+  PARENT_AND_CHILD,
+  createDatabase,
+  createObserver,
+  getConfig,
+  queryColumn,
+} from "./fixture.ts";
 
 const SELECT_NAMES = "SELECT name FROM authors ORDER BY id";
+const ORIGINAL_FETCH = fetch;
+
+const respondAsProxy = () => Promise.resolve(new Response("Bad Gateway", { status: 502 }));
 
 async function createMigratedDatabase() {
   const database = await createDatabase();
@@ -113,7 +123,6 @@ for (const [name, [sendRequest, expectedError]] of Object.entries(REFUSALS)) {
 test("expected failure: a proxy's error aborts its transaction", async (context) => {
   const { connection, observer } = await createMigratedDatabase();
   await connection.exec("BEGIN");
-  const respondAsProxy = () => Promise.resolve(new Response("Bad Gateway", { status: 502 }));
   context.mock.method(globalThis, "fetch", respondAsProxy, { times: 1 });
   await assert.rejects(connection.run("DELETE FROM authors"), /502/);
   await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
@@ -122,6 +131,120 @@ test("expected failure: a proxy's error aborts its transaction", async (context)
     assert.deepEqual(names, ["a"], "known issue: the client autocommits on a new stream");
   }, /known issue/);
 });
+
+async function configureDatabase(database: Database, config: object): Promise<void> {
+  const url = new URL(`/v1/namespaces/${database.name}/config`, database.urls[0]);
+  const headers = { authorization: `Bearer ${process.env.FLOTILLA_ADMIN_TOKEN}` };
+  const response = await ORIGINAL_FETCH(url, {
+    method: "POST",
+    headers,
+    body: JSON.stringify(config),
+  });
+  assert.equal(response.status, 200, await response.text());
+}
+
+const SESSION_REFUSALS: Record<
+  string,
+  (connection: Connection, database: Database) => Promise<unknown>
+> = {
+  ...Object.fromEntries(
+    Object.entries(REFUSALS).map(([name, [sendRequest]]) => [
+      name,
+      (connection: Connection) => assert.rejects(sendRequest(connection)),
+    ]),
+  ),
+  "a rate limit": async (connection, database) => {
+    await configureDatabase(database, { max_requests_per_second: 1 });
+    await assert.rejects(async () => {
+      for (let index = 0; index < 100; index++) await connection.get("SELECT 1");
+    });
+    await configureDatabase(database, { max_requests_per_second: 0 });
+  },
+};
+
+for (const [name, causeRefusal] of Object.entries(SESSION_REFUSALS)) {
+  test(`${name} keeps pragmas, temporary tables and the last rowid`, async () => {
+    const { database, connection } = await createMigratedDatabase();
+    await connection.batch(PARENT_AND_CHILD);
+    for (const [setup, statement, query] of [
+      ["PRAGMA foreign_keys = OFF", "DELETE FROM parent", "SELECT count(*) FROM child"],
+      [
+        "CREATE TEMP TABLE authors (id)",
+        "DELETE FROM authors",
+        "SELECT count(*) FROM main.authors",
+      ],
+      ["INSERT INTO parent VALUES (1, 'a')", "SELECT 1", "SELECT last_insert_rowid()"],
+    ]) {
+      const connection = connect(getConfig(database));
+      await connection.exec(setup);
+      await causeRefusal(connection, database);
+      await connection.run(statement);
+      assert.deepEqual(Object.values(await connection.get(query)), [1], setup);
+    }
+  });
+}
+
+test("a refused COMMIT keeps pragmas and reports its own error", async () => {
+  const { database, connection } = await createMigratedDatabase();
+  await connection.exec("PRAGMA foreign_keys = OFF");
+  const transaction = connection.transaction(async () => {
+    await connection.run("DELETE FROM authors");
+    await configureDatabase(database, { block_writes: true });
+  });
+  await assert.rejects(transaction(), { code: "BLOCKED" });
+  assert.deepEqual(await connection.get("PRAGMA foreign_keys"), { foreign_keys: 0 });
+});
+
+test("expected failure: a proxy's error keeps pragmas", async (context) => {
+  const { connection } = await createMigratedDatabase();
+  await connection.exec("PRAGMA foreign_keys = OFF");
+  context.mock.method(globalThis, "fetch", respondAsProxy, { times: 1 });
+  await assert.rejects(connection.run("SELECT 1"), /502/);
+  const row = await connection.get("PRAGMA foreign_keys");
+  assert.throws(() => {
+    assert.equal(row.foreign_keys, 0, "known issue: the client continues on a new stream");
+  }, /known issue/);
+});
+
+const UNKNOWN_OUTCOME = { type: "error", error: { code: "OUTCOME_UNKNOWN", message: "unknown" } };
+/** What the client gets in place of the response to a COMMIT that has taken effect, and must then report. */
+const LOST_RESPONSES: Record<string, [(baton: string) => Response, RegExp]> = {
+  "a broken connection": [() => assert.fail("the response is lost"), /the response is lost/],
+  "status 504": [() => new Response("", { status: 504 }), /504/],
+  "an aborting response": [
+    (baton) => Response.json({ baton: `!${baton}`, results: [UNKNOWN_OUTCOME, UNKNOWN_OUTCOME] }),
+    /OUTCOME_UNKNOWN/,
+  ],
+};
+
+for (const [name, [createResponse, expectedError]] of Object.entries(LOST_RESPONSES)) {
+  test(`transaction() reports no definite error after ${name}`, async (context) => {
+    for (const [setup, blocksReads] of [
+      ["SELECT 1", false],
+      ["SELECT 1", true],
+      ["PRAGMA foreign_keys = OFF", true],
+    ] as const) {
+      const { database, connection, observer } = await createMigratedDatabase();
+      const loseResponse = async (url: string, options: { body: string }) => {
+        await (await ORIGINAL_FETCH(url, options)).arrayBuffer();
+        await configureDatabase(database, { block_reads: blocksReads });
+        return createResponse(JSON.parse(options.body).baton);
+      };
+      await connection.exec(setup);
+      const transaction = connection.transaction(async () => {
+        await connection.run("INSERT INTO authors VALUES (2, 'b')");
+        context.mock.method(globalThis, "fetch", loseResponse, { times: 1 });
+      });
+      await assert.rejects(transaction(), (error: Error & { code?: string }) =>
+        expectedError.test(`${error.code}: ${error.message}`),
+      );
+      await configureDatabase(database, { block_reads: false });
+      assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "b"]);
+      if (connection.inTransaction) await connection.exec("ROLLBACK");
+      await connection.transaction(() => connection.run("DELETE FROM authors"))();
+    }
+  });
+}
 
 test("the compatibility client works through every node", async () => {
   const { database } = await createMigratedDatabase();

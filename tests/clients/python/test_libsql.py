@@ -1,5 +1,7 @@
+import contextlib
+
 import pytest
-from connections import PARENT_AND_CHILD, connect
+from connections import PARENT_AND_CHILD, connect, start_lossy_proxy
 from fixture import Database, create_database
 
 MIGRATION = """
@@ -71,6 +73,27 @@ def test_transaction_continues_after_a_commit_fails_on_a_deferred_key(database: 
         connection.execute("INSERT INTO parent VALUES (7)")
         end_transaction()
         assert observer.execute(query).fetchone() == expected
+
+
+@pytest.mark.parametrize("lost_statement", ["COMMIT", "ROLLBACK", "INSERT"])
+def test_nothing_autocommits_after_a_lost_response(database: Database, lost_statement: str) -> None:
+    observer = connect(database, node_index=1)
+    observer.executescript("CREATE TABLE events (name TEXT)")
+    with start_lossy_proxy(database, lost_statement) as proxied_database:
+        connection = connect(proxied_database)
+        with pytest.raises(ValueError, match="connection closed"):
+            connection.execute("INSERT INTO events VALUES ('unknown')")
+            connection.rollback() if lost_statement == "ROLLBACK" else connection.commit()
+        for _ in range(3):
+            with contextlib.suppress(ValueError):
+                connection.rollback()
+            with contextlib.suppress(ValueError):
+                connection.execute("INSERT INTO events VALUES ('rolled back')")
+        connection.rollback()
+        connection.execute("INSERT INTO events VALUES ('committed')")
+        connection.commit()
+    rows = observer.execute("SELECT name FROM events WHERE name != 'unknown'").fetchall()
+    assert rows == [("committed",)]
 
 
 def test_savepoint_outside_a_transaction_fails(database: Database) -> None:

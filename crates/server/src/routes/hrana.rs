@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{
-    Endpoint, build_aborting_response, find_transaction_baton, force_aborting_response,
-    is_stream_close,
+    Endpoint, build_aborting_response, build_rollback_response, build_session_response,
+    find_transaction_baton, force_aborting_response, is_rollback_of_lost_stream, is_stream_close,
 };
 use flotilla_format::DatabaseName;
 use flotilla_node::{ErrorCode, NodeError, Operation, Request};
@@ -110,6 +110,8 @@ async fn handle_request(
         Err(error) => Err(error),
     };
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
+    let is_overloaded =
+        result.as_ref().is_err_and(|error| error.get_status() == StatusCode::TOO_MANY_REQUESTS);
     let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
     let response = match (result, route) {
         (Ok((database, response)), SqlRoute::Stream(_)) => {
@@ -135,9 +137,9 @@ async fn handle_request(
             error.into_response()
         }
     };
-    match response.status() {
-        StatusCode::TOO_MANY_REQUESTS => Box::pin(state.delay_refusal()).await,
-        _ => state.refusal_queue.add_credit(),
+    match is_overloaded {
+        true => Box::pin(state.delay_refusal()).await,
+        false => state.refusal_queue.add_credit(),
     }
     if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
 }
@@ -178,9 +180,15 @@ async fn execute_request(
         }
         (result, _) => result?,
     };
+    let rollback_body = is_rollback_of_lost_stream(&body).then(|| body.clone());
     let request =
         Request { database: database.clone(), credential, idempotency_key, operation, body };
     let mut response = state.execute_sql(request).await?;
+    if let Some(body) = rollback_body
+        && memchr::memmem::find(&response, br#"{"type":"error""#).is_some()
+    {
+        response = build_rollback_response(&body).into();
+    }
     if needs_blob_values {
         response = Box::pin(add_blob_values(state, &database, response)).await?;
     }
@@ -232,13 +240,22 @@ async fn abort_transaction(
         let bytes = bytes.clone();
         move || find_transaction_baton(&bytes)
     };
-    let baton = state.process_bytes(byte_count, find_baton).await?;
-    let is_aborted = match database {
-        Some(database) => state.abort_transaction(database, baton).await,
+    let baton = state.process_bytes(byte_count, find_baton).await;
+    let is_aborted = match database.zip(baton) {
+        Some((database, baton)) => state.abort_transaction(database, baton).await,
         None => false,
     };
+    if is_rollback_of_lost_stream(&bytes) && code != ErrorCode::BatonInvalid {
+        return Some(build_rollback_response(&bytes));
+    }
     let build_response = if is_aborted { build_aborting_response } else { force_aborting_response };
-    let build = move || build_response(endpoint, &bytes, has_key, code.get_name(), &message);
+    let build = move || {
+        // Status 200 is final for a request with a key.
+        let response = (!has_key).then(|| build_session_response(endpoint, &bytes, code, &message));
+        response
+            .flatten()
+            .or_else(|| build_response(endpoint, &bytes, has_key, code.get_name(), &message))
+    };
     state.process_bytes(byte_count, build).await
 }
 

@@ -14,7 +14,7 @@ use crate::Access;
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_ENCODED_BYTES: usize = 128;
-/// Precedes a baton whose transaction has lost a request. A node that does not know the database's id
+/// Precedes a baton whose stream has lost a request. A node that does not know the database's id
 /// cannot encode a new baton.
 pub(crate) const ABORT_PREFIX: char = '!';
 
@@ -48,6 +48,16 @@ impl Baton {
         let is_valid = checksum == compute_checksum(&payload, database_id, access);
         postcard::from_bytes_exact(&payload).ok().filter(|_| is_valid)
     }
+
+    /// Decodes a baton of any database and access level.
+    pub fn decode_unchecked(text: &str) -> Option<Self> {
+        postcard::from_bytes_exact(&split_checksum(text)?.0).ok()
+    }
+
+    /// Returns whether statements could have another effect on a new stream.
+    pub fn has_settings(&self) -> bool {
+        self.has_temporary_objects || self.session.has_changed_pragmas()
+    }
 }
 
 /// Returns the baton `text` with `ABORT_PREFIX`, or `None` if it is not inside a transaction.
@@ -59,8 +69,7 @@ pub(crate) fn mark_transaction_as_aborted(text: &str) -> Option<String> {
 /// Returns the baton `text` if it is inside a transaction, of any database and access level.
 pub(crate) fn decode_transaction_baton(text: &str) -> Option<Baton> {
     let text = text.strip_prefix(ABORT_PREFIX).unwrap_or(text);
-    let baton: Baton = postcard::from_bytes_exact(&split_checksum(text)?.0).ok()?;
-    baton.has_transaction.then_some(baton)
+    Baton::decode_unchecked(text).filter(|baton| baton.has_transaction)
 }
 
 fn split_checksum(text: &str) -> Option<(Vec<u8>, [u8; 8])> {

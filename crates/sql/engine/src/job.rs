@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_hrana::{Error, StreamRequest};
+use flotilla_hrana::Error;
 use flotilla_sqlite::Connection;
 
 use crate::baton::{Baton, generate_stream_id};
@@ -78,8 +78,8 @@ impl Job {
                 return Err(SqlError::refuse(ErrorCode::ResponseTooLarge, &*error.message));
             }
         }
-        let is_closed = requests.iter().any(|request| matches!(request, StreamRequest::Close));
-        let baton = self.baton.filter(|baton| baton.has_transaction && !is_closed).map(|baton| {
+        // Also after `close`, whose failure leaves the Rust and Python clients inside their transaction.
+        let baton = self.baton.filter(|baton| baton.has_transaction).map(|baton| {
             let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
             baton.encode(self.volume.get_id().database_id, self.access)
         });

@@ -17,6 +17,7 @@ mod job;
 mod plan;
 mod refusal;
 mod request;
+mod serverless;
 mod sql;
 mod stored_sql;
 mod stream;
@@ -34,4 +35,5 @@ pub use refusal::{
     build_aborting_response, continues_transaction, find_transaction_baton, force_aborting_response,
 };
 pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
+pub use serverless::{build_rollback_response, build_session_response, is_rollback_of_lost_stream};
 pub use volume::{Committer, Volume, VolumeId};

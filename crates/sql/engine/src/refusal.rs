@@ -47,19 +47,30 @@ pub fn force_aborting_response(
     code: &str,
     message: &str,
 ) -> Option<Vec<u8>> {
+    let summary = may_have_baton(body).then(|| BodySummary::parse(body))?;
+    let baton = mark_transaction_as_aborted(summary.baton.as_deref()?)?;
+    // Status 200 is final for a request with a key, and another attempt at it may have committed.
+    if has_idempotency_key && may_commit(endpoint, body) && !is_mutated(Mutation::AbortKeyedCommit)
+    {
+        return None;
+    }
+    Some(write_errors(endpoint, &summary, code, message, &baton))
+}
+
+/// Returns a response that has the error as the result of each request.
+pub(crate) fn write_errors(
+    endpoint: Endpoint,
+    summary: &BodySummary,
+    code: &str,
+    message: &str,
+    baton: &str,
+) -> Vec<u8> {
     #[derive(Serialize)]
     struct Error<'a> {
         message: &'a str,
         code: &'a str,
     }
 
-    let summary = BodySummary::parse(body);
-    let baton = mark_transaction_as_aborted(&summary.baton?)?;
-    // Status 200 is final for a request with a key, and another attempt at it may have committed.
-    if has_idempotency_key && may_commit(endpoint, body) && !is_mutated(Mutation::AbortKeyedCommit)
-    {
-        return None;
-    }
     let result_count = if endpoint == Endpoint::Cursor { 1 } else { summary.request_count };
     let mut writer = endpoint.create_writer();
     for _ in 0..result_count {
@@ -68,7 +79,7 @@ pub fn force_aborting_response(
             break;
         }
     }
-    Some(writer.finish(Some(&baton)))
+    writer.finish(Some(baton))
 }
 
 /// Returns whether the baton of the request `body` is inside a transaction.
@@ -142,16 +153,18 @@ fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
 
 /// What a body shows before its first syntax error or its end.
 #[derive(Default)]
-struct BodySummary {
-    baton: Option<String>,
+pub(crate) struct BodySummary {
+    pub baton: Option<String>,
+    pub is_truncated: bool,
     /// Includes a request that is incomplete.
     request_count: usize,
 }
 
 impl BodySummary {
-    fn parse(body: &[u8]) -> Self {
+    pub fn parse(body: &[u8]) -> Self {
         let mut summary = Self::default();
-        drop(serde_json::Deserializer::from_slice(body).deserialize_map(&mut summary));
+        let result = serde_json::Deserializer::from_slice(body).deserialize_map(&mut summary);
+        summary.is_truncated = result.is_err_and(|error| error.is_eof());
         summary
     }
 }

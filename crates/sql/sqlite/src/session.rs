@@ -58,6 +58,13 @@ impl Default for Session {
     }
 }
 
+impl Session {
+    /// Returns whether a pragma differs from that of a new stream.
+    pub fn has_changed_pragmas(&self) -> bool {
+        self.settings != DEFAULT_SETTINGS || self.connection_pragmas != 0
+    }
+}
+
 /// `commit_count` and `connection_pragmas` share a variable-length integer with `settings`, so the batons of
 /// every version are valid in every other.
 type EncodedSession = (u64, i64, u64, u64);

@@ -1,5 +1,6 @@
 //! The requests with which the Rust and Python clients end a statement that they expect to leave no transaction.
 
+use flotilla_engine::VolumeError;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -44,6 +45,17 @@ fn close_without_get_autocommit_rolls_back_after_a_failed_commit() {
         client.send(json!([{"type": "execute", "stmt": {"sql": "COMMIT"}}, {"type": "close"}]));
     assert_eq!((&response.results[1]["type"], response.baton), (&json!("ok"), Value::Null));
     assert_eq!(client.execute(&format!("{INSERT} RETURNING rowid")), "1");
+}
+
+#[test]
+fn refused_commit_leaves_an_aborted_transaction() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.volume.fail_next_commit(VolumeError::Overloaded("injected".to_owned()));
+    let results = send_with_close(&mut client, &["COMMIT"]).results;
+    assert_starts_with(format_error(&results[0]), "OVERLOADED");
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    assert_eq!(client.execute(COUNT), "0");
 }
 
 #[test]

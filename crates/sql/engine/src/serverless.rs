@@ -1,0 +1,93 @@
+//! The failures that `@tursodatabase/serverless` must get with status 200 (journal/serverless-session-after-refusal.md
+//! and journal/serverless-rollback-hides-outcome.md).
+//!
+//! After an HTTP error it silently continues on a new stream. It is recognized by the start and end of its bodies, so that
+//! other clients keep their HTTP status.
+
+use flotilla_hrana::{Error, ErrorCode};
+use flotilla_sqlite::Session;
+
+use crate::Endpoint;
+use crate::baton::{ABORT_PREFIX, Baton};
+use crate::refusal::{BodySummary, write_errors};
+
+const BATON_PREFIX: &[u8] = br#"{"baton":""#;
+/// What follows the baton. The client sends no `execute` request.
+const REQUEST_PREFIXES: [&[u8]; 5] = [
+    br#"","batch":{"steps":[{"stmt":{"sql":"#,
+    br#"","requests":[{"type":"batch","#,
+    br#"","requests":[{"type":"describe","#,
+    br#"","requests":[{"type":"sequence","#,
+    br#"","requests":[{"type":"get_autocommit"}"#,
+];
+const PIPELINE_SUFFIX: &[u8] = br#"{"type":"get_autocommit"}]}"#;
+const CURSOR_SUFFIX: &[u8] = br#""want_rows":false},"condition":{"type":"is_autocommit"}}]}}"#;
+const ROLLBACK_SUFFIX: &[u8] =
+    br#","requests":[{"type":"sequence","sql":"ROLLBACK"},{"type":"get_autocommit"}]}"#;
+
+/// Returns the response that keeps the client's session after the request `body` has failed, or `None` if
+/// the general rules of `build_aborting_response` lose nothing. `body` may be truncated.
+pub fn build_session_response(
+    endpoint: Endpoint,
+    body: &[u8],
+    code: ErrorCode,
+    message: &str,
+) -> Option<Vec<u8>> {
+    // A client that kept an invalid baton would never recover.
+    if !has_known_start(body) || code == ErrorCode::BatonInvalid {
+        return None;
+    }
+    let summary = BodySummary::parse(body);
+    if !(body.ends_with(PIPELINE_SUFFIX) || body.ends_with(CURSOR_SUFFIX) || summary.is_truncated) {
+        return None;
+    }
+    let text = summary.baton.as_deref()?.trim_start_matches(ABORT_PREFIX);
+    let baton = Baton::decode_unchecked(text)?;
+    let has_counters = !baton.has_transaction && baton.session != Session::default();
+    if !baton.has_settings() && !has_counters {
+        return None;
+    }
+    // The request may have consumed the baton. Only temporary objects need the stream itself.
+    let next_baton = match baton.has_temporary_objects && !baton.has_transaction {
+        true => text.to_owned(),
+        false => format!("{ABORT_PREFIX}{text}"),
+    };
+    Some(write_errors(endpoint, &summary, code.get_name(), message, &next_baton))
+}
+
+/// Returns whether `body` is the ROLLBACK with which `transaction()` follows a failure that has ended its stream.
+/// An error of it would replace that of the COMMIT, which may have taken effect.
+pub fn is_rollback_of_lost_stream(body: &[u8]) -> bool {
+    body.strip_suffix(ROLLBACK_SUFFIX)
+        .is_some_and(|prefix| prefix == br#"{"baton":null"# || find_aborted_baton(prefix).is_some())
+}
+
+/// Returns the response in place of any failure of such a ROLLBACK, after which the client reports its first error.
+pub fn build_rollback_response(body: &[u8]) -> Vec<u8> {
+    let mut writer = Endpoint::Pipeline.create_writer();
+    let baton = body.strip_suffix(ROLLBACK_SUFFIX).and_then(find_aborted_baton);
+    // Only the owner can encode the same settings without a transaction.
+    if let Some((text, _)) = baton.filter(|(_, baton)| baton.has_settings()) {
+        let message =
+            "ROLLBACK was refused, and must be sent again; an earlier COMMIT may have taken effect";
+        let error = Error::new(ErrorCode::OutcomeUnknown.get_name(), message);
+        writer.write_error(&error);
+        writer.write_autocommit(false);
+        return writer.finish(Some(text));
+    }
+    writer.write_empty_result("sequence");
+    writer.write_autocommit(true);
+    writer.finish(None)
+}
+
+fn has_known_start(body: &[u8]) -> bool {
+    let Some(rest) = body.strip_prefix(BATON_PREFIX) else { return false };
+    let Some(baton_length) = memchr::memchr(b'"', rest) else { return false };
+    REQUEST_PREFIXES.iter().any(|prefix| rest[baton_length..].starts_with(prefix))
+}
+
+fn find_aborted_baton(body_prefix: &[u8]) -> Option<(&str, Baton)> {
+    let text = str::from_utf8(body_prefix.strip_prefix(BATON_PREFIX)?.strip_suffix(b"\"")?).ok()?;
+    let baton = Baton::decode_unchecked(text.strip_prefix(ABORT_PREFIX)?)?;
+    baton.has_transaction.then_some((text, baton))
+}
