@@ -5,6 +5,9 @@
 #     --from-literal=AWS_REGION=... \
 #     --from-literal=AWS_ACCESS_KEY_ID=... --from-literal=AWS_SECRET_ACCESS_KEY=...
 #
+# The admin token also decrypts the secret that signs database tokens, so keep a copy, and change it as
+# in docs/security.md.
+#
 # Nodes find each other through the bucket and keep nothing durable, so a Deployment is enough.
 apiVersion: apps/v1
 kind: Deployment

@@ -4,10 +4,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, NODE_PREFIX, format_manifest_key};
-use flotilla_format::{ClusterRecord, FORMAT_VERSION, Manifest, ShardId, get_format_version};
+use flotilla_format::{
+    ClusterRecord, Heartbeat, Manifest, ShardId, StoredFormat, get_format_version,
+};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_object};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
 const MANIFESTS_PER_STEP: usize = 128;
@@ -24,8 +26,8 @@ impl From<ObjectError> for StartError {
     }
 }
 
-/// Checks that the store enforces conditional writes, and returns the cluster's record. An empty
-/// prefix is initialized with `shard_count` shards.
+/// Checks that the store enforces conditional writes, and returns the cluster's record as it is stored.
+/// An empty prefix is initialized with `shard_count` shards.
 pub async fn open_cluster(
     runtime: &Runtime,
     backends: &StoreBackends,
@@ -44,41 +46,40 @@ pub async fn open_cluster(
     runtime.run_until_dropped(Pool::Background, opening).await
 }
 
-/// Raises the format version of the record, after which nodes of an earlier version refuse to start.
+/// `unlock_cluster` then raises the format version of the record, after which earlier releases refuse to start.
 async fn read_cluster(store: &Store) -> Result<Option<ClusterRecord>, StartError> {
     let Some(object) = store.get(CLUSTER_KEY, None).await else { return Ok(None) };
     let cluster: ClusterRecord = decode_object(CLUSTER_KEY, &object.bytes)?;
-    if has_earlier_format(&object.bytes) {
-        check_earlier_nodes_are_stopped(store).await?;
-        store.swap_value(CLUSTER_KEY, Some(&object.version), cluster.clone()).await?;
-        tracing::info!("raised the cluster's format version to {FORMAT_VERSION}");
+    // Only availability depends on this check: a node that it misses is fenced like any failed one.
+    if has_incompatible_format(&object.bytes)
+        && let Some(key) = find_running_node(store, has_incompatible_format).await
+    {
+        return Err(StartError(format!(
+            "a node of an earlier release is running (it writes {key}), and cannot read format version \
+             {}: stop all such nodes, and then start this one",
+            Heartbeat::VERSION
+        )));
     }
     Ok(Some(cluster))
 }
 
-fn has_earlier_format(bytes: &[u8]) -> bool {
-    get_format_version(bytes).is_some_and(|version| version < FORMAT_VERSION)
+/// Returns whether the writer of `bytes` cannot read the objects that running nodes share.
+fn has_incompatible_format(bytes: &[u8]) -> bool {
+    get_format_version(bytes).is_some_and(|version| version < Heartbeat::VERSION)
 }
 
-/// Only availability depends on this check: a node that it misses is fenced like any failed one.
-async fn check_earlier_nodes_are_stopped(store: &Store) -> Result<(), StartError> {
+/// Returns the key of a heartbeat that `is_match` and changes.
+pub(crate) async fn find_running_node(
+    store: &Store,
+    is_match: fn(&[u8]) -> bool,
+) -> Option<String> {
     let checks = store.list(HEARTBEAT_PREFIX).await.into_iter().map(|entry| async move {
-        let read_heartbeat = async || store.get(&entry.key, None).await.map(|object| object.bytes);
-        let Some(heartbeat) = read_heartbeat().await.filter(|bytes| has_earlier_format(bytes))
-        else {
-            return Ok(());
-        };
+        let heartbeat =
+            store.get(&entry.key, None).await.filter(|object| is_match(&object.bytes))?;
         store.get_runtime().sleep(HEARTBEAT_OBSERVATION_TIME).await;
-        if read_heartbeat().await.is_none_or(|current| current == heartbeat) {
-            return Ok(());
-        }
-        Err(StartError(format!(
-            "a node of an earlier release is running (it writes {}), and cannot read format version \
-             {FORMAT_VERSION}: stop all such nodes, and then start this one",
-            entry.key
-        )))
+        (store.get(&entry.key, None).await?.bytes != heartbeat.bytes).then_some(entry.key)
     });
-    try_join_all(checks).await.map(drop)
+    join_all(checks).await.into_iter().flatten().next()
 }
 
 /// Every manifest exists before the cluster record does, so a missing one is never an empty shard.

@@ -20,9 +20,7 @@ pub struct DataDirectory {
 impl DataDirectory {
     pub fn open(path: &Path) -> Result<Self> {
         fs::create_dir_all(path.join("logs"))?;
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let token_file = options.open(path.join("admin-token"))?;
+        let token_file = open_private_file(&path.join("admin-token"))?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
             match token_file.try_lock() {
@@ -41,13 +39,12 @@ impl DataDirectory {
 
     /// Returns the token of earlier runs, or generates and stores one.
     pub fn load_token(&mut self) -> Result<String> {
-        let mut token = String::new();
-        self.token_file.read_to_string(&mut token)?;
-        if token.is_empty() {
-            token = format!("{:032x}", rand::random::<u128>());
-            writeln!(self.token_file, "{token}")?;
-        }
-        Ok(token.trim().to_owned())
+        load_secret(&mut self.token_file)
+    }
+
+    /// This secret decrypts that of the cluster, so a later run can have another admin token.
+    pub fn load_peer_secret(&self) -> Result<String> {
+        load_secret(&mut open_private_file(&self.path.join("peer-secret"))?)
     }
 
     pub fn get_store_path(&self) -> PathBuf {
@@ -61,4 +58,19 @@ impl DataDirectory {
     pub fn get_log_path(&self) -> PathBuf {
         self.path.join("logs")
     }
+}
+
+fn open_private_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn load_secret(file: &mut File) -> Result<String> {
+    let mut secret = String::new();
+    file.read_to_string(&mut secret)?;
+    if secret.is_empty() {
+        secret = format!("{:032x}", rand::random::<u128>());
+        writeln!(file, "{secret}")?;
+        file.sync_all()?;
+    }
+    Ok(secret.trim().to_owned())
 }

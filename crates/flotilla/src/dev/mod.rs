@@ -17,7 +17,7 @@ use data_directory::DataDirectory;
 use process::ChildProcess;
 pub use process::{announce_url, exit_with_parent};
 
-use crate::node::ADMIN_TOKEN_VARIABLE;
+use crate::node::{ADMIN_TOKEN_VARIABLE, PEER_SECRET_VARIABLE};
 use crate::signals::StopSignals;
 use crate::store_arguments::read_variable;
 
@@ -129,6 +129,8 @@ impl DevCluster {
     fn spawn_node(&self, index: u16, endpoint: &str) -> Result<ChildProcess> {
         let name = format!("node-{index}");
         let port = if self.arguments.port == 0 { 0 } else { self.arguments.port + index };
+        let peer_secret = read_variable(PEER_SECRET_VARIABLE)
+            .map_or_else(|| self.directory.load_peer_secret(), Ok)?;
         let mut command = Command::new(std::env::current_exe()?);
         command
             .args(["node", "--store", "s3://flotilla/dev", "--shard-count", SHARD_COUNT])
@@ -137,6 +139,7 @@ impl DevCluster {
             .arg(self.directory.get_cache_path(&name))
             .args(&self.arguments.node_options)
             .env(ADMIN_TOKEN_VARIABLE, &self.token)
+            .env(PEER_SECRET_VARIABLE, peer_secret)
             .env("AWS_ENDPOINT_URL", endpoint)
             .env("AWS_REGION", "us-east-1")
             .env("AWS_ACCESS_KEY_ID", &name)

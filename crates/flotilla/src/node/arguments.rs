@@ -14,9 +14,10 @@ use super::logging::LogArguments;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Environment:
-  FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database (required)
-  FLOTILLA_TOKEN_SECRET  Signs database tokens [default: the bucket's secret]
-  FLOTILLA_PEER_SECRET   Authenticates other nodes [default: the bucket's secret]
+  FLOTILLA_ADMIN_TOKEN   Bearer token for the admin API and every database, which also
+                         decrypts the cluster's secret (required)
+  FLOTILLA_TOKEN_SECRET  Signs database tokens [default: the cluster's secret]
+  FLOTILLA_PEER_SECRET   Authenticates other nodes [default: the cluster's secret]
   FLOTILLA_SECONDARY_ADMIN_TOKEN, FLOTILLA_SECONDARY_TOKEN_SECRET
                          Also accepted, during a rotation
   AWS_ENDPOINT_URL       Endpoint of the store; AWS_ENDPOINT_URL_S3 overrides it [default: AWS]

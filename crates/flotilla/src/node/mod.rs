@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeServices, open_cluster, register_token_keys};
+use flotilla_node::{NodeServices, open_cluster, unlock_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -30,6 +30,7 @@ use crate::signals::StopSignals;
 use crate::store_arguments::{connect_store, describe_store};
 
 pub const ADMIN_TOKEN_VARIABLE: &str = "FLOTILLA_ADMIN_TOKEN";
+pub const PEER_SECRET_VARIABLE: &str = "FLOTILLA_PEER_SECRET";
 
 /// An idle connection takes about 20 KB.
 const MAX_CONNECTION_COUNT: u64 = 32_768;
@@ -110,15 +111,8 @@ async fn serve_node(
     let node_config = arguments.tuning.build_config(peer_address, client_url)?;
 
     let opening = async {
-        let cluster = open_cluster(runtime, &store, arguments.shard_count).await?;
-        let keys = secrets
-            .token_secrets
-            .iter()
-            .map(|secret| secret.compute_fingerprint(&cluster))
-            .collect();
-        register_token_keys(runtime, &store, keys, secrets.replaces_token_secret)
-            .await
-            .map(|()| cluster)
+        open_cluster(runtime, &store, arguments.shard_count).await?;
+        unlock_cluster(runtime, &store, secrets.build_node_keys()).await
     };
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
     let cluster = cluster

@@ -3,9 +3,11 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
+use flotilla_format::ClusterRecord;
+use flotilla_node::{KeyFingerprint, NodeKeys};
 use flotilla_server::{AdminToken, Secret};
 
-use super::ADMIN_TOKEN_VARIABLE;
+use super::{ADMIN_TOKEN_VARIABLE, PEER_SECRET_VARIABLE};
 use crate::store_arguments::read_variable;
 
 pub struct Secrets {
@@ -15,7 +17,28 @@ pub struct Secrets {
     pub token_secrets: Vec<Secret>,
     /// Whether `token_secrets` replace those that the cluster has recorded.
     pub replaces_token_secret: bool,
+    pub replaces_cluster_secret: bool,
     pub peer_secret: Secret,
+}
+
+impl Secrets {
+    pub fn build_node_keys(
+        &self,
+    ) -> NodeKeys<impl Fn(&ClusterRecord) -> (Vec<KeyFingerprint>, KeyFingerprint) + use<>> {
+        let passphrases =
+            self.admin_tokens.iter().map(AdminToken::get_text).chain(self.peer_secret.get_text());
+        let (token_secrets, peer_secret) = (self.token_secrets.clone(), self.peer_secret.clone());
+        NodeKeys {
+            passphrases: passphrases.map(str::to_owned).collect(),
+            compute_fingerprints: move |cluster: &ClusterRecord| {
+                let token_keys =
+                    token_secrets.iter().map(|secret| secret.compute_fingerprint(cluster));
+                (token_keys.collect(), peer_secret.compute_fingerprint(cluster))
+            },
+            replaces_keys: self.replaces_token_secret,
+            replaces_secret: self.replaces_cluster_secret,
+        }
+    }
 }
 
 pub fn read_secrets() -> Result<Secrets> {
@@ -29,7 +52,9 @@ pub fn read_secrets() -> Result<Secrets> {
         admin_tokens: [admin_token].into_iter().chain(secondary_token).collect(),
         token_secrets: [token_secret].into_iter().chain(secondary_secret).collect(),
         replaces_token_secret: parse_variable("FLOTILLA_REPLACE_TOKEN_SECRET")?.unwrap_or_default(),
-        peer_secret: parse_variable("FLOTILLA_PEER_SECRET")?.unwrap_or_default(),
+        replaces_cluster_secret: parse_variable("FLOTILLA_REPLACE_CLUSTER_SECRET")?
+            .unwrap_or_default(),
+        peer_secret: parse_variable(PEER_SECRET_VARIABLE)?.unwrap_or_default(),
     })
 }
 

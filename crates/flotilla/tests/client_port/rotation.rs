@@ -1,6 +1,7 @@
 //! An operator replaces the admin token and the secret that signs tokens.
 
-use flotilla_testkit::{ADMIN_TOKEN, Client, Cluster, ClusterConfig};
+use flotilla_format::{ClusterRecord, StoredFormat};
+use flotilla_testkit::{ADMIN_TOKEN, Client, Cluster, ClusterConfig, STORE_PREFIX};
 use serde_json::json;
 
 use crate::{configure_cluster, create_token};
@@ -82,6 +83,8 @@ async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
         ([other_secret, "", "true"], None),
         ([other_secret, "", ""], None),
         ([NEW_SECRET, "", ""], Some("signs its tokens with another secret")),
+        ([other_secret, "bucket", ""], Some("retired")),
+        ([other_secret, NEW_SECRET, ""], Some("retired")),
     ] {
         let names = ["TOKEN_SECRET", "SECONDARY_TOKEN_SECRET", "REPLACE_TOKEN_SECRET"];
         let variables = names.into_iter().zip(values).filter(|(_, value)| !value.is_empty());
@@ -102,4 +105,135 @@ async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
             assert!(node.terminate().await.unwrap().success());
         }
     }
+}
+
+fn get_cluster_object_url(store: &Cluster) -> String {
+    let endpoint = store.get_store_endpoint("");
+    format!("{}/{}/{STORE_PREFIX}/cluster", endpoint.url, endpoint.bucket)
+}
+
+async fn read_cluster_object(store: &Cluster) -> Vec<u8> {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let response = client.get(get_cluster_object_url(store)).send().await.unwrap();
+    response.error_for_status().unwrap().bytes().await.unwrap().into()
+}
+
+/// Returns a cluster whose one node has been started on `store`, with `variables` prefixed by `FLOTILLA_`.
+async fn spawn_node(store: &Cluster, variables: &[(&str, &str)]) -> Cluster {
+    let environment =
+        variables.iter().map(|&(name, value)| (format!("FLOTILLA_{name}"), value.into()));
+    let config = ClusterConfig {
+        external_store: Some(store.get_store_endpoint("nodes")),
+        node_environment: environment.collect(),
+        ..configure_cluster(0)
+    };
+    let cluster = Cluster::start_store(config).await.unwrap();
+    cluster.add_node().await.unwrap();
+    cluster
+}
+
+async fn start_node(store: &Cluster, variables: &[(&str, &str)]) -> Cluster {
+    let cluster = spawn_node(store, variables).await;
+    cluster.wait_until_healthy().await.unwrap();
+    cluster
+}
+
+async fn assert_start_is_refused(store: &Cluster, variables: &[(&str, &str)], message: &str) {
+    let object = read_cluster_object(store).await;
+    let cluster = spawn_node(store, variables).await;
+    let node = cluster.get_node(0);
+    tokio::select! {
+        status = node.wait_for_exit() => assert_eq!(status.unwrap().code(), Some(1)),
+        Ok(_) = node.wait_for_log("opened the cluster") => panic!("a node with {variables:?} has started"),
+    }
+    assert!(node.read_log().contains(message), "{}", node.read_log());
+    assert_eq!(read_cluster_object(store).await, object);
+}
+
+async fn create_database_token(cluster: &Cluster) -> String {
+    cluster.get_client(0).create_database("app").await.unwrap();
+    create_token(&cluster.get_client(0), "app", json!({"access": "rw"})).await
+}
+
+/// A `cluster` object of format version 2 has its secret in plain text. Tokens follow from that secret alone.
+#[tokio::test(flavor = "multi_thread")]
+async fn upgrade_keeps_the_secret_and_removes_it_from_the_bucket() {
+    let start_with_plain_secret = async |store: &Cluster, secret| {
+        let mut record = ClusterRecord::decode(&read_cluster_object(store).await).unwrap();
+        record.secret = secret;
+        let mut bytes = record.encode().to_vec();
+        bytes[8..10].copy_from_slice(&2u16.to_le_bytes());
+        let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
+        *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        client
+            .put(get_cluster_object_url(store))
+            .body(bytes)
+            .send()
+            .await
+            .unwrap()
+            .error_for_status()
+            .unwrap();
+        start_node(store, &[]).await
+    };
+    let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let first_token = create_database_token(&start_node(&store, &[]).await).await;
+
+    // The field that a reader of the bucket sees is not the secret.
+    let visible_bytes = ClusterRecord::decode(&read_cluster_object(&store).await).unwrap().secret;
+    let cluster = start_with_plain_secret(&store, visible_bytes).await;
+    assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&first_token]).await, [false]);
+    let token = create_token(&cluster.get_client(0), "app", json!({"access": "rw"})).await;
+    assert!(!read_cluster_object(&store).await.windows(32).any(|bytes| bytes == visible_bytes));
+    drop(cluster);
+
+    let cluster = start_node(&store, &[]).await;
+    assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);
+    drop(cluster);
+    let cluster = start_with_plain_secret(&store, visible_bytes).await;
+    assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_current_admin_token_decrypts_the_secret() {
+    let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let (new_token, replacement) =
+        (("ADMIN_TOKEN", NEW_ADMIN_TOKEN), ("REPLACE_CLUSTER_SECRET", "true"));
+    let first = start_node(&store, &[]).await;
+    let token = create_database_token(&first).await;
+    assert_start_is_refused(&store, &[new_token], "does not decrypt").await;
+    assert_start_is_refused(
+        &store,
+        &[new_token, ("REPLACE_TOKEN_SECRET", "true")],
+        "does not decrypt",
+    )
+    .await;
+    assert_start_is_refused(&store, &[new_token, replacement], "nodes to be stopped").await;
+
+    let second = start_node(&store, &[("SECONDARY_ADMIN_TOKEN", NEW_ADMIN_TOKEN)]).await;
+    let third = start_node(&store, &[new_token, replacement]).await;
+    assert_eq!(find_accepted_tokens(&third.get_client(0), [&token]).await, [true]);
+    assert_start_is_refused(&store, &[], "does not decrypt").await;
+    drop((first, second, third));
+
+    let cluster = start_node(&store, &[replacement]).await;
+    assert_eq!(
+        find_accepted_tokens(&cluster.get_client(0), [&token, ADMIN_TOKEN]).await,
+        [false, true]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_secret_changes_only_while_no_node_runs() {
+    let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    let peer_secret = ("PEER_SECRET", NEW_SECRET);
+    let cluster = start_node(&store, &[]).await;
+    let token = create_database_token(&cluster).await;
+    assert_start_is_refused(&store, &[peer_secret], "another FLOTILLA_PEER_SECRET").await;
+    drop(cluster);
+
+    let _cluster = start_node(&store, &[peer_secret]).await;
+    assert_start_is_refused(&store, &[], "another FLOTILLA_PEER_SECRET").await;
+    let cluster = start_node(&store, &[peer_secret, ("ADMIN_TOKEN", NEW_ADMIN_TOKEN)]).await;
+    assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);
 }

@@ -34,6 +34,12 @@ const MAX_TOKEN_BYTES: usize = 8 << 10;
 #[derive(Clone)]
 pub struct AdminToken(String);
 
+impl AdminToken {
+    pub fn get_text(&self) -> &str {
+        &self.0
+    }
+}
+
 impl FromStr for AdminToken {
     type Err = SetupError;
 

@@ -10,7 +10,7 @@ use crate::error::SetupError;
 
 const MIN_SECRET_LENGTH: usize = 32;
 
-/// The source of a key. The default is the bucket's own secret.
+/// The source of a key. The default is the cluster's own secret, which the bucket holds encrypted.
 #[derive(Clone, Default)]
 pub struct Secret(Option<String>);
 
@@ -30,6 +30,10 @@ impl FromStr for Secret {
 }
 
 impl Secret {
+    pub fn get_text(&self) -> Option<&str> {
+        self.0.as_deref()
+    }
+
     /// Clusters that are given the same secret still get different keys.
     pub fn derive_key_material(&self, cluster: &ClusterRecord) -> [u8; 32] {
         let Some(text) = &self.0 else { return cluster.secret };

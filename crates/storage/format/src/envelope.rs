@@ -5,7 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const FORMAT_VERSION: u16 = 2;
+/// The highest version of any kind.
+pub const FORMAT_VERSION: u16 = 3;
 
 const INFALLIBLE: &str = "stored types contain only sequences of known length";
 const MAGIC: [u8; 4] = *b"FLOT";
@@ -31,6 +32,8 @@ pub(crate) fn create_corruption_error(cause: impl ToString) -> FormatError {
 /// A value that is stored in an envelope, with its fields in Postcard encoding.
 pub trait StoredFormat: Serialize + DeserializeOwned {
     const KIND: [u8; 4];
+    /// The version that is written. Nodes of two releases can run together if they need only kinds that both read.
+    const VERSION: u16 = 2;
 
     /// Decodes a payload of format version 1. A kind whose fields have changed overrides it.
     fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
@@ -57,12 +60,12 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
 
 /// Returns `prefix`, which the checksum does not cover, followed by the envelope of `value`.
 pub(crate) fn encode_envelope_after<T: StoredFormat>(prefix: &[u8], value: &T) -> Bytes {
-    encode_payload_after(prefix, T::KIND, value)
+    encode_payload_after::<T>(prefix, value)
 }
 
 /// Returns the envelope of `value` with one tagged field.
 pub fn encode_with_field<T: StoredFormat>(value: &T, tag: u32, field: &impl Serialize) -> Bytes {
-    encode_payload_after(&[], T::KIND, &(value, tag, serialize_after(&[], field)))
+    encode_payload_after::<T>(&[], &(value, tag, serialize_after(&[], field)))
 }
 
 /// Decodes an envelope, and its optional field `tag` if it has that.
@@ -83,8 +86,8 @@ pub fn decode_with_field<T: StoredFormat, F: DeserializeOwned>(
     Ok((value, field.transpose()?))
 }
 
-fn encode_payload_after(prefix: &[u8], kind: [u8; 4], payload: &impl Serialize) -> Bytes {
-    let header = [prefix, &MAGIC, &kind, &FORMAT_VERSION.to_le_bytes()].concat();
+fn encode_payload_after<T: StoredFormat>(prefix: &[u8], payload: &impl Serialize) -> Bytes {
+    let header = [prefix, &MAGIC, &T::KIND, &T::VERSION.to_le_bytes()].concat();
     let mut bytes = serialize_after(&header, payload);
     bytes.extend_from_slice(&xxh3_64(&bytes[prefix.len()..]).to_le_bytes());
     bytes.into()
@@ -105,7 +108,7 @@ pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, Format
     }
     let decode_payload = match get_format_version(content).unwrap_or_default() {
         1 => T::decode_v1,
-        FORMAT_VERSION => decode_extensible,
+        2..=FORMAT_VERSION => decode_extensible,
         version => return Err(FormatError::UnsupportedVersion(version)),
     };
     if !has_kind::<T>(content) {

@@ -11,17 +11,19 @@ use crate::{
     Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
 };
 
-/// The `cluster` object, whose value never changes. A tagged field has the history of the token keys.
+/// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     #[serde(deserialize_with = "decode_shard_count")]
     pub shard_count: u32,
-    /// The keys for peer connections and for tokens are derived from this value.
+    /// The keys for peer connections and for tokens are derived from this value. From version 3, the
+    /// store has a salt in its place.
     pub secret: [u8; 32],
 }
 
 impl StoredFormat for ClusterRecord {
     const KIND: [u8; 4] = *b"CLUS";
+    const VERSION: u16 = 3;
 }
 
 /// A counter that advances while an incarnation works. It affects liveness only, never safety.

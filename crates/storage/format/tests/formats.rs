@@ -163,7 +163,7 @@ fn read_golden_file(name: &str, version: u16, encoded: &[u8]) -> Vec<u8> {
 fn check_golden_file<T: StoredFormat + PartialEq>(name: &str, version: u16, value: T) {
     let golden = read_golden_file(name, version, &value.encode());
     assert!(T::decode(&golden).unwrap() == value, "{name}-v{version} decodes to another value");
-    assert!(version < FORMAT_VERSION || value.encode() == golden, "{name} encodes to other bytes");
+    assert!(version < T::VERSION || value.encode() == golden, "{name} encodes to other bytes");
 }
 
 fn check_golden_receipt_file(version: u16) -> ReceiptFileRef {
@@ -185,7 +185,6 @@ fn check_golden_receipt_file(version: u16) -> ReceiptFileRef {
 }
 
 fn check_golden_files(version: u16) {
-    check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
     check_golden_file("heartbeat", version, Heartbeat(42));
     check_golden_file("node", version, create_node_record());
     check_golden_file("batch", version, SlotContent::Batch((20..).zip(create_entries()).collect()));
@@ -222,7 +221,10 @@ fn check_golden_files(version: u16) {
 
 #[test]
 fn golden_files_of_every_version_decode_to_the_same_values() {
-    (1..=FORMAT_VERSION).for_each(check_golden_files);
+    (1..=Heartbeat::VERSION).for_each(check_golden_files);
+    for version in 1..=ClusterRecord::VERSION {
+        check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
+    }
 }
 
 #[test]
@@ -258,9 +260,9 @@ fn repair_checksum(bytes: &mut [u8]) {
 fn newer_version_and_wrong_kind_are_named() {
     let mut bytes = Heartbeat(1).encode().to_vec();
     assert!(Manifest::decode(&bytes).unwrap_err().to_string().contains("BEAT, expected SHRD"));
-    bytes[8] = 3;
+    bytes[8..10].copy_from_slice(&(FORMAT_VERSION + 1).to_le_bytes());
     repair_checksum(&mut bytes);
-    assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(3)));
+    assert_eq!(Heartbeat::decode(&bytes), Err(FormatError::UnsupportedVersion(FORMAT_VERSION + 1)));
 }
 
 #[test]
