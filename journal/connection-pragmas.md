@@ -24,3 +24,9 @@ It counts as temporary state, whose loss fails one request with `STREAM_EXPIRED`
 ## Tests
 
 Three tests in the engine's `pragmas.rs`, from `connection_pragmas_survive_a_move` on, and a property test of the encoding.
+
+## A deferral that the server itself reset
+
+An independent model tester of the engine found that `PRAGMA defer_foreign_keys = ON` before `BEGIN` was lost on a stream with temporary
+state. The query for that state ends an implicit transaction, at which SQLite clears the pragma. It is now restored.
+The test is `deferral_before_a_transaction_survives_on_a_stream_with_temporary_state`.

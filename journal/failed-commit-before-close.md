@@ -38,3 +38,17 @@ application rolls back, as on a local file, or until a limit on transaction time
 ## Tests
 
 `closing.rs` in the engine's tests, and two tests with the real client in `test_libsql.py`.
+
+## Statements prepared before BEGIN
+
+An independent model tester of the engine found two twins.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A Rust statement that was prepared before `BEGIN` succeeded, rolled the transaction back, and later statements autocommitted | The client decides at `prepare` to close the stream, and without an error `close` succeeded | If the pipeline began in a transaction and ends in one, `close` fails, and the stream stays with an aborted transaction. Only `COMMIT` or `ROLLBACK` ends that |
+| After `COMMIT`, `SAVEPOINT` and `INSERT` in one pipeline, `close` reported a rollback, but the transaction could commit | The new transaction was taken for the earlier one | The same |
+
+The test is `close_that_would_silently_end_a_transaction_aborts_it`.
+
+The same tester found that SQLAlchemy's `Session.commit()` returns its connection to the pool without a rollback after a failed `COMMIT`,
+so a later session can repair and commit that transaction. It does the same with a local SQLite file, whose behaviour this is.

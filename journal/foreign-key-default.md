@@ -50,3 +50,18 @@ A plain drop still leaves its children to a later parent. `new_table_inherits_no
 failure. Its statements equal those of `dropping_a_parent_keeps_its_children_for_a_later_refill`, a rebuild that must keep the
 children, up to the values of the last `INSERT`. Any refusal or cascade that passes one fails the other, and the Python client
 cannot opt out, since it closes the stream of its `PRAGMA foreign_keys = OFF`.
+
+## Violations that still committed
+
+An independent model tester of the clients reported that deferred violations commit after a drop. Its script was lost, and reading the
+code gave the first two rows. An independent model tester of the engine found the others in the baseline above.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A rebuild that omitted a referenced row committed | The recount ran only if SQLite had counted a violation | It runs after each such change. Without a counted violation it omits parent tables that do not exist, so a plain drop still commits | `rebuild_that_omits_a_referenced_row_does_not_commit` |
+| A violation that `PRAGMA foreign_keys = IMMEDIATE` had kept committed | The recount saw only keys that were still deferred | It then checks all keys | `end_of_the_deferral_hides_no_orphan` |
+| A new orphan committed if the parent table was missing at `BEGIN`, or an old orphan was deleted | The baseline was a count, and included the children of missing tables | Both connections list their violations by row, and a merge counts the new ones | `older_orphans_are_identified_by_their_rows` |
+| An old orphan failed the commit after a rename | The counts were by table name | Rows are identified by root page and rowid | The same |
+
+The cost is a scan of the deferred keys at each `COMMIT` or `RELEASE` after such a change. An old orphan still fails the commit if its
+table is rebuilt, as the copy would in SQLite. In a table `WITHOUT ROWID` the check names no row, so there only the number counts.

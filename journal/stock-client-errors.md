@@ -7,11 +7,16 @@ Documented caveats, which an independent model review of the manual's promises l
 | Client | How it showed | Cause | Fix |
 |---|---|---|---|
 | Go, over WebSocket | A write with a response of over 16 MiB ran three times | The client takes the message for a broken connection, and `database/sql` retries | A socket with Go's user agent and `hrana1` gets `OUTCOME_UNKNOWN` in place of such a response |
-| Django | If a statement of `atomic()` failed, the others committed, without an error | The client sends an unconditional batch, and ignores its errors | Its batch is recognized by its first and last steps. It stops at an error, rolls back, and gets status 400 |
+| Django | If a statement of `atomic()` failed, the others committed, without an error | The client sends an unconditional batch, and ignores its errors | Its batch is recognized by its first and last steps. It stops at an error, rolls back, and gets an HTTP error |
 | Django | Blobs were refused, and read as `None` | The client expects base64 in the field `value` | Arguments may use that field. Version 1 adds it for the user agent `Python-urllib`, which doubles those blobs' size |
 
 Tests: `go_client_gets_errors_that_leave_its_connection_usable`, which sends Go's headers but does not run that client, and
 `test_django_migrates_and_stores_models`.
+
+That error was first always 400, and an independent model tester of the engine lost a write to it. The client has one buffer for nested
+blocks, and raises `IntegrityError` for 400. An application caught it around an inner block, and the outer block continued without its
+earlier statements. A batch of several statements now fails with 409, a plain `DatabaseError`. An application that catches that around
+an inner block still loses them: the server cannot see the blocks.
 
 ## What it cannot
 

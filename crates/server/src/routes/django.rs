@@ -1,7 +1,7 @@
 //! What `django-libsql-backend` needs beyond version 1 of Hrana (journal/stock-client-errors.md).
 
-use axum::http::HeaderMap;
 use axum::http::header::USER_AGENT;
+use axum::http::{HeaderMap, StatusCode};
 use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -49,6 +49,16 @@ pub fn chain_steps(batch: &RawValue) -> Result<String, String> {
         }
     }
     Ok(output + "]}")
+}
+
+/// Returns the status of a transaction of `step_count` steps that has failed.
+///
+/// For 400 the client raises `IntegrityError`, which applications catch around an inner block. The other statements
+/// may be those of an outer block, which must not continue without them.
+pub fn select_error_status(step_count: usize) -> StatusCode {
+    // BEGIN, the pragma and COMMIT.
+    const CONTROL_STEP_COUNT: usize = 3;
+    if step_count > CONTROL_STEP_COUNT + 1 { StatusCode::CONFLICT } else { StatusCode::BAD_REQUEST }
 }
 
 /// The client has the default user agent of its HTTP library. Other users of that ignore the added field.

@@ -21,9 +21,11 @@ typedef struct {
   long long valueWork;
   long long readRowCount;
   long long replacedRowCount;
+  long long rollbackCount;
   int hasDefaultForeignKeys;
   int hasSkippedForeignKeys;
   int hasCountedViolations;
+  int hasKeptViolations;
   int isRecountingViolations;
 } FlotillaState;
 
@@ -75,7 +77,9 @@ static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 
 /* Whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. */
 #define FLOTILLA_OMITS_KEY(key) \
-  (db->flotilla.isRecountingViolations && !(key)->isDeferred && !(db->flags & SQLITE_DeferFKs))
+  (db->flotilla.isRecountingViolations && !(key)->isDeferred && !(db->flags & SQLITE_DeferFKs) \
+   && !db->flotilla.hasKeptViolations)
+#define FLOTILLA_HAS_VIOLATIONS(db) ((db)->nDeferredCons || (db)->nDeferredImmCons)
 
 /* A bit of `Table.tabFlags` that SQLite does not use. */
 #define FLOTILLA_RANDOM_ROWID 0x40000000
@@ -119,7 +123,7 @@ static int flotillaSkipForeignKeys(sqlite3 *db){
   FlotillaState *state = &db->flotilla;
   if( state->hasDefaultForeignKeys && !state->hasSkippedForeignKeys ){
     state->hasSkippedForeignKeys = 1;
-    state->hasCountedViolations = db->nDeferredCons || db->nDeferredImmCons;
+    state->hasCountedViolations = FLOTILLA_HAS_VIOLATIONS(db);
   }
   return state->hasDefaultForeignKeys;
 }
@@ -154,6 +158,15 @@ int flotilla_is_idle(sqlite3 *db){
   return db->autoCommit && !db->nVdbeActive && sqlite3_txn_state(db, 0)==SQLITE_TXN_NONE;
 }
 
+int flotilla_get_savepoint_count(sqlite3 *db){
+  return db->nSavepoint;
+}
+
+/* Returns whether `statement`, which is running or null, is running another statement. */
+int flotilla_is_nested_call(sqlite3_stmt *statement){
+  return statement && ((Vdbe*)statement)->db->nVdbeExec>1;
+}
+
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
   db->nChange = changeCount;
   db->nTotalChange = totalChangeCount;
@@ -177,7 +190,7 @@ u64 flotilla_get_connection_pragmas(sqlite3 *db){
        | (u64)db->nAnalysisLimit<<6;
 }
 
-/* The connection has the defaults. */
+/* It clears no flag. */
 void flotilla_set_connection_pragmas(sqlite3 *db, u32 bits){
   if( bits & 1 ) db->flags |= SQLITE_CellSizeCk;
   sqlite3BtreeSecureDelete(db->aDb[0].pBt, MIN((bits>>1) & 3, 2));

@@ -195,10 +195,10 @@ pub const PATCHES: &[Patch] = &[
         "if( (db->flags&SQLITE_ForeignKeys) && pNew->u.tab.pFKey && pDflt",
         "$0 && !flotillaSkipForeignKeys(db)",
     ),
-    patch(
-        "\ncase OP_FkCounter:",
-        "break;",
-        "if( db->nDeferredCons || db->nDeferredImmCons ) db->flotilla.hasCountedViolations = 1; $0",
+    patch("\ncase OP_FkCounter:", "break;", "db->flotilla.hasCountedViolations |= FLOTILLA_HAS_VIOLATIONS(db); $0"),
+    patch_unique(
+        "db->nDeferredImmCons = pSavepoint->nDeferredImmCons;",
+        "$0 db->flotilla.hasCountedViolations |= FLOTILLA_HAS_VIOLATIONS(db);",
     ),
     patch(
         "case PragTyp_FOREIGN_KEY_CHECK: {",
@@ -229,6 +229,8 @@ pub const PATCHES: &[Patch] = &[
         "sqlite3ResetAllSchemasOfConnection(db);",
         "$0 if( !db->autoCommit ) db->mDbFlags |= DBFLAG_SchemaChange;",
     ),
+    // See src/transaction_state.rs. SQLite's rollback hook omits some rollbacks of read transactions.
+    patch_unique("if( db->xRollbackCallback && (inTrans", "db->flotilla.rollbackCount++; $0"),
     // What a statement can show without reading a page that has it.
     patch_unique(
         "sInfo.zDatabase = db->aDb[iDb].zDbSName;",
@@ -292,6 +294,7 @@ pub const PATCHES: &[Patch] = &[
             && (sqlite3_stricmp(zRight, "suspend")==0 || sqlite3_stricmp(zRight, "resume")==0) ){
              sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, sqlite3_stricmp(zRight, "resume")==0, (int*)0);
            }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "immediate")==0 ){
+             db->flotilla.hasKeptViolations |= (db->flags & SQLITE_DeferFKs) && FLOTILLA_HAS_VIOLATIONS(db);
              db->flags &= ~(u64)SQLITE_DeferFKs;
              sqlite3VdbeAddOp0(v, OP_Expire);
            }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "verify")==0 ){

@@ -375,7 +375,7 @@ impl Connection {
             commit_count: self.context.file.borrow().commit_count,
             last_insert_rowid: self.get_last_insert_rowid(),
             change_count: self.get_change_count(),
-            total_change_count: self.handle.total_changes(),
+            total_change_count: self.get_total_change_count(),
         })
     }
 
@@ -388,7 +388,7 @@ impl Connection {
         let replaced_row_count = self.context.with_state(|state| state.replaced_row_count as u64);
         Usage {
             read_row_count: self.context.with_state(|state| state.read_row_count as u64),
-            written_row_count: self.handle.total_changes() + replaced_row_count,
+            written_row_count: self.get_total_change_count() + replaced_row_count,
             time: self.context.runtime.borrow().get_monotonic_time(),
         }
     }
@@ -402,9 +402,14 @@ impl Connection {
         self.handle.changes()
     }
 
+    pub(crate) fn get_total_change_count(&self) -> u64 {
+        self.handle.total_changes()
+    }
+
     /// Returns whether the connection has temporary objects, or pragmas that its `Session` cannot restore.
     pub fn has_temporary_state(&self) -> Result<bool, Error> {
-        if self.get_connection_pragmas() >> CONNECTION_PRAGMA_BITS != 0 {
+        let pragmas = self.get_connection_pragmas();
+        if pragmas >> CONNECTION_PRAGMA_BITS != 0 {
             return Ok(true);
         }
         if !self.context.authorizer.borrow().has_used_temporary_schema {
@@ -412,12 +417,19 @@ impl Connection {
         }
         let object_query = "SELECT EXISTS (SELECT 1 FROM temp.sqlite_master)".to_owned();
         let header_queries = HEADER_PRAGMAS.iter().map(|name| format!("PRAGMA temp.{name}"));
+        let mut has_state = false;
         for sql in std::iter::once(object_query).chain(header_queries) {
-            if self.run_without_limits(|| self.query(&sql, &[]))? != [[Value::Integer(0)]] {
-                return Ok(true);
-            }
+            has_state = has_state
+                || self.run_without_limits(|| self.query(&sql, &[]))? != [[Value::Integer(0)]];
         }
-        Ok(false)
+        // Outside a transaction, the end of a query clears `defer_foreign_keys`.
+        if self.get_connection_pragmas() != pragmas {
+            // SAFETY: The handle is open.
+            unsafe {
+                extension::flotilla_set_connection_pragmas(self.get_handle(), pragmas as u32)
+            };
+        }
+        Ok(has_state)
     }
 
     pub(crate) fn get_handle(&self) -> *mut ffi::sqlite3 {
@@ -451,7 +463,7 @@ impl Connection {
 
     /// Reloads the cached schema if it belongs to another snapshot. SQLite checks that only when a
     /// statement runs, so a description or a compile error could show an older or a newer schema.
-    fn verify_schema(&self) -> Result<(), Error> {
+    pub(crate) fn verify_schema(&self) -> Result<(), Error> {
         if self.is_schema_verified.get() {
             return Ok(());
         }
@@ -460,15 +472,28 @@ impl Connection {
             let file = self.context.file.borrow();
             file.statistics_transaction_id > file.get_transaction_id()
         };
-        if cookie != self.context.file.borrow().schema_cookie {
+        let has_other_schema = cookie != self.context.file.borrow().schema_cookie;
+        if has_other_schema {
             self.context.restrict_reuse(Reuse::Never);
+        }
+        // With later statistics a plan, and with it the order of rows, would show a commit that may not be durable.
+        if has_other_schema || has_later_statistics {
+            self.flush_virtual_tables()?;
             self.reset_schema()?;
             self.context.file.borrow_mut().schema_cookie = cookie;
-        } else if has_later_statistics {
-            // A plan, and with it the order of rows, would show a commit that may not be durable.
-            self.reset_schema()?;
         }
         self.is_schema_verified.set(true);
+        Ok(())
+    }
+
+    /// Makes temporary full-text tables write the rows that the open transaction has kept in memory.
+    fn flush_virtual_tables(&self) -> Result<(), Error> {
+        if self.is_autocommit() {
+            return Ok(());
+        }
+        for sql in ["SAVEPOINT flotilla_flush", "RELEASE flotilla_flush"] {
+            Statement::new(self, RawStatement::prepare(self, sql)?, None).step()?;
+        }
         Ok(())
     }
 }

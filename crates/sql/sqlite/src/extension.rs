@@ -20,12 +20,15 @@ pub(crate) struct State {
     pub value_work: i64,
     pub read_row_count: i64,
     pub replaced_row_count: i64,
+    pub rollback_count: i64,
     /// Nonzero until `PRAGMA foreign_keys` is assigned.
     pub has_default_foreign_keys: c_int,
     /// Nonzero if a schema change of this transaction has ignored foreign keys.
     pub has_skipped_foreign_keys: c_int,
     /// Nonzero if SQLite's count of deferred violations was not zero at that change, or at any time since.
     pub has_counted_violations: c_int,
+    /// Nonzero if `PRAGMA foreign_keys = IMMEDIATE` has kept violations in this transaction.
+    pub has_kept_violations: c_int,
     /// Nonzero while `PRAGMA foreign_key_check` checks only deferred keys.
     pub is_recounting_violations: c_int,
 }
@@ -55,6 +58,8 @@ unsafe extern "C" {
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_is_idle(handle: *mut ffi::sqlite3) -> c_int;
+    pub(crate) fn flotilla_get_savepoint_count(handle: *mut ffi::sqlite3) -> c_int;
+    pub(crate) fn flotilla_is_nested_call(statement: *mut ffi::sqlite3_stmt) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_get_connection_pragmas(handle: *mut ffi::sqlite3) -> u64;

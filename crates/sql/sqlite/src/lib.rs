@@ -39,6 +39,8 @@ mod snapshot;
 mod statement;
 mod temporary_file;
 #[allow(unsafe_code)]
+mod transaction_state;
+#[allow(unsafe_code)]
 mod vfs;
 
 pub use connection::{Connection, Preparation};
@@ -53,3 +55,4 @@ pub use scope::run_with_memory_limit;
 pub use session::{Session, get_default_setting};
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};
 pub use statement::{Statement, read_column};
+pub use transaction_state::TransactionState;

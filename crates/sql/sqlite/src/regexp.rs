@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::{ptr, slice};
 
 use regex_automata::Input;
-use regex_automata::hybrid::dfa::{Cache, DFA};
+use regex_automata::meta::{Cache, Regex};
 use regex_automata::nfa::thompson::{self, NFA, State, WhichCaptures};
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::hir::Hir;
@@ -19,22 +19,27 @@ use crate::meter::Charge;
 use crate::regexp_cost::estimate_translation;
 use crate::{Error, scope};
 
-/// The limits on a compiled pattern. Each is charged in full, so the larger applies only to patterns that
-/// need it.
+/// The limits on an automaton, and on the cache of a lazy DFA. Each is charged in full, so the larger applies only
+/// to patterns that need it.
 const SIZE_LIMITS: [usize; 2] = [128 << 10, 4 << 20];
-/// The automaton, the cache of its lazy DFA, and the state of the compiler or of `simulate_automaton`.
-const COPY_COUNT: usize = 3;
-/// A search of the lazy DFA cannot be interrupted, and its worst case is the product of the number of states
+/// Ours, and the library's for a forward search, a reverse search, and a reverse search from an inner literal.
+const MAX_AUTOMATON_COUNT: usize = 4;
+/// One for each automaton of the library.
+const MAX_CACHE_COUNT: usize = 3;
+/// The sets of states of the library's PikeVM and of `simulate_automaton`.
+const SEARCH_BYTES_PER_STATE: usize = 96;
+/// The library's fixed limit on the table of its backtracker.
+const BACKTRACKER_BYTES: usize = 256 << 10;
+/// The library's search cannot be interrupted, and its worst case is the product of the number of states
 /// and the text's length. Above this product, `simulate_automaton` searches instead.
 const MAX_UNINTERRUPTED_WORK: usize = 1 << 25;
-/// Case folding cannot be interrupted either. This is 60 classes of all characters.
-const MAX_FOLDED_CODE_POINT_COUNT: usize = 1 << 26;
+/// Case folding cannot be interrupted either. This is 240 classes of all characters.
+const MAX_FOLDED_CODE_POINT_COUNT: usize = 1 << 28;
 
-/// The library's `Regex` is not used, because its engines and their caches have no common memory limit.
 struct CompiledPattern {
     automaton: NFA,
-    /// `None` if the cache is too small for the automaton.
-    lazy_dfa: Option<(DFA, Cache)>,
+    regex: Regex,
+    cache: Cache,
     _charge: Option<Charge>,
 }
 
@@ -66,22 +71,34 @@ impl CompiledPattern {
         let (expression, _expression_charge) = parse_pattern(pattern)?;
         let mut charge = scope::get_meter().map(Charge::new);
         for size_limit in SIZE_LIMITS {
-            charge.as_mut().map_or(Ok(()), |charge| charge.grow(COPY_COUNT * size_limit))?;
+            let build_bytes = MAX_AUTOMATON_COUNT * size_limit;
+            charge.as_mut().map_or(Ok(()), |charge| charge.grow(build_bytes))?;
             let automaton_config = NFA::config()
                 .utf8(false)
                 .which_captures(WhichCaptures::None)
                 .nfa_size_limit(Some(size_limit));
+            // With capture groups, the PikeVM takes memory for each pair of a state and a group.
+            let regex_config = Regex::config()
+                .utf8_empty(false)
+                .which_captures(WhichCaptures::Implicit)
+                .onepass(false)
+                .nfa_size_limit(Some(size_limit))
+                .hybrid_cache_capacity(size_limit);
             let mut compiler = thompson::Compiler::new();
             if let Ok(automaton) = compiler.configure(automaton_config).build_from_hir(&expression)
+                && let Ok(regex) =
+                    Regex::builder().configure(regex_config).build_from_hir(&expression)
             {
-                let dfa_config =
-                    DFA::config().cache_capacity(size_limit).unicode_word_boundary(true);
-                let dfa = DFA::builder().configure(dfa_config).build_from_nfa(automaton.clone());
-                let lazy_dfa = dfa.ok().map(|dfa| {
-                    let cache = dfa.create_cache();
-                    (dfa, cache)
-                });
-                return Ok(Self { automaton, lazy_dfa, _charge: charge });
+                let search_bytes = MAX_CACHE_COUNT * size_limit
+                    + SEARCH_BYTES_PER_STATE * automaton.states().len()
+                    + BACKTRACKER_BYTES;
+                let size_bytes = automaton.memory_usage() + regex.memory_usage() + search_bytes;
+                if let Some(charge) = &mut charge {
+                    charge.shrink(size_bytes);
+                    charge.grow(size_bytes)?;
+                }
+                let cache = regex.create_cache();
+                return Ok(Self { automaton, regex, cache, _charge: charge });
             }
         }
         let size_limit = SIZE_LIMITS[1];
@@ -93,16 +110,12 @@ impl CompiledPattern {
     /// Returns `None` once `charge_work` has returned false.
     fn match_text(&mut self, text: &[u8], charge_work: impl Fn(usize) -> bool) -> Option<bool> {
         let max_work = self.automaton.states().len() * text.len();
-        if let Some((dfa, cache)) =
-            self.lazy_dfa.as_mut().filter(|_| max_work <= MAX_UNINTERRUPTED_WORK)
-        {
-            charge_work(max_work).then_some(())?;
-            // It gives up at a character outside ASCII if the pattern has a Unicode word boundary.
-            if let Ok(result) = dfa.try_search_fwd(cache, &Input::new(text).earliest(true)) {
-                return Some(result.is_some());
-            }
+        if max_work > MAX_UNINTERRUPTED_WORK {
+            return simulate_automaton(&self.automaton, text, charge_work);
         }
-        simulate_automaton(&self.automaton, text, charge_work)
+        let input = Input::new(text).earliest(true);
+        charge_work(max_work)
+            .then(|| self.regex.search_half_with(&mut self.cache, &input).is_some())
     }
 }
 
@@ -231,7 +244,6 @@ mod tests {
 
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
-    use regex_automata::meta::Regex;
 
     use super::*;
 
@@ -272,7 +284,20 @@ mod tests {
         let mut compiled = CompiledPattern::compile(pattern.as_bytes()).unwrap();
         assert_eq!(compiled.match_text("é".repeat(200).as_bytes(), |_| true), Some(false));
         let peak_bytes = USAGE_BYTES.get().1 as usize;
-        assert!(peak_bytes <= COPY_COUNT * SIZE_LIMITS[1], "{peak_bytes}");
+        assert!(peak_bytes <= MAX_AUTOMATON_COUNT * SIZE_LIMITS[1], "{peak_bytes}");
+    }
+
+    /// The simulation, which charges for each byte, is up to 100 times slower.
+    #[test]
+    fn short_text_outside_ascii_is_not_simulated() {
+        let mut compiled = CompiledPattern::compile(br"[\w.+-]{1,64}@example\.com\b").unwrap();
+        let charge_count = Cell::new(0);
+        let charge_work = |_| {
+            charge_count.update(|count| count + 1);
+            true
+        };
+        assert_eq!(compiled.match_text("é".repeat(500).as_bytes(), charge_work), Some(false));
+        assert_eq!(charge_count.get(), 1);
     }
 
     proptest! {

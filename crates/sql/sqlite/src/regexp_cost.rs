@@ -20,23 +20,25 @@ pub(crate) struct TranslationCost {
 }
 
 pub(crate) fn estimate_translation(pattern: &str, tree: &Ast) -> TranslationCost {
-    let (cost, is_case_insensitive, depth) = Default::default();
-    let Ok(cost) = ast::visit(tree, Estimator { pattern, cost, is_case_insensitive, depth });
+    let Ok(cost) = ast::visit(tree, Estimator { pattern, ..Default::default() });
     cost
 }
 
+#[derive(Default)]
 struct Estimator<'a> {
     pattern: &'a str,
     cost: TranslationCost,
-    /// Stays set after the scope of the flag.
     is_case_insensitive: bool,
+    /// The value of `is_case_insensitive` before each open group, whose end restores it.
+    outer_flags: Vec<bool>,
     /// The number of brackets and set operations around the current item.
     depth: usize,
 }
 
 impl Estimator<'_> {
     fn add_flags(&mut self, flags: &Flags) {
-        self.is_case_insensitive |= flags.flag_state(Flag::CaseInsensitive) == Some(true);
+        self.is_case_insensitive =
+            flags.flag_state(Flag::CaseInsensitive).unwrap_or(self.is_case_insensitive);
     }
 
     fn add_folding(&mut self, code_point_count: usize, fold_count: usize) {
@@ -78,10 +80,20 @@ impl Visitor for Estimator<'_> {
         self.depth = usize::from(matches!(node, Ast::ClassBracketed(_)));
         match node {
             Ast::Flags(setting) => self.add_flags(&setting.flags),
-            Ast::Group(group) => group.flags().into_iter().for_each(|flags| self.add_flags(flags)),
+            Ast::Group(group) => {
+                self.outer_flags.push(self.is_case_insensitive);
+                group.flags().into_iter().for_each(|flags| self.add_flags(flags));
+            }
             Ast::ClassUnicode(class) => self.add_unicode_class(class),
             Ast::ClassPerl(_) => _ = self.add_named_class(node),
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn visit_post(&mut self, node: &Ast) -> Result<(), Self::Err> {
+        if matches!(node, Ast::Group(_)) {
+            self.is_case_insensitive = self.outer_flags.pop().expect("the group was visited");
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use rusqlite::ffi;
 
 use crate::context::Context;
 use crate::temporary_file::TemporaryFile;
-use crate::{Error, scope};
+use crate::{Error, extension, scope};
 
 pub(crate) const VFS_NAME: &CStr = c"flotilla";
 
@@ -265,7 +265,9 @@ unsafe extern "C" fn control_file(
     unsafe {
         access_file(file, ffi::SQLITE_IOERR, |context, temporary| {
             if temporary.is_none() {
-                context.has_call_committed.set(true);
+                // A query continues after the commit of a statement that it has run, as FTS4's `optimize` does.
+                let is_nested = extension::flotilla_is_nested_call(context.running_statement.get());
+                context.has_call_committed.set(is_nested == 0);
                 context.file.borrow_mut().commit()?;
             }
             Ok(ffi::SQLITE_OK)

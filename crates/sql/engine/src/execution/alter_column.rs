@@ -1,12 +1,15 @@
 //! libSQL's `ALTER TABLE t ALTER COLUMN c TO c <definition>`, by SQLite's procedure for editing the schema
 //! text. Unlike libSQL, it checks and converts the existing rows, so the database stays consistent.
 
+mod full_text_guard;
+
 use std::collections::BTreeMap;
 
 use flotilla_hrana::Error;
 use flotilla_sqlite::lexer::Lexer;
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation, Value, ValueRef};
 
+use self::full_text_guard::FullTextGuard;
 use super::failure::{Failure, convert_to_request_error};
 use crate::sql::{ColumnAlteration, quote_identifier, replace_column_definition};
 
@@ -73,6 +76,9 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let old_violations = count_foreign_key_violations(connection, table_name)?;
     let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
     let conversion = build_conversion(connection, &table, &column)?;
+    let count_inexact_keys = || count_inexact_keys(connection, alteration);
+    let inexact_key_count = count_inexact_keys()?;
+    let full_text_guard = FullTextGuard::create(connection, alteration)?;
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
         connection.query(&format!("UPDATE OR ABORT {table} SET {column} = {column}"), &[])?;
@@ -96,9 +102,20 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         // The first REINDEX applies a new collation, and the second the converted values.
         let reindex = format!("REINDEX {table}");
         connection.query(&reindex, &[])?;
-        convert_rows(connection, &conversion)?;
+        let has_cascaded = convert_rows(connection, &conversion)?;
         connection.query(&reindex, &[])?;
         check_rows(connection, table_name)?;
+        if count_inexact_keys()? != inexact_key_count {
+            return Err(create_key_error("an integer has no exact REAL value"));
+        }
+        if let Some(guard) = &full_text_guard
+            && let Some(name) = guard.find_outdated_table(has_cascaded)?
+        {
+            return Err(create_error(format!(
+                "ALTER COLUMN would change the text of values that the virtual table {name} may have \
+                 indexed; first UPDATE them to their converted form, or drop that table and its triggers"
+            )));
+        }
         check_foreign_keys(connection, table_name, &old_violations)
     })?
 }
@@ -136,8 +153,24 @@ fn build_conversion(
     Ok(format!("UPDATE OR ABORT {table} SET {column} = {value}"))
 }
 
-/// A converted key counts as changed, so a foreign key's action could erase the references to it.
-fn convert_rows(connection: &Connection, conversion: &str) -> Result<(), Failure> {
+/// Counts the integers in the key of a table WITHOUT ROWID that no float equals. A REAL column rounds them when it is
+/// read, so the conversion would not find their rows, and two keys could become equal.
+fn count_inexact_keys(
+    connection: &Connection,
+    ColumnAlteration { table, column, .. }: &ColumnAlteration,
+) -> Result<Vec<Vec<Value>>, SqliteError> {
+    let names = [table, column].map(|name| ValueRef::Text(name.as_bytes()));
+    let (table, column) = (quote_identifier(table), quote_identifier(column));
+    let query = format!(
+        "SELECT count(*) FROM main.{table} WHERE typeof({column}) = 'integer' AND +{column} != {column} + 0.0
+         AND EXISTS (SELECT 1 FROM pragma_index_info(?1, 'main') WHERE name = ?2 COLLATE NOCASE)"
+    );
+    connection.query(&query, &names)
+}
+
+/// Returns whether a foreign key's action has run. A converted key counts as changed, so an action could erase the
+/// references to it.
+fn convert_rows(connection: &Connection, conversion: &str) -> Result<bool, Failure> {
     // A cascade can reach any table.
     const FIND_RESETTING_ACTION: &str =
         "SELECT 1 FROM main.sqlite_master AS master, pragma_foreign_key_list(master.name, 'main')
@@ -152,7 +185,7 @@ fn convert_rows(connection: &Connection, conversion: &str) -> Result<(), Failure
              SET DEFAULT; run it with PRAGMA foreign_keys = OFF",
         ));
     }
-    Ok(())
+    Ok(has_run_action)
 }
 
 /// The conversion evaluates only the constraints that mention its column. In a table WITHOUT ROWID it also
@@ -164,9 +197,7 @@ fn check_rows(connection: &Connection, table_name: ValueRef) -> Result<(), Failu
     let rows = connection.query(QUERY, &[table_name])?;
     match rows.first().map(Vec::as_slice) {
         Some([Value::Text(problem), Value::Integer(1)]) if !problem.starts_with("CHECK") => {
-            Err(create_error(format!(
-                "ALTER COLUMN cannot convert the PRIMARY KEY of a table WITHOUT ROWID: {problem}"
-            )))
+            Err(create_key_error(problem))
         }
         Some([Value::Text(problem), _]) => Err(Error::new("SQLITE_CONSTRAINT", problem).into()),
         _ => Ok(()),
@@ -227,6 +258,12 @@ fn explain_corruption(error: SqliteError) -> Failure {
         "SQLITE_CORRUPT" => create_error(format!("invalid column definition: {error}")),
         _ => error.into(),
     }
+}
+
+fn create_key_error(problem: &str) -> Failure {
+    create_error(format!(
+        "ALTER COLUMN cannot convert the PRIMARY KEY of a table WITHOUT ROWID: {problem}"
+    ))
 }
 
 fn create_error(message: impl Into<String>) -> Failure {

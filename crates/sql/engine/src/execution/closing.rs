@@ -5,29 +5,47 @@
 //! statements. After an error of either request, they keep their previous answer and the returned baton.
 
 use flotilla_hrana::Error;
+use flotilla_sqlite::Connection;
 
 use super::Execution;
+use super::failure::convert_to_request_error;
+use crate::SqlError;
+use crate::sql::StatementKind;
 use crate::stream::Transaction;
 
 impl Execution<'_> {
-    /// `was_in_transaction` is the state before this pipeline.
-    pub(super) fn run_closing_requests(&mut self, was_in_transaction: bool) {
-        if matches!(self.stream.transaction, Transaction::Aborted(_)) {
+    /// `was_in_transaction` tells whether the pipeline's statements began inside a transaction.
+    pub(super) fn run_closing_requests(
+        &mut self,
+        was_in_transaction: bool,
+    ) -> Result<(), SqlError> {
+        if matches!(self.stream.transaction, Transaction::Aborted(_))
+            && (self.has_requested_end || !was_in_transaction)
+        {
             self.stream.transaction = Transaction::None;
         }
         let is_autocommit = self.stream.is_autocommit();
         self.output.writer.write_autocommit(is_autocommit);
-        let savepoint_error = self.has_begun_with_savepoint.then(|| {
+        self.is_closed = is_autocommit || !was_in_transaction;
+        let mut error = self.last_error.take().filter(|_| !is_autocommit);
+        // After a failure in its own transaction, the client can repair that and commit again, as in SQLite.
+        if !self.is_closed && (error.is_none() || self.begin_kind.is_some()) {
+            let reason = "a request closed its stream; prepare a statement inside the transaction that runs it";
+            self.stream.abort_transaction("STREAM_EXPIRED", reason);
+            let rollback = self.stream.connection.as_ref().map_or(Ok(()), Connection::roll_back);
+            rollback.map_err(convert_to_request_error)?;
+            if let Transaction::Aborted(abort_error) = &self.stream.transaction {
+                error.get_or_insert_with(|| abort_error.clone());
+            }
+        } else if !is_autocommit && self.begin_kind == Some(StatementKind::Savepoint) {
             let message = "the transaction that SAVEPOINT began was rolled back, because the same \
                            request closed its stream; send BEGIN first";
-            Error::new("STREAM_CLOSED", message)
-        });
-        let error = self.last_error.take().or(savepoint_error).filter(|_| !is_autocommit);
-        // As in SQLite, the client can repair the transaction and commit again, or roll it back.
-        self.is_closed = error.is_none() || !was_in_transaction;
+            error.get_or_insert(Error::new("STREAM_CLOSED", message));
+        }
         match error {
             Some(error) => self.output.writer.write_error(&error),
             None => self.output.writer.write_empty_result("close"),
         }
+        Ok(())
     }
 }

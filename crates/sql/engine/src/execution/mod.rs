@@ -40,8 +40,10 @@ struct Execution<'a> {
     /// Whether an operator has cancelled a statement, on which the later ones may depend.
     is_cancelled: bool,
     last_error: Option<Error>,
-    /// Whether a SAVEPOINT of this request began the stream's latest transaction.
-    has_begun_with_savepoint: bool,
+    /// The kind of the statement that began the stream's latest transaction, if it is of this request.
+    begin_kind: Option<sql::StatementKind>,
+    /// Whether this request has had a COMMIT or a ROLLBACK.
+    has_requested_end: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -148,7 +150,8 @@ impl<'a> Execution<'a> {
             is_closed: false,
             is_cancelled: false,
             last_error: None,
-            has_begun_with_savepoint: false,
+            begin_kind: None,
+            has_requested_end: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,
@@ -171,7 +174,7 @@ impl<'a> Execution<'a> {
             if matches!(requests[index..], [StreamRequest::GetAutocommit, StreamRequest::Close])
                 && !self.is_closed
             {
-                self.run_closing_requests(was_in_transaction);
+                self.run_closing_requests(was_in_transaction && index > 0)?;
                 return self.output.check_total_size();
             }
             if let Some(error) = separate_failure(self.run_request(request))? {

@@ -25,6 +25,7 @@ impl Execution<'_> {
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
         let kind = StatementKind::classify(sql);
+        self.has_requested_end |= matches!(kind, StatementKind::Commit | StatementKind::Rollback);
         if kind != StatementKind::Rollback {
             self.check_progress()?;
         }
@@ -61,7 +62,7 @@ impl Execution<'_> {
             self.output.writer.write_description(&[], &[], false, false);
             return Ok(());
         }
-        self.with_connection(StatementKind::Other, |connection, output| {
+        let result = self.with_connection(StatementKind::Other, |connection, output| {
             let statement = connection.prepare(kind.rewrite(sql), Preparation::Description)?;
             let parameter_names: Vec<_> = (0..statement.get_parameter_count())
                 .map(|index| statement.get_parameter_name(index))
@@ -71,7 +72,10 @@ impl Execution<'_> {
             let (is_explain, is_read_only) = (statement.is_explain(), statement.is_read_only());
             output.writer.write_description(&parameter_names, &columns, is_explain, is_read_only);
             Ok(())
-        })
+        });
+        let result = result.map_err(|failure| self.explain_timeout(failure));
+        self.update_transaction(StatementKind::Other, result.as_ref().err());
+        result
     }
 
     pub(super) fn check_progress(&mut self) -> Result<(), Failure> {

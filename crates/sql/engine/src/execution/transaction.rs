@@ -2,14 +2,14 @@
 
 use flotilla_hrana::Error;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_sqlite::{Connection, Error as SqliteError};
+use flotilla_sqlite::{Connection, Error as SqliteError, TransactionState};
 
 use super::Execution;
-use super::failure::Failure;
+use super::failure::{Failure, convert_to_request_error};
 use super::output::Output;
 use crate::sql::StatementKind;
 use crate::stream::{Transaction, create_temporary_objects_error};
-use crate::{Access, SqlError, SqlOutcome, VolumeError};
+use crate::{Access, ErrorCode, SqlError, SqlOutcome, VolumeError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SnapshotChoice {
@@ -62,6 +62,9 @@ impl Execution<'_> {
         if self.stream.has_temporary_objects && self.stream.connection.is_none() {
             return Err(create_temporary_objects_error().into());
         }
+        if self.stream.has_open_transaction() != self.has_sqlite_transaction() {
+            return Err(create_transaction_state_error());
+        }
         let has_write_lock = self.stream.write_lock.is_some();
         let choice = if has_write_lock { SnapshotChoice::Latest } else { SnapshotChoice::Durable };
         let keeps_snapshot = self.stream.connection.as_ref().is_some_and(|connection| {
@@ -86,7 +89,9 @@ impl Execution<'_> {
         let query_count = self.output.query_count;
         // A COMMIT without changes relies on its snapshot: SQLite skips the write of an equal value.
         let commits_writes = connection.is_writing() && kind != StatementKind::Rollback;
+        let initial_state = connection.get_transaction_state();
         let result = function(connection, &mut self.output);
+        let result = reconcile_transaction(connection, kind, initial_state, result);
         // A plain BEGIN shows nothing. Its transaction is confirmed by the request that first reads.
         if kind.is_transaction_control() && result.is_ok() && !connection.is_pinned() {
             if commits_writes {
@@ -157,13 +162,17 @@ impl Execution<'_> {
         Ok(())
     }
 
+    fn has_sqlite_transaction(&self) -> bool {
+        self.stream.connection.as_ref().is_some_and(|connection| !connection.is_autocommit())
+    }
+
+    /// Call it after `with_connection`.
     pub(super) fn update_transaction(&mut self, kind: StatementKind, failure: Option<&Failure>) {
-        let is_autocommit = self.stream.connection.as_ref().is_none_or(Connection::is_autocommit);
-        if is_autocommit == self.stream.is_autocommit() {
+        if self.has_sqlite_transaction() == self.stream.has_open_transaction() {
             return;
         }
-        if !is_autocommit {
-            self.has_begun_with_savepoint = kind == StatementKind::Savepoint;
+        if self.has_sqlite_transaction() {
+            self.begin_kind = Some(kind);
             self.stream.transaction = Transaction::Open {
                 start_time: self.database.runtime.get_monotonic_time(),
                 is_read_only: kind == StatementKind::BeginReadOnly,
@@ -180,7 +189,9 @@ impl Execution<'_> {
             Some(Failure::Statement(error)) => {
                 self.stream.abort_transaction(error.code, &error.message)
             }
-            Some(Failure::Sqlite(error)) if !error.is_constraint_violation() => {
+            Some(Failure::Sqlite(error))
+                if !(error.is_constraint_violation() && kind.changes_rows()) =>
+            {
                 self.stream.abort_transaction(error.get_code_name(), &error.to_string());
             }
             _ => {}
@@ -221,6 +232,44 @@ impl Execution<'_> {
                     != self.volume.get_latest_snapshot().get_transaction_id()
         })
     }
+}
+
+/// Rolls back the rest of a transaction that a failed statement has begun or damaged, so that SQLite's autocommit flag
+/// shows the loss (journal/transaction-state-after-failures.md). `result` is that of the statement.
+fn reconcile_transaction(
+    connection: &Connection,
+    kind: StatementKind,
+    initial_state: TransactionState,
+    result: Result<(), Failure>,
+) -> Result<(), Failure> {
+    let state = connection.get_transaction_state();
+    let has_rolled_back =
+        !initial_state.is_autocommit && state.rollback_count != initial_state.rollback_count;
+    let is_unchanged = !has_rolled_back
+        && state.is_autocommit == initial_state.is_autocommit
+        && state.savepoint_count == initial_state.savepoint_count;
+    let is_intact = match &result {
+        Ok(()) if has_rolled_back => kind == StatementKind::Rollback,
+        Ok(()) => is_unchanged || kind.is_transaction_control(),
+        // SQLite undoes nothing of an interrupted query, although a virtual table may have written for it.
+        Err(Failure::Sqlite(SqliteError::Timeout)) => {
+            is_unchanged && state.written_row_count == initial_state.written_row_count
+        }
+        Err(Failure::Request(_)) => return result,
+        Err(_) => is_unchanged,
+    };
+    match result {
+        _ if is_intact => {}
+        // A virtual table has ignored an error, so the statement's rows are suspect too.
+        Ok(()) => return Err(create_transaction_state_error()),
+        Err(_) => connection.roll_back().map_err(convert_to_request_error)?,
+    }
+    result
+}
+
+fn create_transaction_state_error() -> Failure {
+    let message = "SQLite changed the stream's transaction unexpectedly, so it was rolled back";
+    SqlError::refuse(ErrorCode::InternalError, message).into()
 }
 
 fn get_transaction_id(connection: &Connection) -> u64 {

@@ -103,3 +103,66 @@ fn older_orphan_fails_no_commit_and_hides_no_new_one() {
         assert_eq!(client.execute("PRAGMA foreign_key_check"), "child,1,parent,0");
     }
 }
+
+#[test]
+fn rebuild_that_omits_a_referenced_row_does_not_commit() {
+    let reference = ["INSERT INTO parent VALUES (2)", INSERT_ORPHAN];
+    check_commit(&[&reference[..], &[DROP_PARENT, CREATE_PARENT, FILL_PARENT]].concat(), false);
+}
+
+#[test]
+fn end_of_the_deferral_hides_no_orphan() {
+    let end = "PRAGMA foreign_keys = IMMEDIATE";
+    check_commit(&[INSERT_ORPHAN, end, DROP_PARENT, CREATE_PARENT, FILL_PARENT], false);
+}
+
+#[test]
+fn rollback_to_a_savepoint_restores_a_violation_of_a_dropped_parent() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        CREATE_PARENT,
+        "CREATE TABLE child(id, parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+        "BEGIN",
+        INSERT_ORPHAN,
+        "SAVEPOINT point",
+        "DELETE FROM child",
+        DROP_PARENT,
+        "ROLLBACK TO point",
+        DROP_PARENT,
+    ]);
+    assert_starts_with(client.execute_error("COMMIT"), "SQLITE_CONSTRAINT");
+}
+
+#[test]
+fn older_orphans_are_identified_by_their_rows() {
+    let replace_orphan = ["INSERT INTO child VALUES (3, 9)", "DELETE FROM child WHERE id = 1"];
+    for (setup, statements, is_success_expected) in [
+        (DROP_PARENT, &[CREATE_PARENT, FILL_PARENT, INSERT_ORPHAN][..], false),
+        (DROP_PARENT, &[CREATE_PARENT, FILL_PARENT, "UPDATE child SET parent_id = 9"], false),
+        ("DELETE FROM parent", &replace_orphan, false),
+        (
+            "DELETE FROM parent",
+            &[
+                "ALTER TABLE child RENAME TO renamed",
+                "INSERT INTO renamed VALUES (2, 2)",
+                "INSERT INTO parent VALUES (2)",
+            ],
+            true,
+        ),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            CREATE_PARENT,
+            "CREATE TABLE child(id INTEGER PRIMARY KEY, parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+            "CREATE TABLE other(id INTEGER PRIMARY KEY, other_id REFERENCES other)",
+            FILL_PARENT,
+            "INSERT INTO child VALUES (1, 1)",
+            "PRAGMA foreign_keys = SUSPEND",
+            setup,
+            "PRAGMA foreign_keys = RESUME",
+        ]);
+        client.execute_all(&[&["BEGIN", "DROP TABLE other"], statements].concat());
+        let result = &client.send_statements(&["COMMIT"]).results[0];
+        assert_eq!(result["type"] == "ok", is_success_expected, "{statements:?}: {result}");
+    }
+}

@@ -84,6 +84,62 @@ fn search_of_a_table_without_rowid_returns_its_keys() {
 }
 
 #[test]
+fn search_returns_rowids_if_columns_hide_their_names() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items (_ROWID_, rowid, embedding FLOAT32(2))",
+        "INSERT INTO items VALUES (7, 7, '[0, 1]'), (8, 8, '[1, 0]')",
+        "CREATE INDEX items_index ON items (libsql_vector_idx(embedding))",
+    ]);
+    assert_eq!(search_index(&mut client, "items_index"), "2;1");
+    client.execute_all(&[
+        "CREATE TABLE hidden (_rowid_, rowid, oid, embedding FLOAT32(2))",
+        "CREATE INDEX hidden_index ON hidden (libsql_vector_idx(embedding))",
+    ]);
+    let error = client.execute_error("SELECT id FROM vector_top_k('hidden_index', '[1, 0]', 1)");
+    assert!(error.contains("hide its rowid"), "{error}");
+}
+
+#[test]
+fn search_is_exact_for_very_large_and_very_small_elements() {
+    for exponent in [-30, -22, -12, 10, 20, 37] {
+        let mut client = Client::new();
+        let format_vector = |x: i32, y: i32| format!("'[{x}e{exponent}, {y}e{exponent}]'");
+        client.execute_all(&[
+            "CREATE TABLE items (embedding FLOAT32(2))",
+            "CREATE INDEX cos ON items (libsql_vector_idx(embedding))",
+            "CREATE INDEX l2 ON items (libsql_vector_idx(embedding, 'metric=l2'))",
+        ]);
+        for (x, y) in [(-2, 1), (0, 2), (3, 1), (2, 1)] {
+            client.execute(&format!("INSERT INTO items VALUES ({})", format_vector(x, y)));
+        }
+        for (metric, expected) in [("cos", "3;4;2;1"), ("l2", "4;3;2;1")] {
+            let sql =
+                format!("SELECT id FROM vector_top_k('{metric}', {}, 9)", format_vector(2, 0));
+            assert_eq!(client.execute(&sql), expected, "{sql}");
+        }
+    }
+}
+
+#[test]
+fn search_uses_the_last_metric_in_every_encoding() {
+    for encoding in ["UTF-8", "UTF-16le", "UTF-16be"] {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let connection = rusqlite::Connection::open(&file).unwrap();
+        connection
+            .execute_batch(&format!("PRAGMA encoding = '{encoding}'; CREATE TABLE t(a)"))
+            .unwrap();
+        let mut client = Client::new();
+        client.volume.write_file(&std::fs::read(&file).unwrap());
+        let index =
+            "CREATE INDEX last ON points (libsql_vector_idx(position, 'metric=l2', 'metric=cos'))";
+        client.execute_all(&[VECTOR_SCHEMA, &[POINTS, index]].concat());
+        assert_eq!(search_index(&mut client, "by_distance"), "2;5;1", "{encoding}");
+        assert_eq!(search_index(&mut client, "last"), "1;3;2;5", "{encoding}");
+    }
+}
+
+#[test]
 fn invalid_calls_name_their_cause() {
     let mut client = Client::new();
     client.execute_all(&[VECTOR_SCHEMA, &[POINTS]].concat());

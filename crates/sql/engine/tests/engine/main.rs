@@ -20,5 +20,6 @@ mod schema_sharing;
 mod sql_features;
 mod streams;
 mod support;
+mod transaction_state;
 mod transactions;
 mod virtual_tables;

@@ -200,3 +200,13 @@ fn no_pragma_shows_the_previous_user_of_a_connection() {
         }
     }
 }
+
+#[test]
+fn deferral_before_a_transaction_survives_on_a_stream_with_temporary_state() {
+    for setup in ["CREATE TEMP TABLE scratch(value)", "PRAGMA temp.user_version = 1"] {
+        let mut client = Client::with_table();
+        client.execute_all(&[setup, "PRAGMA defer_foreign_keys = ON"]);
+        client.execute("BEGIN");
+        assert_eq!(client.execute("PRAGMA defer_foreign_keys"), "1", "{setup}");
+    }
+}

@@ -184,6 +184,42 @@ fn alter_column_leaves_no_unconverted_key_without_rowid() {
 }
 
 #[test]
+fn alter_column_rounds_no_key_without_rowid() {
+    const ALTERATION: &str = "ALTER TABLE t ALTER a TO a REAL PRIMARY KEY";
+    let mut client = Client::new();
+    client.execute("CREATE TABLE t(a BIGINT PRIMARY KEY) WITHOUT ROWID");
+    client.execute("INSERT INTO t VALUES (1 << 53), ((1 << 53) + 1)");
+    assert!(client.execute_error(ALTERATION).contains("WITHOUT ROWID"));
+    client.execute_all(&["DELETE FROM t WHERE a > 1 << 53", ALTERATION]);
+}
+
+#[test]
+fn alter_column_changes_no_text_of_a_full_text_index() {
+    const ALTERATION: &str = "ALTER TABLE items ALTER code TO code INTEGER UNIQUE";
+    const INDEX_ITEMS: &str = "CREATE TRIGGER index_item AFTER INSERT ON items
+        BEGIN INSERT INTO search VALUES (new.code); END";
+    const INDEX_CHILDREN: &str = "CREATE TRIGGER index_child AFTER INSERT ON children
+        BEGIN INSERT INTO search VALUES (new.item); END";
+    for (options, trigger) in
+        [(", content = items", "SELECT 1"), ("", INDEX_ITEMS), ("", INDEX_CHILDREN)]
+    {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE items(code TEXT UNIQUE, other TEXT)",
+            "CREATE TABLE children(item REFERENCES items(code) ON UPDATE CASCADE)",
+            &format!("CREATE VIRTUAL TABLE search USING fts5(code{options})"),
+            trigger,
+            "INSERT INTO items VALUES ('007', '007'), ('8', '8')",
+            "INSERT INTO children VALUES ('007')",
+        ]);
+        assert!(client.execute_error(ALTERATION).contains("virtual table search"), "{trigger}");
+        assert_eq!(client.execute("SELECT code FROM items ORDER BY 1"), "007;8");
+        client.execute("ALTER TABLE items ALTER other TO other INTEGER");
+        client.execute_all(&["UPDATE items SET code = '7' WHERE other = 7", ALTERATION]);
+    }
+}
+
+#[test]
 fn alter_column_resets_no_reference_to_a_converted_key() {
     const ALTERATION: &str = "ALTER TABLE parent ALTER id TO id INT UNIQUE";
     for (action, expected) in [("CASCADE", "1"), ("SET NULL", "'1'"), ("SET DEFAULT", "'1'")] {

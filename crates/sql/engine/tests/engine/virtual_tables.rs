@@ -77,3 +77,16 @@ fn integrity_check_uses_no_outdated_full_text_structure() {
         assert_eq!(format_rows(results.last().unwrap()), "ok", "{statements:?}");
     }
 }
+
+#[test]
+fn schema_change_of_another_stream_hides_no_pending_row_of_a_temporary_table() {
+    for module in ["fts4", "fts5"] {
+        let mut client = Client::with_table();
+        client.execute(&format!("CREATE VIRTUAL TABLE temp.documents USING {module}(body)"));
+        client.execute_all(&["BEGIN", "INSERT INTO documents VALUES ('term')"]);
+        client.open_stream().execute("CREATE TABLE other(value)");
+        assert_eq!(client.execute("PRAGMA quick_check"), "ok");
+        client.execute_all(&["INSERT INTO documents VALUES ('term')", "COMMIT"]);
+        assert_eq!(client.execute("SELECT count(*) FROM documents WHERE body MATCH 'term'"), "2");
+    }
+}

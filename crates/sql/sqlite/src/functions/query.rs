@@ -17,8 +17,8 @@ pub(super) struct Query {
 }
 
 impl Query {
-    /// `sql` is one statement, with a parameter for each of `arguments`.
-    pub fn prepare(call: &Call, sql: &str, arguments: &[&[u8]]) -> CallResult<Self> {
+    /// `sql` is one statement, with a parameter for each of `arguments`, which are texts or blobs.
+    pub fn prepare(call: &Call, sql: &str, arguments: &[ValueRef]) -> CallResult<Self> {
         let mut query = Self { handle: call.handle, statement: ptr::null_mut() };
         let (start, size, tail) = (sql.as_ptr().cast(), sql.len() as c_int, ptr::null_mut());
         // SAFETY: The handle is open, and SQLite copies the arguments.
@@ -27,15 +27,16 @@ impl Query {
                 ffi::sqlite3_prepare_v2(call.handle, start, size, &mut query.statement, tail);
             query.check_code(code)?;
             for (argument, number) in arguments.iter().zip(1..) {
-                let (start, size) = (argument.as_ptr().cast(), argument.len() as c_int);
+                let bytes = argument.as_bytes().expect("the argument is a text or a blob");
+                let (statement, start, size) =
+                    (query.statement, bytes.as_ptr(), bytes.len() as c_int);
                 let copy = ffi::SQLITE_TRANSIENT();
-                query.check_code(ffi::sqlite3_bind_blob(
-                    query.statement,
-                    number,
-                    start,
-                    size,
-                    copy,
-                ))?;
+                query.check_code(match argument {
+                    ValueRef::Text(_) => {
+                        ffi::sqlite3_bind_text(statement, number, start.cast(), size, copy)
+                    }
+                    _ => ffi::sqlite3_bind_blob(statement, number, start.cast(), size, copy),
+                })?;
             }
         }
         Ok(query)

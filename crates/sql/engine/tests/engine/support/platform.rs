@@ -24,6 +24,8 @@ thread_local! {
 pub struct ManualClockPlatform {
     time: watch::Sender<Duration>,
     yield_count: AtomicUsize,
+    /// The value of `yield_count` at which the clock advances, and by how much.
+    scheduled_advance: RwLock<(usize, Duration)>,
     /// What every job reports as its wait for a core.
     pub waiting_time: RwLock<Duration>,
     /// Blocking jobs do not start while a test holds this lock for writing.
@@ -39,6 +41,11 @@ pub struct ManualClockPlatform {
 impl ManualClockPlatform {
     pub fn advance_clock(&self, duration: Duration) {
         self.time.send_modify(|time| *time += duration);
+    }
+
+    /// Advances the clock by `duration` after `yield_count` further progress checks.
+    pub fn schedule_clock_advance(&self, yield_count: usize, duration: Duration) {
+        *self.scheduled_advance.write() = (self.get_yield_count() + yield_count, duration);
     }
 
     pub fn get_yield_count(&self) -> usize {
@@ -69,7 +76,10 @@ impl Platform for ManualClockPlatform {
     }
 
     fn yield_blocking(&self) {
-        self.yield_count.fetch_add(1, Relaxed);
+        let (scheduled_count, duration) = *self.scheduled_advance.read();
+        if self.yield_count.fetch_add(1, Relaxed) + 1 == scheduled_count {
+            self.advance_clock(duration);
+        }
         if let Some(JobInterruption { token, is_evictable: true }) =
             INTERRUPTION.with_borrow(Clone::clone)
             && let Some(remaining_count) = &mut *self.yields_until_eviction.lock()

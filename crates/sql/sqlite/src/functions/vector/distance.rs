@@ -11,7 +11,7 @@ pub(super) enum Metric {
 }
 
 /// The precision and the order of each sum are libSQL's, so that the results have the same bits.
-pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) -> f32 {
+pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) -> f64 {
     fn decode_pairs<'a, const SIZE: usize, F>(
         vectors: [&'a Vector; 2],
         decode: impl Fn([u8; SIZE]) -> F + 'a,
@@ -20,7 +20,7 @@ pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) ->
         pairs.map(move |(&left, &right)| (decode(left), decode(right)))
     }
     let vectors = [left, right];
-    match left.element_type {
+    let distance = match left.element_type {
         ElementType::Float32 => reduce_pairs(metric, decode_pairs(vectors, f32::from_le_bytes)),
         ElementType::Float64 => reduce_pairs(metric, decode_pairs(vectors, f64::from_le_bytes)),
         ElementType::Float8 if metric == Metric::Cosine => compute_quantized_cosine(left, right),
@@ -28,25 +28,41 @@ pub(super) fn compute_distance(metric: Metric, left: &Vector, right: &Vector) ->
             let pairs = left.decode().into_iter().zip(right.decode());
             match element_type {
                 // The Hamming distance.
-                ElementType::Bit => pairs.filter(|(left, right)| left != right).count() as f32,
+                ElementType::Bit => pairs.filter(|(left, right)| left != right).count() as f64,
                 _ => reduce_pairs(metric, pairs.map(|(left, right)| (left as f32, right as f32))),
             }
         }
-    }
+    };
+    // libSQL's result has 32 bits.
+    (distance as f32).into()
 }
 
-/// Like `compute_distance`, but with a sum for each SIMD lane, so the last bits can differ.
-pub(super) fn compute_parallel_distance(metric: Metric, left: &Vector, right: &Vector) -> f32 {
-    if left.element_type != ElementType::Float32 {
-        return compute_distance(metric, left, right);
-    }
+/// The distance by which a search sorts. Unlike libSQL's 32-bit arithmetic in `compute_distance`, it does not overflow
+/// or underflow for any 32-bit element.
+pub(super) fn compute_rank(metric: Metric, left: &Vector, right: &Vector) -> f64 {
+    let distance = match left.element_type {
+        ElementType::Bit => Some(compute_distance(metric, left, right)),
+        ElementType::Float32 => compute_parallel_distance(metric, left, right),
+        _ => None,
+    };
+    let decode_pairs = || left.decode().into_iter().zip(right.decode());
+    distance.unwrap_or_else(|| reduce_pairs(metric, decode_pairs()))
+}
+
+/// Keeps a 32-bit sum for each SIMD lane. Returns `None` if a sum of squares has overflowed, or may have lost terms to
+/// underflow.
+fn compute_parallel_distance(metric: Metric, left: &Vector, right: &Vector) -> Option<f64> {
+    let check_range =
+        |sum: f32| (sum * f32::EPSILON * f32::EPSILON).is_normal().then_some(f64::from(sum));
     let (left, right) = (left.get_items(), right.get_items());
     if metric == Metric::Euclidean {
-        return sum_terms(left, right, |left, right| (left - right) * (left - right)).sqrt();
+        let sum = sum_terms(left, right, |left, right| (left - right) * (left - right));
+        return check_range(sum).map(f64::sqrt);
     }
     let multiply = |left, right| sum_terms(left, right, |left, right| left * right);
-    let product_of_squares = multiply(left, left) * multiply(right, right);
-    compute_cosine_distance(multiply(left, right).into(), product_of_squares.into())
+    let product_of_squares =
+        check_range(multiply(left, left))? * check_range(multiply(right, right))?;
+    Some(compute_cosine_distance(multiply(left, right).into(), product_of_squares))
 }
 
 fn sum_terms(left: &[[u8; 4]], right: &[[u8; 4]], compute_term: impl Fn(f32, f32) -> f32) -> f32 {
@@ -64,14 +80,14 @@ fn sum_terms(left: &[[u8; 4]], right: &[[u8; 4]], compute_term: impl Fn(f32, f32
     sums.into_iter().chain(rest).sum()
 }
 
-fn reduce_pairs<F>(metric: Metric, pairs: impl Iterator<Item = (F, F)>) -> f32
+fn reduce_pairs<F>(metric: Metric, pairs: impl Iterator<Item = (F, F)>) -> f64
 where
     F: Copy + Default + Into<f64> + Add<Output = F> + Sub<Output = F> + Mul<Output = F>,
 {
     let zero = F::default();
     if metric == Metric::Euclidean {
         let sum = pairs.fold(zero, |sum, (left, right)| sum + (left - right) * (left - right));
-        return sum.into().sqrt() as f32;
+        return sum.into().sqrt();
     }
     let (mut product, mut left_square, mut right_square) = (zero, zero, zero);
     for (left, right) in pairs {
@@ -82,12 +98,12 @@ where
     compute_cosine_distance(product.into(), (left_square * right_square).into())
 }
 
-fn compute_cosine_distance(dot_product: f64, product_of_squares: f64) -> f32 {
-    (1.0 - dot_product / product_of_squares.sqrt()) as f32
+fn compute_cosine_distance(dot_product: f64, product_of_squares: f64) -> f64 {
+    1.0 - dot_product / product_of_squares.sqrt()
 }
 
 /// Sums the levels as integers, and then applies the scales and the offsets.
-fn compute_quantized_cosine(left: &Vector, right: &Vector) -> f32 {
+fn compute_quantized_cosine(left: &Vector, right: &Vector) -> f64 {
     let count = left.dimensions as f32;
     let levels = [left, right].map(|vector| &vector.blob[..vector.dimensions]);
     let sums =

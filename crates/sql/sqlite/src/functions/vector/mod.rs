@@ -4,7 +4,7 @@ mod distance;
 mod format;
 mod search;
 
-use distance::{Metric, compute_distance, compute_parallel_distance};
+use distance::{Metric, compute_distance, compute_rank};
 use format::{ELEMENT_TYPES, ElementType, MAX_DIMENSIONS, Vector};
 use rusqlite::types::{Value, ValueRef};
 pub(super) use search::SEARCH_FUNCTION;
@@ -33,10 +33,10 @@ pub(super) const FUNCTIONS: &[Function] = &[
     }),
     // For `vector_top_k`, which shows only the order.
     define_function(&[c"flotilla_rank_cos"], 2..=2, |call| {
-        measure_distance(call, Metric::Cosine, compute_parallel_distance)
+        measure_distance(call, Metric::Cosine, compute_rank)
     }),
     define_function(&[c"flotilla_rank_l2"], 2..=2, |call| {
-        measure_distance(call, Metric::Euclidean, compute_parallel_distance)
+        measure_distance(call, Metric::Euclidean, compute_rank)
     }),
     // It only marks an index, which never evaluates it: see `flotillaRestrictVectorIndex`.
     define_function(&[c"libsql_vector_idx"], 1..=VARIADIC, |_| {
@@ -92,7 +92,7 @@ fn format_vector(call: &Call) -> CallResult {
 fn measure_distance(
     call: &Call,
     metric: Metric,
-    compute: fn(Metric, &Vector, &Vector) -> f32,
+    compute: fn(Metric, &Vector, &Vector) -> f64,
 ) -> CallResult {
     let (left, right) =
         (read_vector(call, 0, ElementType::Float32)?, read_vector(call, 1, ElementType::Float32)?);
@@ -106,7 +106,7 @@ fn measure_distance(
     } else if left.element_type == ElementType::Bit && metric == Metric::Euclidean {
         "l2 distance is not supported for float1bit vectors".to_owned()
     } else {
-        return Ok(Value::Real(compute(metric, &left, &right).into()));
+        return Ok(Value::Real(compute(metric, &left, &right)));
     };
     Err(Exit::from_message(format!("vector_distance: {problem}")))
 }

@@ -32,8 +32,10 @@ fn parse_definition(sql: &str) -> Option<IndexDefinition<'_>> {
     let column = quote_identifier(&next_word()?.get_name());
     let mut distance_function = "flotilla_rank_cos";
     for token in lexer.by_ref().take_while(|token| !token.is("WHERE")) {
-        if token.is("'metric=l2'") {
-            distance_function = "flotilla_rank_l2";
+        match token.get_name().to_ascii_lowercase().as_str() {
+            "metric=l2" => distance_function = "flotilla_rank_l2",
+            "metric=cos" | "metric=cosine" => distance_function = "flotilla_rank_cos",
+            _ => {}
         }
     }
     let condition = match (lexer.clone().next(), lexer.last()) {
@@ -59,19 +61,24 @@ fn open_search(call: &Call) -> CallResult<Box<dyn Rows>> {
     };
     // `index_info` has rows for a table WITHOUT ROWID.
     let lookup = format!(
-        "SELECT tbl_name, sql,
-                ifnull((SELECT name FROM pragma_index_info(tbl_name, '{schema}')), '_rowid_')
-         FROM {schema}.sqlite_schema WHERE type = 'index' AND name = CAST(?1 AS TEXT) COLLATE NOCASE"
+        "SELECT tbl_name, sql, ifnull(
+             (SELECT name FROM pragma_index_info(tbl_name, '{schema}')),
+             (SELECT column1 FROM (VALUES ('_rowid_'), ('rowid'), ('oid'))
+              WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(tbl_name, '{schema}'))))
+         FROM {schema}.sqlite_schema WHERE type = 'index' AND name = ?1 COLLATE NOCASE"
     );
-    let mut index = Query::prepare(call, &lookup, &[index_name.as_bytes()])?;
+    let mut index = Query::prepare(call, &lookup, &[ValueRef::Text(index_name.as_bytes())])?;
     let definition = if index.step()? { parse_definition(index.get_text(1)?) } else { None };
     let IndexDefinition { column, distance_function, condition } =
         definition.ok_or_else(|| create_error(&format!("no such vector index: {name:.100}")))?;
+    if index.get_text(2)?.is_empty() {
+        return Err(create_error("the table's columns rowid, _rowid_ and oid hide its rowid"));
+    }
     let (table, key) = (quote_identifier(index.get_text(0)?), quote_identifier(index.get_text(2)?));
     // `typeof` does not read the blob. The cosine distance to a zero vector is NULL.
     let search = format!(
         "SELECT {key} FROM {schema}.{table} WHERE typeof({column}) <> 'null' AND ({condition})
          ORDER BY {distance_function}({column}, ?1) NULLS LAST LIMIT {row_limit}"
     );
-    Ok(Box::new(Query::prepare(call, &search, &[&vector.blob])?))
+    Ok(Box::new(Query::prepare(call, &search, &[ValueRef::Blob(&vector.blob)])?))
 }

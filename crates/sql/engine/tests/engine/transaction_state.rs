@@ -1,0 +1,125 @@
+//! After any failure, the stream and SQLite agree on the transaction, which commits whole or not at all.
+
+use flotilla_engine::{EngineConfig, MemoryLimits};
+use serde_json::json;
+
+use crate::support::*;
+
+/// About 1 MB of distinct terms, which stay in memory until a savepoint or the commit.
+const INSERT_DOCUMENT: &str = "INSERT INTO documents
+    SELECT group_concat(hex(randomblob(50)), ' ') FROM generate_series(1, 4000)";
+
+fn create_segments(client: &mut Client) {
+    client.execute("CREATE VIRTUAL TABLE documents USING fts4(body)");
+    client.execute_all(&[INSERT_DOCUMENT; 12]);
+}
+
+/// Makes the timeout pass at the progress check with the index `check_index`, and returns the result.
+fn execute_with_timeout(client: &mut Client, sql: &str, check_index: usize) -> serde_json::Value {
+    client.platform.schedule_clock_advance(check_index, EngineConfig::default().statement_timeout);
+    let result = client.send_statements(&[sql]).results.remove(0);
+    client.platform.schedule_clock_advance(0, std::time::Duration::ZERO);
+    result
+}
+
+#[test]
+fn release_that_fails_to_commit_aborts_its_transaction() {
+    let mut client = Client::with_table();
+    client.execute("CREATE VIRTUAL TABLE documents USING fts5(body, content = '')");
+    client.volume.set_max_size(100_000);
+    client.execute_all(&["SAVEPOINT outermost", INSERT, INSERT_DOCUMENT]);
+    assert_starts_with(client.execute_error("RELEASE outermost"), "SQLITE_FULL");
+    assert_transaction_is_aborted(&mut client, "SQLITE_FULL");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn description_at_the_memory_limit_commits_no_part_of_a_transaction() {
+    let memory = MemoryLimits { max_bytes_per_database: 4 << 20, ..Default::default() };
+    let mut client = create_client(EngineConfig { memory, ..Default::default() });
+    client.execute(&format!("CREATE VIEW large AS SELECT '{}'", "a".repeat(200_000)));
+    // After this rollback, the description must read the schema again.
+    client.execute_all(&[
+        "BEGIN",
+        INSERT,
+        "SAVEPOINT point",
+        "CREATE TABLE t(a)",
+        "ROLLBACK TO point",
+    ]);
+    let mut other = client.open_stream();
+    let sql = "a".repeat(10_000);
+    let mut store_texts = (0..)
+        .map(|sql_id| other.send(json!([{"type": "store_sql", "sql_id": sql_id, "sql": sql}])));
+    store_texts.find(|response| response.results[0]["type"] == "error");
+    // Enough to start reading the schema, but not for the view's text.
+    other.send((0..10).map(|sql_id| json!({"type": "close_sql", "sql_id": sql_id})).collect());
+    let response = client.send(json!([{"type": "describe", "sql": COUNT}]));
+    assert_starts_with(format_error(&response.results[0]), "SQLITE_NOMEM");
+    other.send(json!([{"type": "close"}]));
+    assert_transaction_is_aborted(&mut client, "SQLITE_NOMEM");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn interrupted_optimization_leaves_no_transaction() {
+    let mut client = Client::with_table();
+    create_segments(&mut client);
+    for check_index in 1..=12 {
+        let sql = "SELECT optimize(documents) FROM documents LIMIT 1";
+        let result = execute_with_timeout(&mut client, sql, check_index);
+        assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
+        client.execute(INSERT);
+        client.send(json!([{"type": "close"}]));
+        assert_eq!(client.execute(COUNT), check_index.to_string());
+    }
+}
+
+#[test]
+fn interrupted_optimization_commits_no_incomplete_index() {
+    let mut client = Client::with_table();
+    create_segments(&mut client);
+    let count_blocks = "SELECT count(*) FROM documents_segments";
+    let block_count = client.execute(count_blocks);
+    for check_index in 1..=40 {
+        client.execute("BEGIN");
+        let sql = "SELECT optimize(documents) FROM documents LIMIT 1";
+        let result = execute_with_timeout(&mut client, sql, check_index);
+        assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
+        client.send_statements(&["COMMIT", "ROLLBACK"]);
+        assert_eq!(client.execute(count_blocks), block_count, "{check_index}");
+    }
+}
+
+#[test]
+fn query_stops_at_its_timeout_after_a_commit_of_its_own() {
+    let mut client = Client::new();
+    client.execute("CREATE VIRTUAL TABLE documents USING fts4(body)");
+    client.execute("INSERT INTO documents VALUES ('first')");
+    client.execute("INSERT INTO documents VALUES ('second')");
+    let sql = "SELECT optimize(documents), (SELECT max(value) FROM generate_series(1, 1e7))
+               FROM documents LIMIT 1";
+    let result = execute_with_timeout(&mut client, sql, 100);
+    assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
+}
+
+/// The Rust client sends these requests for a statement that was prepared before its transaction began.
+#[test]
+fn close_that_would_silently_end_a_transaction_aborts_it() {
+    for statements in [
+        &[INSERT][..],
+        &["ROLLBACK", "SAVEPOINT point", INSERT],
+        &["ROLLBACK", "BEGIN", INSERT, "SELECT * FROM missing"],
+    ] {
+        let mut client = Client::with_table();
+        client.execute_all(&["BEGIN", INSERT]);
+        for statements in [statements, &[INSERT]] {
+            let mut requests = build_requests(statements);
+            let closing_requests = [json!({"type": "get_autocommit"}), json!({"type": "close"})];
+            requests.as_array_mut().unwrap().extend(closing_requests);
+            assert_eq!(client.send(requests).results.last().unwrap()["type"], "error");
+        }
+        client.open_stream().execute("INSERT INTO items VALUES (2)");
+        assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+        assert_eq!(client.execute("SELECT * FROM items"), "2");
+    }
+}
