@@ -29,8 +29,9 @@ the seeded `table_with_a_failing_column_restores_exactly`; `dump_restores_whatev
 | A `STRICT` table with a failing column | The substitute definition had no type | It has `ANY` |
 | An unknown collation beside an unknown function | The first error hid the second | Either selects the substitute |
 | A row within 30 bytes of 32 MiB | The record's header was not counted | It is, and the dump fails |
+| A virtual column whose name is not UTF-8, a regression | The search for failing columns decoded its name | It skips that column |
 
-`dump_restores_failing_expressions_beside_types_and_collations` and `row_that_exceeds_the_limit_by_its_header_fails_the_dump` failed before.
+`table_with_a_virtual_column_whose_name_is_not_utf8_is_dumped`, `dump_restores_failing_expressions_beside_types_and_collations` and `row_that_exceeds_the_limit_by_its_header_fails_the_dump` failed before.
 
 **Open.** A unique partial index with `LIKE` can be filled under `case_sensitive_like` with rows that violate it under the default. SQLite calls that file corrupt, and neither export
 can be imported until the index is dropped. Checking under both settings fails for a table with rows of each, and an index that ignored the pragma would miss rows in queries.

@@ -4,6 +4,7 @@
 use std::path::Path;
 
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::TransferError;
@@ -21,7 +22,9 @@ pub(crate) fn rebuild_stale_indexes(
         connection.pragma_update(None, "synchronous", "off")?;
         connection.execute_batch("REINDEX EXPRESSIONS")?;
         for (name, sql) in list_definitions(connection, "type = 'index'")? {
-            if Lexer::new(&sql).any(|token| token.is("WHERE")) {
+            if Lexer::new(&sql).any(|token| token.is("WHERE"))
+                || has_float_default(connection, &name)?
+            {
                 connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name)))?;
             }
         }
@@ -54,7 +57,16 @@ fn list_definitions(
     Ok(query_column("name")?.zip(query_column("sql")?).collect())
 }
 
-/// Without a float in the table's own content, a mismatch is damage, which a rebuild would hide.
+/// Rows from before an `ADD COLUMN` have no value, and SQLite converts its default for them.
+fn has_float_default(connection: &Connection, index_name: &str) -> rusqlite::Result<bool> {
+    let query =
+        "SELECT count(*) > 0 FROM sqlite_schema AS s, temp.pragma_table_info(s.tbl_name) AS c
+         WHERE s.name = ?1 AND c.cid IN (SELECT cid FROM temp.pragma_index_info(?1))
+           AND c.dflt_value GLOB '*[.eE]*' AND c.dflt_value NOT GLOB '*[^-+.0-9eE]*'";
+    connection.query_row(query, [index_name], |row| row.get(0))
+}
+
+/// Without a float or a NUL in the table's own content, a mismatch is damage, which a rebuild would hide.
 fn is_stale_full_text_table(
     connection: &Connection,
     name: &str,
@@ -76,7 +88,10 @@ fn is_stale_full_text_table(
     let mut rows = RawStatement::prepare(connection, query.as_bytes())?;
     while rows.step()? {
         for index in 0..rows.get_column_count() {
-            if rows.get_value(index)?.as_f64().is_ok() {
+            let value = rows.get_value(index)?;
+            if matches!(value, ValueRef::Real(_))
+                || matches!(value, ValueRef::Text(text) if text.contains(&0))
+            {
                 return Ok(true);
             }
         }

@@ -171,8 +171,9 @@ fn find_failing_columns(
 ) -> Result<Vec<usize>, TransferError> {
     let query = "SELECT iif(hidden = 2, 'v' || name, '') FROM temp.pragma_table_xinfo(?1)";
     let mut indexes = Vec::new();
-    for (index, entry) in query_names(connection, query, table_name)?.iter().enumerate() {
-        let Some(column) = entry.strip_prefix('v') else { continue };
+    let entries = query_texts(connection, &query.replace("?1", &quote_text(table_name)))?;
+    for (index, entry) in entries.iter().enumerate() {
+        let Some(Ok(column)) = entry.strip_prefix(b"v").map(str::from_utf8) else { continue };
         let [column, table] = [column, table_name].map(quote_identifier);
         // An index on the column would answer without evaluating it.
         match query_texts(connection, &format!("SELECT count({column}) FROM {table} NOT INDEXED")) {

@@ -237,6 +237,15 @@ fn column_name_that_is_not_utf8_is_accepted() {
     assert_eq!(query_rows(restored.path(), "SELECT count(*) FROM t"), ["Integer(1)"]);
 }
 
+#[test]
+fn table_with_a_virtual_column_whose_name_is_not_utf8_is_dumped() {
+    let database = create_database(
+        "CREATE TABLE t(a); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a, ' || CAST(x'e9' AS TEXT) || ' AS (a))'",
+    );
+    write_dump(database.path(), &mut std::io::sink(), &Supervisor::default()).unwrap();
+}
+
 const COLUMN_DEFINITIONS: &[&str] = &[
     "",
     "DECIMAL(5, 2) DEFAULT (1 + (2)) /* , ) */",

@@ -222,6 +222,9 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
     const STALE_PARTIAL_INDEX: &str = "
         CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');";
+    const STALE_DEFAULT: &str = "
+        CREATE TABLE t(a); INSERT INTO t VALUES (1); ALTER TABLE t ADD b TEXT DEFAULT 'old'; CREATE INDEX i ON t(b);
+        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '''old''', '0.50');";
     // The index has the tokens that a version with 15 significant digits computes.
     let build_full_text_table = |module: &str, column: &str, value: &str| {
         format!(
@@ -248,6 +251,13 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     1,
                 ),
                 ("fts5", &build_full_text_table("fts5", "c0", "0.1 + 0.2"), search, 1),
+                ("default", STALE_DEFAULT, "SELECT count(*) FROM t INDEXED BY i WHERE b < '1'", 1),
+                (
+                    "nul",
+                    &build_full_text_table("fts5", "c0", "'30000000000000004' || char(0)"),
+                    search,
+                    1,
+                ),
                 ("fts3", &build_full_text_table("fts3", "c0price", "0.1 + 0.2"), search, 1),
             ] {
                 let bytes = create_file_bytes(sql);
