@@ -27,8 +27,9 @@ shows another way: if any request of the pipeline fails, it returns that error, 
 The last two failures are twins: in both, the client took itself to be in a transaction on a closed stream. So is a pipeline that
 the engine refuses, for example for memory: it got no baton if it contained `close`, and now gets that of an aborted transaction.
 
-The `COMMIT` of a transaction that the server has rolled back still answers true. A second `commit()` then does nothing, as it does
-after a rollback by SQLite.
+The `COMMIT` of a transaction that the server had rolled back first still answered true. An independent model tester of the engine
+showed that a second `commit()` then succeeded without the writes. Now `close` fails there too, and the transaction stays aborted until
+the application rolls back (`only_rollback_ends_an_aborted_transaction`).
 
 ## Cost
 
@@ -45,10 +46,12 @@ An independent model tester of the engine found two twins.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A Rust statement that was prepared before `BEGIN` succeeded, rolled the transaction back, and later statements autocommitted | The client decides at `prepare` to close the stream, and without an error `close` succeeded | If the pipeline began in a transaction and ends in one, `close` fails, and the stream stays with an aborted transaction. Only `COMMIT` or `ROLLBACK` ends that |
+| A Rust statement that was prepared before `BEGIN` succeeded, rolled the transaction back, and later statements autocommitted | The client decides at `prepare` to close the stream, and without an error `close` succeeded | If the pipeline began in a transaction and ends in one, `close` fails, and the stream stays with an aborted transaction. Only `ROLLBACK` ends that |
 | After `COMMIT`, `SAVEPOINT` and `INSERT` in one pipeline, `close` reported a rollback, but the transaction could commit | The new transaction was taken for the earlier one | The same |
 
 The test is `close_that_would_silently_end_a_transaction_aborts_it`.
 
 The same tester found that SQLAlchemy's `Session.commit()` returns its connection to the pool without a rollback after a failed `COMMIT`,
 so a later session can repair and commit that transaction. It does the same with a local SQLite file, whose behaviour this is.
+The server gets the same requests from a program that repairs its transaction on purpose, and aborting instead would break that.
+`test_failed_commit_of_a_session_never_commits` is the expected failure.

@@ -4,7 +4,7 @@ from alembic.migration import MigrationContext
 from alembic.operations import Operations
 from connections import PARENT_AND_CHILD, create_libsql_engine
 from fixture import Database
-from sqlalchemy import Column, ForeignKey, Integer, func, inspect, select
+from sqlalchemy import Column, ForeignKey, Integer, func, inspect, select, text
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
 
 
@@ -82,3 +82,20 @@ def test_read_only_token_cannot_write(database: Database) -> None:
         session.add(Author(name="a"))
         with pytest.raises(ValueError, match="read-?only"):
             session.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool gets it without a rollback")
+def test_failed_commit_of_a_session_never_commits(database: Database) -> None:
+    engine = create_libsql_engine(database)
+    with engine.begin() as connection:
+        connection.exec_driver_sql("CREATE TABLE parent (id INTEGER PRIMARY KEY)")
+        connection.exec_driver_sql(
+            "CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)"
+        )
+    with pytest.raises(ValueError, match="FOREIGN KEY"), Session(engine) as session:
+        session.execute(text("INSERT INTO child VALUES (1)"))
+        session.commit()
+    with Session(engine) as session:
+        session.execute(text("INSERT INTO parent VALUES (1)"))
+        session.commit()
+        assert session.scalar(text("SELECT count(*) FROM child")) == 0

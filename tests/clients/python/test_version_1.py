@@ -1,6 +1,7 @@
 """Clients of /v1/execute and /v1/batch, and of the protocols that are not served."""
 
 from pathlib import Path
+from unittest import mock
 
 import django
 import libsql
@@ -75,6 +76,23 @@ def test_django_rolls_back_a_created_model() -> None:
         Group.objects.create(name="rolled back")
         raise KeyError
     assert not Group.objects.filter(name="rolled back").exists()
+
+
+@pytest.mark.usefixtures("migrated_django")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client stays in its transaction")
+def test_django_sends_writes_after_a_broken_commit() -> None:
+    from django.contrib.auth.models import Group
+
+    Group.objects.create(name="before")
+    with (
+        mock.patch("urllib.request.urlopen", side_effect=ConnectionResetError),
+        pytest.raises(ConnectionResetError),
+        transaction.atomic(),
+    ):
+        Group.objects.filter(name="before").update(name="unknown")
+    Group.objects.filter(name__in=["before", "unknown"]).update(name="after")
+    connection.close()
+    assert Group.objects.filter(name="after").exists()
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

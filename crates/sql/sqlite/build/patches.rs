@@ -94,6 +94,37 @@ pub const PATCHES: &[Patch] = &[
         "if( zPath[0]==0 ){",
         "if( pParse->db && FLOTILLA_CHARGE(pParse->db, pParse->nBlob/8) ) return JSON_LOOKUP_ERROR; $0",
     ),
+    // Each comparison of a label may skip any number of escaped line ends.
+    patch_unique(
+        "if( jsonLabelCompare(zKey, nKey,",
+        "if( !rawKey && pParse->db && FLOTILLA_CHARGE(pParse->db, nKey) ) return JSON_LOOKUP_ERROR; $0",
+    ),
+    patch_unique(
+        "isEqual = jsonLabelCompare(",
+        "if( FLOTILLA_CHARGE(pTarget->db, szPLabel) ) return JSON_MERGE_BADTARGET; $0",
+    ),
+    // FTS3's parser, which has no access to its connection, may tokenize the rest of the query for each token.
+    patch(
+        "static int getNextToken(",
+        "*pnConsumed = n;",
+        "$0 if( !flotillaHooks.recordWork(n) ){ *ppExpr = 0; return SQLITE_NOMEM; }",
+    ),
+    patch(
+        "static int fts3PendingTermsAdd(",
+        "if( iPos>=nWord )",
+        "if( FLOTILLA_CHARGE(p->db, 8*(i64)p->nIndex) ){ rc = SQLITE_INTERRUPT; break; } $0",
+    ),
+    // Each letter of the format may read all positions of the row.
+    patch(
+        "static int fts3MatchinfoValues(",
+        "pInfo->flag = zArg[i];",
+        "$0 if( FLOTILLA_CHARGE(pTab->db, 1024*(i64)i) ){ rc = SQLITE_INTERRUPT; break; }",
+    ),
+    patch(
+        "static int fts5ExprPopulatePoslistsCb(",
+        "if( nQuery>FTS5_MAX_TOKEN_SIZE )",
+        "if( FLOTILLA_CHARGE(pExpr->pConfig->db, 4*pExpr->nPhrase) ) return SQLITE_INTERRUPT; $0",
+    ),
     patch(
         "static int fts3BestSnippet(",
         "fts3SnippetDetails(",

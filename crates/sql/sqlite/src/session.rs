@@ -25,11 +25,13 @@ pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
 pub(crate) const EXPLICIT_FOREIGN_KEYS: u16 = 1 << 15;
 
 /// The number of bits of `flotilla_get_connection_pragmas` for which a baton has room.
-pub(crate) const CONNECTION_PRAGMA_BITS: u32 = LOW_PRAGMA_BITS + u16::BITS;
+pub(crate) const CONNECTION_PRAGMA_BITS: u32 = LOW_PRAGMA_BITS + u16::BITS - 1;
 /// These follow the named settings. The other bits follow `commit_count`.
 const LOW_PRAGMA_BITS: u32 = 5;
 const LOW_PRAGMA_MASK: u64 = ((1 << LOW_PRAGMA_BITS) - 1) << SETTING_NAMES.len();
 const HIGH_PRAGMA_SHIFT: u32 = u16::BITS + u32::BITS;
+/// Marks the pragmas as current. An owner of version 0.3.0 clears it, but returns the low bits unchanged.
+const HAS_PRAGMAS: u64 = 1 << 63;
 const _: () = assert!(LOW_PRAGMA_MASK < EXPLICIT_FOREIGN_KEYS as u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +77,8 @@ impl From<Session> for EncodedSession {
         let combined = u64::from(session.settings)
             | pragmas << SETTING_NAMES.len() & LOW_PRAGMA_MASK
             | u64::from(session.commit_count) << u16::BITS
-            | pragmas >> LOW_PRAGMA_BITS << HIGH_PRAGMA_SHIFT;
+            | pragmas >> LOW_PRAGMA_BITS << HIGH_PRAGMA_SHIFT
+            | if pragmas == 0 { 0 } else { HAS_PRAGMAS };
         (combined, session.last_insert_rowid, session.change_count, session.total_change_count)
     }
 }
@@ -85,10 +88,10 @@ impl From<EncodedSession> for Session {
         (combined, last_insert_rowid, change_count, total_change_count): EncodedSession,
     ) -> Self {
         let pragmas = (combined & LOW_PRAGMA_MASK) >> SETTING_NAMES.len()
-            | combined >> HIGH_PRAGMA_SHIFT << LOW_PRAGMA_BITS;
+            | (combined & !HAS_PRAGMAS) >> HIGH_PRAGMA_SHIFT << LOW_PRAGMA_BITS;
         Self {
             settings: (combined & !LOW_PRAGMA_MASK) as u16,
-            connection_pragmas: pragmas as u32,
+            connection_pragmas: if combined & HAS_PRAGMAS == 0 { 0 } else { pragmas as u32 },
             commit_count: (combined >> u16::BITS) as u32,
             last_insert_rowid,
             change_count,
@@ -130,6 +133,9 @@ mod tests {
             let session = Session { settings, connection_pragmas, commit_count, ..Session::default() };
             let encoded = EncodedSession::from(session);
             prop_assert_eq!(Session::from(encoded), session);
+            // Version 0.3.0 returns the low 48 bits, whatever pragmas its stream has set since.
+            let returned = Session::from((encoded.0 & 0xffff_ffff_ffff, 0, 0, 0));
+            prop_assert_eq!(returned, Session { connection_pragmas: 0, ..session });
             prop_assert_eq!(encoded.0 & 0xffff_ffff_83ff, u64::from(commit_count) << 16 | u64::from(settings));
         }
     }

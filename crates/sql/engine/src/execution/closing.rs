@@ -19,9 +19,7 @@ impl Execution<'_> {
         &mut self,
         was_in_transaction: bool,
     ) -> Result<(), SqlError> {
-        if matches!(self.stream.transaction, Transaction::Aborted(_))
-            && (self.has_requested_end || !was_in_transaction)
-        {
+        if matches!(self.stream.transaction, Transaction::Aborted(_)) && !was_in_transaction {
             self.stream.transaction = Transaction::None;
         }
         let is_autocommit = self.stream.is_autocommit();

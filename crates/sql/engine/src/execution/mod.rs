@@ -42,8 +42,6 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
-    /// Whether this request has had a COMMIT or a ROLLBACK.
-    has_requested_end: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -151,7 +149,6 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
-            has_requested_end: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,

@@ -25,7 +25,6 @@ impl Execution<'_> {
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
         let kind = StatementKind::classify(sql);
-        self.has_requested_end |= matches!(kind, StatementKind::Commit | StatementKind::Rollback);
         if kind != StatementKind::Rollback {
             self.check_progress()?;
         }

@@ -59,11 +59,17 @@ fn refused_commit_leaves_an_aborted_transaction() {
 }
 
 #[test]
-fn commit_of_an_aborted_transaction_ends_it() {
+fn only_rollback_ends_an_aborted_transaction() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", INSERT]);
     client.simulate_takeover();
-    let response = send_with_close(&mut client, &["COMMIT"]);
+    // After the answer true, the client's next `commit()` would succeed without a request.
+    for _ in 0..2 {
+        let results = send_with_close(&mut client, &["COMMIT"]).results;
+        assert_eq!(results[1]["response"]["is_autocommit"], false);
+        assert_starts_with(format_error(&results[2]), "STREAM_EXPIRED");
+    }
+    let response = send_with_close(&mut client, &["ROLLBACK"]);
     assert_eq!(response.results[1]["response"]["is_autocommit"], true);
     assert_eq!(response.baton, Value::Null);
 }

@@ -181,3 +181,38 @@ fn total_size_of_arguments_is_limited() {
     let response = Client::new().send(json!([{"type": "execute", "stmt": statement}]));
     assert_starts_with(format_error(&response.results[0]), "SQLITE_TOOBIG");
 }
+
+/// Each has a loop within one call of SQLite that allocates little or nothing.
+#[test]
+fn loops_of_json_labels_and_full_text_tables_stop_at_the_timeout() {
+    let label = r"repeat('\' || char(10), 100000) || 'z'";
+    let object = r#"jsonb('{' || repeat('"a":1,', 50000) || '"b":1}')"#;
+    let prefixes = repeat("9", 5000, ",");
+    let mut client = Client::new();
+    client.execute_all(&[
+        &format!("CREATE TABLE inputs AS SELECT {label} AS label, {object} AS object"),
+        "CREATE TABLE texts AS SELECT repeat('a ', 500000) AS words, repeat('. (.) ', 30000) AS punctuation",
+        "CREATE VIRTUAL TABLE search4 USING fts4(body)",
+        "CREATE VIRTUAL TABLE search5 USING fts5(body, detail = none)",
+        &format!("CREATE VIRTUAL TABLE prefixed USING fts4(body, prefix='{prefixes}')"),
+        "INSERT INTO search4 SELECT words FROM texts",
+        "INSERT INTO search5 SELECT words || 'b' FROM texts",
+    ]);
+    let mut completed_statements = Vec::new();
+    for sql in [
+        r#"SELECT json_extract(object, '$."' || label || '"') FROM inputs"#,
+        r#"SELECT length(json_patch(object, '{"' || label || '":1}')) FROM inputs"#,
+        "SELECT 1 FROM search4 WHERE body MATCH (SELECT punctuation FROM texts)",
+        "SELECT length(matchinfo(search4, repeat('y', 10000))) FROM search4 WHERE body MATCH 'a'",
+        "SELECT length(highlight(search5, 0, '', '')) FROM search5(repeat('b ', 1000))",
+        "INSERT INTO prefixed SELECT words FROM texts",
+    ] {
+        let timeout = EngineConfig::default().statement_timeout;
+        client.platform.schedule_clock_advance(4 * PROGRESS_CHECK_COUNT, timeout);
+        let result = &client.send_statements(&[sql]).results[0];
+        if result["error"]["code"] != "STATEMENT_TIMEOUT" {
+            completed_statements.push(format!("{sql}: {}", result["error"]));
+        }
+    }
+    assert_eq!(completed_statements, [""; 0]);
+}

@@ -100,7 +100,7 @@ fn connection_pragmas_survive_a_move() {
         ("secure_delete", "FAST", "2"),
         ("cell_size_check", "ON", "1"),
         ("defer_foreign_keys", "ON", "1"),
-        ("analysis_limit", "32767", "32767"),
+        ("analysis_limit", "16383", "16383"),
     ] {
         let mut client = Client::with_table();
         client.execute(&format!("PRAGMA {name} = {value}"));
@@ -129,7 +129,7 @@ fn aborted_transaction_ends_only_defer_foreign_keys() {
 
 #[test]
 fn move_reports_the_loss_of_a_pragma_that_no_baton_carries() {
-    for sql in ["PRAGMA analysis_limit = 32768", "PRAGMA temp.user_version = 5"] {
+    for sql in ["PRAGMA analysis_limit = 16384", "PRAGMA temp.user_version = 5"] {
         let mut client = Client::with_table();
         client.execute(sql);
         client.simulate_takeover();
