@@ -210,6 +210,7 @@ paths:
       operationId: drainNode
       tags: [Admin]
       summary: Start to drain this node, which then exits, as after SIGTERM
+      description: "With `Prefer: wait`, the response follows the moves, and has `remaining_shard_count` if some failed."
       responses: *empty
 
   /health:

@@ -61,6 +61,9 @@ pub enum TokenScope {
     IssuedAt { unix_time_ms: u64 },
 }
 
+/// A body and not an operation, so that an owner of release 0.3.0 ignores it.
+pub const SNAPSHOT_BODY: &[u8] = b"snapshot";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     /// The body and the reply are those of Hrana's pipeline endpoint.
@@ -72,7 +75,7 @@ pub enum Operation {
         max_size_bytes: Option<u64>,
     },
     Delete,
-    /// Replies with `Info`.
+    /// Replies with `Info`. With the admin's credential and `SNAPSHOT_BODY`, the shard first stores a snapshot.
     Describe,
     /// Changes the given settings and replies with `Info`.
     Configure {

@@ -160,7 +160,12 @@ impl Node {
 
     /// Seals this incarnation and stops it. Call it after `drain`, once no request is in progress.
     pub async fn leave(self: &Arc<Self>) {
-        self.runtime.run_with_timeout(LEAVE_TIMEOUT, self.cluster.seal_own_log()).await;
+        if self.runtime.run_with_timeout(LEAVE_TIMEOUT, self.cluster.seal_own_log()).await.is_none()
+        {
+            tracing::warn!(
+                "cannot seal the log within {LEAVE_TIMEOUT:?}; another node will seal it"
+            );
+        }
         if let Err(error) = self.context.page_store.save_disk_index() {
             tracing::warn!(%error, "cannot save the cache's index; the next start has an empty cache");
         }

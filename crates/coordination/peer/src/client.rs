@@ -49,6 +49,11 @@ impl TcpTransport {
         let dialer = Dialer { key: key.clone(), local_ip: listen_ip };
         Self(Arc::new(Client { runtime, dialer, connections: Default::default() }))
     }
+
+    /// Returns whether a node with the same key completes a handshake at `address`.
+    pub async fn is_peer_listening(&self, address: &str) -> bool {
+        self.0.dialer.connect(address, ConnectionKind::Control).await.is_ok()
+    }
 }
 
 #[async_trait]

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::api::ApiClient;
 use super::exit::Failure;
 use super::fleet::{Failures, FleetArguments, execute_batch};
-use super::output::print_result;
+use super::output::{format_database_line, print_result};
 
 const MAX_PROBLEMS_PER_CHECK: usize = 10;
 
@@ -77,11 +77,8 @@ async fn find_problems(client: &ApiClient, name: &DatabaseName) -> Result<Vec<St
 fn format_report(Report { intact_count, problems, failures }: &Report) -> String {
     let entries =
         problems.iter().flat_map(|(name, lines)| lines.iter().map(move |line| (name, line)));
-    // A tenant chooses the names of its tables, which must not control the terminal.
-    let lines: String = entries
-        .chain(failures)
-        .map(|(name, line)| format!("{name}: {}\n", line.replace(char::is_control, "?")))
-        .collect();
+    let lines: String =
+        entries.chain(failures).map(|(name, line)| format_database_line(name, line)).collect();
     format!(
         "{lines}Intact: {intact_count}. Damaged: {}. Not checked: {}.",
         problems.len(),

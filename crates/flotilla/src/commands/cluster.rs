@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use flotilla_node::MemberHealth;
 use flotilla_server::responses::Status;
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::api::{ApiArguments, ApiClient, ConnectError};
@@ -64,8 +65,9 @@ fn format_status(status: &Status) -> String {
 pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Result<()> {
     let client = ApiClient::new(&api)?;
     let spinner = start_spinner("draining");
-    let response: Value = client.post_json("v1/drain", &json!({})).await?;
-    // The node closes its port only after its shards have moved.
+    let request = client.build_request(Method::POST, "v1/drain").header("prefer", "wait");
+    let response: Value = client.fetch_json(request.json(&json!({}))).await?;
+    // The node closes its port only after its shards have moved, or have stopped moving.
     let wait_until_closed = async {
         while !client
             .get_json::<Value>("v1/status")
@@ -79,5 +81,11 @@ pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Resu
     result
         .with_context(|| format!("{} still accepts requests after --timeout {timeout}", api.url))?;
     drop(spinner);
+    if let Some(count) = response.get("remaining_shard_count") {
+        bail!(
+            "{} has stopped, but could not move {count} shards; other nodes take them over as after a crash",
+            api.url
+        );
+    }
     print_result(api.json, &response, |_| format!("Drained {}", api.url))
 }

@@ -55,6 +55,11 @@ pub fn format_columns(rows: impl IntoIterator<Item: Into<Row>>) -> String {
     table.trim_fmt()
 }
 
+/// A tenant chooses the names and the error messages in `text`, which must not control the terminal.
+pub fn format_database_line(name: impl Display, text: &str) -> String {
+    format!("{name}: {}\n", text.replace(char::is_control, "?"))
+}
+
 pub fn format_size(byte_count: u64) -> String {
     ByteSize(byte_count).to_string()
 }

@@ -100,7 +100,7 @@ async fn serve_node(
             .with_context(cache_context)?;
     set_temporary_directory(&arguments.cache_dir).with_context(cache_context)?;
     let client_listener = bind_port("--listen", arguments.listen)?;
-    let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?.into_std()?;
+    let peer_listener = bind_port("--peer-listen", arguments.peer_listen)?;
     let bound_peer_address = peer_listener.local_addr()?.to_string();
     let peer_address = arguments.advertise.clone().unwrap_or(bound_peer_address);
     let scheme = if tls_acceptor.is_some() { "https" } else { "http" };
@@ -131,6 +131,9 @@ async fn serve_node(
 
     let peer_key = PeerKey::derive(&secrets.peer_secret.derive_key_material(&cluster));
     let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
+    if let Some(address) = &arguments.advertise {
+        check_advertised_address(address, &transport, &peer_listener).await?;
+    }
     let server_config = ServerConfig {
         authenticator: Authenticator::new(
             secrets.admin_tokens,
@@ -162,11 +165,26 @@ async fn serve_node(
         },
         node_config,
         server_config: Arc::new(server_config),
-        peer_listener,
+        peer_listener: peer_listener.into_std()?,
         peer_key,
         drain_timeout: arguments.drain_timeout.into(),
     };
     supervisor.run_incarnations(client_listener).await
+}
+
+/// The members would fence each incarnation whose address another node answers. An address that this node
+/// cannot reach, as behind NAT, passes.
+async fn check_advertised_address(
+    address: &str,
+    transport: &TcpTransport,
+    listener: &TcpListener,
+) -> Result<()> {
+    let is_taken = tokio::select! {
+        is_listening = transport.is_peer_listening(address) => is_listening,
+        _ = listener.accept() => false,
+    };
+    ensure!(!is_taken, "another node of this cluster answers at --advertise {address}");
+    Ok(())
 }
 
 /// A node that listens on all addresses is reachable at the host by which its peers reach it.

@@ -1,6 +1,6 @@
 //! Sends each route of `docs/openapi.yaml` every kind of token that it must refuse.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use flotilla_testkit::{ADMIN_TOKEN, Client, Response, build_pipeline};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
@@ -127,4 +127,52 @@ async fn revocation_and_deletion_invalidate_tokens_on_every_node() {
     for node in cluster.get_nodes() {
         assert!(!node.read_log().contains(ADMIN_TOKEN) && !node.read_log().contains("eyJ"));
     }
+}
+
+/// Returns the status of a token that was issued just before a revocation, by an issuer whose clock is ahead.
+async fn get_status_after_revocation(clock_offset: Duration) -> u16 {
+    let key_pair = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let key_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&key_file, key_pair.public_key_pem()).unwrap();
+    let config =
+        configure_cluster(1).with_node_flag("--jwt-key-file", key_file.path().to_str().unwrap());
+    let (_cluster, client) = start_cluster(config).await;
+    let issue_time = SystemTime::now() + clock_offset;
+    let claims = json!({"iat": issue_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64(), "id": "app", "a": "rw"});
+    let key = EncodingKey::from_ed_der(key_pair.serialized_der());
+    let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap();
+    client
+        .post_json("/v1/namespaces/app/tokens/revoke", &json!({}))
+        .await
+        .unwrap()
+        .require_success()
+        .unwrap();
+    let acceptance_time = issue_time - Duration::from_secs(4);
+    tokio::time::sleep(acceptance_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    send_write(&client, Some(&token), "POST", "/v2/pipeline").await.status
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit() {
+    assert_eq!(get_status_after_revocation(Duration::from_secs(5)).await, 401);
+}
+
+/// Such a token equals one that an issuer with a correct clock signs after the revocation.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a token with a later iat survives")]
+async fn revocation_covers_an_issuer_whose_clock_is_ahead_beyond_the_limit() {
+    let status = get_status_after_revocation(Duration::from_secs(20)).await;
+    assert_eq!(status, 401, "known issue: a token with a later iat survives");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn invalid_token_is_logged_without_its_text() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    check_error(
+        &send_write(&client, Some("wrong-guess"), "POST", "/v2/pipeline").await,
+        401,
+        "AUTH_INVALID",
+    );
+    let log = cluster.get_node(0).wait_for_log("refused an invalid token").await.unwrap();
+    assert!(!log.contains("wrong-guess"));
 }

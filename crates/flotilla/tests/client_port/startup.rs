@@ -153,3 +153,16 @@ async fn node_waits_for_a_store_that_is_overloaded_or_drops_requests() {
     let effects = [FaultEffect::SlowDown, FaultEffect::InternalError, FaultEffect::Refuse];
     futures::future::try_join_all(effects.map(start_during_outage)).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn address_of_another_node_is_refused() {
+    let cluster = Cluster::start(configure_cluster(1)).await.unwrap();
+    let store = format!(
+        "s3://{}/{}",
+        cluster.get_store_endpoint("").bucket,
+        flotilla_testkit::STORE_PREFIX
+    );
+    let address = &cluster.get_node(0).peer_address;
+    let error = run_failing_node(&cluster, &[("--store", &store), ("--advertise", address)]).await;
+    assert!(error.contains(&format!("answers at --advertise {address}")), "{error}");
+}

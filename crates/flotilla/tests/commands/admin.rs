@@ -79,3 +79,11 @@ async fn write_whose_node_dies_has_exit_code_3() {
     harness.cluster.kill_all_nodes();
     Outcome::wait_for_process(process).await.expect_failure(3, "outcome is unknown");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_during_an_outage_of_the_store_reports_its_remaining_shards() {
+    let harness = Harness::start(2).await;
+    harness.cluster.add_fault_per_node(flotilla_teststore::FaultEffect::Hang).await.unwrap();
+    harness.run_command("drain").await.expect_failure(1, "could not move");
+    harness.cluster.get_node(0).wait_for_log("cannot seal the log").await.unwrap();
+}

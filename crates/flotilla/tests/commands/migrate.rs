@@ -150,3 +150,19 @@ async fn listing_is_repeated_after_a_transient_error() {
         () = forward_requests => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_message_of_a_tenant_does_not_control_the_terminal() {
+    let harness = Harness::start(1).await;
+    let names = create_databases(&harness, 1).await;
+    let trigger = "CREATE TRIGGER deny BEFORE INSERT ON t BEGIN SELECT RAISE(ABORT, '\x1b[2J\nMigrated'); END";
+    harness
+        .cluster
+        .get_client(0)
+        .execute_sql(&names[0], &["CREATE TABLE t(x)", trigger])
+        .await
+        .unwrap();
+    write_migration(&harness, "1_fill.sql", "INSERT INTO t VALUES (1);");
+    let output = harness.run_command("db migrate .").await.expect_failure(1, "failed");
+    assert!(output.contains("?[2J?Migrated"), "{output:?}");
+}

@@ -7,7 +7,7 @@ use flotilla_testkit::wait_until;
 use flotilla_teststore::{Fault, FaultEffect, RequestKind};
 use serde_json::json;
 
-use crate::damage_fixture::{Fixture, NEIGHBOUR, OTHER, VICTIM, flip_last_byte};
+use crate::damage_fixture::{Fixture, LATE_UPLOAD_TIME, NEIGHBOUR, OTHER, VICTIM, flip_last_byte};
 use crate::fixture::write_objects;
 use crate::harness::{Outcome, STORE_CALLER};
 
@@ -188,4 +188,25 @@ async fn start_without_the_cluster_object_creates_no_manifest() {
     assert_eq!(node.wait_for_exit().await.unwrap().code(), Some(1));
     assert!(node.read_log().contains("the prefix has data, but no object `cluster`"));
     assert_eq!(fixture.list_keys("shards").await, [format_manifest_key(ShardId(1))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_does_not_undo_a_revocation() {
+    let fixture = Fixture::start("1h").await;
+    let (harness, name) = (&fixture.harness, &fixture.names[VICTIM]);
+    let token = harness.run_command(&format!("token create {name}")).await.expect_success();
+    tokio::time::sleep(LATE_UPLOAD_TIME).await;
+    let earlier_keys = fixture.list_keys("log").await;
+    harness.run_command(&format!("token revoke {name}")).await.expect_success();
+    fixture.kill_node().await;
+    let mut keys = fixture.list_keys("log").await;
+    keys.retain(|key| !earlier_keys.contains(key));
+    fixture.overwrite_objects(&keys, |bytes| bytes.fill(0)).await;
+    fixture.start_node().await;
+    fixture.expect_error(OTHER, &keys).await;
+    fixture.repair().await;
+    fixture.expect_row_counts(&[(VICTIM, 0)]).await;
+    let client = harness.cluster.get_client(0).with_token(Some(token.trim()));
+    let response = client.send_pipeline(name, &json!({"requests": []})).await.unwrap();
+    assert_eq!(response.status, 401);
 }

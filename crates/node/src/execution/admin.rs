@@ -1,12 +1,14 @@
 //! Creates, describes, configures and deletes databases.
 
 use flotilla_format::{DEFAULT_PAGE_SIZE, DatabaseName, DatabaseSettings};
+use flotilla_runtime::Pool;
 use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
 
 use super::{Execution, create_volume_id};
 use crate::errors::{Failure, report_bad_request, report_unknown_outcome};
 use crate::{
-    DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply, RestrictionChanges,
+    Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply,
+    RestrictionChanges, SNAPSHOT_BODY,
 };
 
 pub(crate) fn describe_database(
@@ -115,6 +117,15 @@ impl Execution {
     }
 
     pub(super) async fn describe(&self) -> Result<Reply, Failure> {
+        if matches!(self.request.credential, Credential::Admin)
+            && self.request.body == SNAPSHOT_BODY
+        {
+            // It ends early only if the shard stops, which `open_database` then reports.
+            let shard = self.shard.clone();
+            let snapshot = async move { shard.write_last_snapshot().await };
+            self.wait_unless_abandoned(self.executor.runtime.run_on(Pool::Background, snapshot))
+                .await?;
+        }
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;
         Ok(self.create_info_reply(&database))

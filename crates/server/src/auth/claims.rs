@@ -10,7 +10,7 @@ use super::build_token_error;
 use crate::error::ApiError;
 
 /// How far an external issuer's clock may be ahead. A later `iat` would outlast a revocation.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
+pub(super) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {

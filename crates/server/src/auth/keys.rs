@@ -80,6 +80,10 @@ impl TokenKeys {
         }
     }
 
+    pub fn has_external_keys(&self) -> bool {
+        !self.external_keys.is_empty()
+    }
+
     pub fn sign_claims(&self, claims: &Claims) -> String {
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &self.signing_key)
             .expect("the signing key is an Ed25519 key")

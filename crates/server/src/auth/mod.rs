@@ -9,12 +9,13 @@ mod supervision;
 mod tests;
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::{constant_time, digest};
 use axum::http::{HeaderMap, header};
 use flotilla_format::{ClusterRecord, DatabaseName};
 use flotilla_node::{Credential, DatabaseInfo, ErrorCode};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 pub use claims::Access;
@@ -29,6 +30,7 @@ use crate::error::{ApiError, SetupError};
 /// Any node gets any request, so the cache holds a token for each database of a large cluster.
 const CACHED_TOKEN_COUNT: usize = 500_000;
 const MAX_TOKEN_BYTES: usize = 8 << 10;
+const INVALID_TOKEN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The token that is valid for the admin API and for every database.
 #[derive(Clone)]
@@ -58,6 +60,8 @@ pub struct Authenticator {
     /// The grants of verified tokens, by a digest of the database name and the token.
     grants: Cache<[u8; 16], Grant>,
     pub(crate) revocations: Revocations,
+    /// Their count, and the time of the last warning.
+    invalid_tokens: Mutex<(u64, Option<Instant>)>,
 }
 
 impl Authenticator {
@@ -76,6 +80,7 @@ impl Authenticator {
             keys,
             grants: Cache::new(CACHED_TOKEN_COUNT),
             revocations: Revocations::default(),
+            invalid_tokens: Mutex::default(),
         }
     }
 
@@ -121,6 +126,11 @@ impl Authenticator {
         self.keys.sign_claims(&Claims::new(database, access, unix_time, lifetime))
     }
 
+    /// Returns `None` unless the node accepts tokens of an external issuer.
+    pub(crate) fn get_max_issuer_skew(&self) -> Option<Duration> {
+        self.keys.has_external_keys().then_some(claims::MAX_CLOCK_SKEW)
+    }
+
     /// Returns the index of `token` among the admin tokens.
     pub(crate) fn find_admin_token(&self, token: &str) -> Option<usize> {
         self.admin_tokens.iter().position(|AdminToken(expected)| {
@@ -136,7 +146,17 @@ impl Authenticator {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(build_token_error(format!("it is longer than {MAX_TOKEN_BYTES} bytes")));
         }
-        self.keys.verify_token(token)
+        self.keys.verify_token(token).inspect_err(|_| self.log_invalid_token())
+    }
+
+    /// Any route accepts the admin token, so each invalid token may be a guess of it.
+    fn log_invalid_token(&self) {
+        let (total_count, last_log_time) = &mut *self.invalid_tokens.lock();
+        *total_count += 1;
+        if last_log_time.is_none_or(|time| time.elapsed() >= INVALID_TOKEN_LOG_INTERVAL) {
+            *last_log_time = Some(Instant::now());
+            tracing::warn!(total_count = *total_count, "refused an invalid token");
+        }
     }
 }
 

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bytes::Bytes;
 use bytesize::ByteSize;
 use flotilla_format::{DatabaseName, Restrictions};
 use flotilla_node::{
-    ClusterActivity, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges,
+    ClusterActivity, Credential, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, Request,
+    RestrictionChanges, SNAPSHOT_BODY,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -178,7 +181,32 @@ async fn revoke_tokens(
     let restrictions = RestrictionChanges::default();
     let operation =
         Operation::Configure { max_size_bytes: None, restrictions, revokes_tokens: true };
-    Ok(Json(fetch_info(&state, database, operation).await?.into()))
+    let mut info = fetch_info(&state, database.clone(), operation.clone()).await?;
+    let complete_revocation = async {
+        // An earlier token of an issuer whose clock is ahead has an `iat` within this time.
+        if let Some(skew) = state.config.authenticator.get_max_issuer_skew() {
+            state.runtime.sleep(skew).await;
+            info = fetch_info(&state, database.clone(), operation).await?;
+        }
+        // `repair` can give up any record that is only in a log.
+        let (credential, body) = (Credential::Admin, Bytes::from_static(SNAPSHOT_BODY));
+        let request = Request {
+            database,
+            credential,
+            idempotency_key: None,
+            operation: Operation::Describe,
+            body,
+        };
+        Ok::<_, ApiError>(state.node.execute(request).await?)
+    };
+    complete_revocation.await.map_err(|ApiError(error)| {
+        let message = format!(
+            "the tokens are revoked, but not finally, so repeat the request: {}",
+            error.message
+        );
+        ApiError::new(ErrorCode::OutcomeUnknown, message)
+    })?;
+    Ok(Json(info.into()))
 }
 
 async fn cancel_statements(
@@ -207,7 +235,22 @@ async fn get_cluster_status(_: Admin, State(state): SharedState, _: Options) -> 
     Json(Status::new(status, health))
 }
 
-async fn request_drain(_: Admin, State(state): SharedState, _: Options) -> Json<Value> {
+async fn request_drain(
+    _: Admin,
+    State(state): SharedState,
+    headers: HeaderMap,
+    _: Options,
+) -> Json<Value> {
     state.config.drain_request.cancel();
-    Json(json!({}))
+    if headers.get("prefer").is_none_or(|value| value != "wait") {
+        return Json(json!({}));
+    }
+    state.stop_accepting.wait_until_cancelled().await;
+    let status = state.node.get_status();
+    let own = status.members.iter().find(|member| member.incarnation == status.incarnation);
+    // The last node has no receiver.
+    match own.filter(|own| own.shard_count > 0 && status.members.len() > 1) {
+        Some(own) => Json(json!({"remaining_shard_count": own.shard_count})),
+        None => Json(json!({})),
+    }
 }

@@ -24,7 +24,7 @@ use self::history::{History, TABLE_DEFINITION, build_insertion};
 use self::steps::{ASSERTION_ERROR_PREFIX, Step};
 use super::api::ApiClient;
 use super::fleet::{Failures, FleetArguments, PermanentError, execute_batch};
-use super::output::print_result;
+use super::output::{format_database_line, print_result};
 
 #[derive(clap::Args)]
 pub struct MigrateArguments {
@@ -89,7 +89,8 @@ pub async fn migrate_databases(
 
 fn format_report(report: &Report) -> String {
     let Report { migrated_count, up_to_date_count, pending_count, failures } = report;
-    let lines: String = failures.iter().map(|(name, cause)| format!("{name}: {cause}\n")).collect();
+    let lines: String =
+        failures.iter().map(|(name, cause)| format_database_line(name, cause)).collect();
     format!(
         "{lines}Migrated: {migrated_count}. Up to date: {up_to_date_count}. Failed: {}. Not tried \
          after the trial: {pending_count}.",

@@ -242,3 +242,29 @@ fn page_sizes_do_not_share_connections() {
     }
     assert_eq!(clients.map(|mut client| client.execute("PRAGMA page_size")), ["512", "4096"]);
 }
+
+/// The minimum of many durations does not depend on the machine's load.
+#[test]
+#[should_panic(expected = "known issue: timing shows the SQL texts of another database")]
+fn compilation_time_does_not_depend_on_another_database() {
+    let clients = create_databases::<2>(|_| vec!["CREATE TABLE t(a UNIQUE, b UNIQUE)".to_owned()]);
+    let joins: String =
+        (1..60).map(|index| format!(" JOIN t t{index} ON t{index}.a = t0.b")).collect();
+    let measure_query = |client: &Client, number: u32| {
+        let start_time = std::time::Instant::now();
+        client.open_stream().execute(&format!("SELECT {number} FROM t t0{joins}"));
+        start_time.elapsed()
+    };
+    let (right_guesses, wrong_guesses): (Vec<_>, Vec<_>) = (0..10)
+        .map(|number| {
+            measure_query(&clients[0], number);
+            (measure_query(&clients[1], number), measure_query(&clients[1], number + 1000))
+        })
+        .unzip();
+    let [right_time, wrong_time] =
+        [right_guesses, wrong_guesses].map(|times| times.into_iter().min().unwrap());
+    assert!(
+        right_time * 2 > wrong_time,
+        "known issue: timing shows the SQL texts of another database: {right_time:?} and {wrong_time:?}"
+    );
+}

@@ -1,0 +1,16 @@
+# Tokens of an issuer with a fast clock survived a revocation
+
+**Found by** an independent model review of the manual's promises.
+
+**Cause.** An external token is valid if its `iat` is not before the last revocation, and nodes accept an `iat` up to 5 s ahead. So a token that was in use could be later than the revocation.
+
+**Fix.** A node with `--jwt-key-file` revokes, waits 5 s, and revokes again before it answers. Every token that was accepted before the request is then invalid, and one that is
+issued after the response is valid.
+
+**Not fixable.** With a clock that is further ahead, the token has the same claims as one that a correct issuer signs later. Only a claim that the cluster supplies could tell them apart.
+
+**Twin, open.** A database that is deleted and created again within that offset also accepts such a token.
+
+**Tests.** `revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit`. Its sibling `..._beyond_the_limit` is expected to fail.
+
+**Cost.** A revocation takes 5 s longer with `--jwt-key-file`, and tokens that are issued meanwhile are revoked too.
