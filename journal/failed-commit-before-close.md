@@ -55,3 +55,9 @@ The same tester found that SQLAlchemy's `Session.commit()` returns its connectio
 so a later session can repair and commit that transaction. It does the same with a local SQLite file, whose behaviour this is.
 The server gets the same requests from a program that repairs its transaction on purpose, and aborting instead would break that.
 `test_failed_commit_of_a_session_never_commits` is the expected failure.
+
+## A rollback that a cursor hid
+
+The same tester saw Python's next write survive `rollback()` after `RAISE(ROLLBACK)` in a statement with `RETURNING`. The client sends that as a
+cursor of one step, which has no `get_autocommit`, so it took the transaction for open and omitted its next `BEGIN`. In such a cursor a conflict clause now
+aborts the transaction, which then needs a `ROLLBACK`. The test is `conflict_clause_of_a_single_statement_cursor_aborts_its_transaction`.

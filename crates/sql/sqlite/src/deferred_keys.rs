@@ -8,34 +8,22 @@ use std::sync::Arc;
 use rusqlite::ffi;
 use rusqlite::types::{Value, ValueRef};
 
+use crate::meter::Charge;
 use crate::statement::{RawStatement, Statement};
 use crate::{Connection, Error, MemoryAccount, Schema, extension};
 
-/// Returns a sorted key for each violation: its row, with the root page, which a rename keeps, for the table.
+/// Returns the row of each violation. Its table is identified by the root page, which a rename keeps.
 /// The parameter tells whether the children of a table that does not exist count.
-const LIST_VIOLATIONS: &str = "SELECT CAST(json_array(list.name, child.rootpage, violation.rowid) AS BLOB)
+const LIST_VIOLATIONS: &str = "SELECT iif(list.name = 'main', child.rootpage), violation.rowid
     FROM pragma_database_list AS list, pragma_foreign_key_check(NULL, list.name) AS violation
     LEFT JOIN main.sqlite_master AS child ON child.type = 'table' AND child.name = violation.\"table\"
     WHERE ?1 OR list.name = 'main'
-        AND lower(violation.parent) IN (SELECT lower(name) FROM main.sqlite_master WHERE type = 'table')
-    ORDER BY 1";
+        AND lower(violation.parent) IN (SELECT lower(name) FROM main.sqlite_master WHERE type = 'table')";
 
-/// The rows of `LIST_VIOLATIONS`.
-struct Violations<'a> {
-    statement: Statement<'a>,
-    has_row: bool,
-}
-
-impl Violations<'_> {
-    fn get_key(&self) -> Result<Option<&[u8]>, Error> {
-        let value = self.has_row.then(|| self.statement.get_value(0)).transpose()?;
-        Ok(value.and_then(|value| value.as_blob().ok()))
-    }
-
-    fn step(&mut self) -> Result<(), Error> {
-        self.has_row = self.statement.step()?;
-        Ok(())
-    }
+/// The sorted rows of `LIST_VIOLATIONS`, with 0 for NULL.
+struct Violations {
+    keys: Vec<[i64; 2]>,
+    charge: Charge,
 }
 
 impl Connection {
@@ -57,47 +45,53 @@ impl Connection {
         Ok(())
     }
 
-    fn list_violations(&self, includes_missing_parents: bool) -> Result<Violations<'_>, Error> {
+    fn list_violations(&self, includes_missing_parents: bool) -> Result<Violations, Error> {
         self.verify_schema()?;
         let mut statement =
             Statement::new(self, RawStatement::prepare(self, LIST_VIOLATIONS)?, None);
         statement.bind(0, ValueRef::Integer(includes_missing_parents.into()))?;
-        // The sort makes the first step run the whole check.
+        let mut violations =
+            Violations { keys: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
+        let mut read_keys = || -> Result<(), Error> {
+            while statement.step()? {
+                let get_integer =
+                    |index| statement.get_value(index).map(|value| value.as_i64().unwrap_or(0));
+                violations.keys.push([get_integer(0)?, get_integer(1)?]);
+                violations.charge.grow(violations.keys.capacity() * size_of::<[i64; 2]>())?;
+            }
+            Ok(())
+        };
         self.context.with_state(|state| state.is_recounting_violations = 1);
-        let has_row = statement.step();
+        let result = read_keys();
         self.context.with_state(|state| state.is_recounting_violations = 0);
-        Ok(Violations { statement, has_row: has_row? })
+        result?;
+        violations.keys.sort_unstable();
+        Ok(violations)
     }
 
     /// Counts those of `violations` that do not precede the open transaction.
     fn count_new_violations(
         &self,
-        mut violations: Violations,
+        violations: Violations,
         account: &Arc<MemoryAccount>,
     ) -> Result<i64, Error> {
-        if !violations.has_row {
+        if violations.keys.is_empty() {
             return Ok(0);
         }
-        let connection = self.open_initial_state(account)?;
         // Without its table, a parent row may only have been missing between two steps of a rebuild.
-        let mut old_violations = match connection.list_violations(false) {
+        let old_violations = match self.open_initial_state(account)?.list_violations(false) {
             // A key had no matching unique index.
-            Err(error) if error.get_code() == ffi::SQLITE_ERROR => return Ok(1),
+            Err(error) if error.get_code() == ffi::SQLITE_ERROR => {
+                return Ok(violations.keys.len() as i64);
+            }
             result => result?,
         };
-        let mut count = 0;
-        while let Some(key) = violations.get_key()? {
-            while old_violations.get_key()?.is_some_and(|old_key| old_key < key) {
-                old_violations.step()?;
-            }
-            if old_violations.get_key()? == Some(key) {
-                old_violations.step()?;
-            } else {
-                count += 1;
-            }
-            violations.step()?;
-        }
-        Ok(count)
+        let mut old_keys = old_violations.keys.iter().peekable();
+        let is_new = |key: &&[i64; 2]| {
+            while old_keys.next_if(|old_key| old_key < key).is_some() {}
+            old_keys.next_if_eq(key).is_none()
+        };
+        Ok(violations.keys.iter().filter(is_new).count() as i64)
     }
 
     /// Opens a connection on the state before the open transaction, which defers the same keys.

@@ -28,7 +28,9 @@ use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Committer, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql};
+use crate::{
+    Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
+};
 
 struct Execution<'a> {
     engine: &'a Engine,
@@ -42,6 +44,8 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
+    /// Whether the request is a cursor of one step, whose client cannot see that a conflict clause has ended its transaction.
+    hides_autocommit: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -149,6 +153,8 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
+            hides_autocommit: endpoint == Endpoint::Cursor
+                && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,

@@ -10,7 +10,7 @@ use super::{Execution, alter_column};
 use crate::database::Database;
 use crate::sql::StatementKind;
 use crate::stream::Transaction;
-use crate::{SqlError, VolumeError};
+use crate::{ErrorCode, SqlError, VolumeError};
 
 /// The length up to which a text is examined after the deadline, in case it is a ROLLBACK.
 pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
@@ -35,6 +35,10 @@ impl Execution<'_> {
             self.stream.transaction = Transaction::None;
             write_empty_result(&mut self.output, request);
             return Ok(());
+        }
+        if self.stream.is_autocommit() && kind != StatementKind::Rollback {
+            let code = ErrorCode::RateLimited.get_name();
+            self.volume.admit_statement().map_err(|message| Error::new(code, message))?;
         }
         if kind.is_write() {
             self.check_write_access()?;

@@ -190,7 +190,9 @@ impl Execution<'_> {
                 self.stream.abort_transaction(error.code, &error.message)
             }
             Some(Failure::Sqlite(error))
-                if !(error.is_constraint_violation() && kind.changes_rows()) =>
+                if !error.is_constraint_violation()
+                    || !kind.changes_rows()
+                    || self.hides_autocommit =>
             {
                 self.stream.abort_transaction(error.get_code_name(), &error.to_string());
             }

@@ -1,6 +1,6 @@
 //! After any failure, the stream and SQLite agree on the transaction, which commits whole or not at all.
 
-use flotilla_engine::{EngineConfig, MemoryLimits};
+use flotilla_engine::{Endpoint, EngineConfig, MemoryLimits};
 use serde_json::json;
 
 use crate::support::*;
@@ -106,4 +106,19 @@ fn close_that_would_silently_end_a_transaction_aborts_it() {
         assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
         assert_eq!(client.execute("SELECT * FROM items"), "2");
     }
+}
+
+/// The Rust and Python clients send a statement with RETURNING this way, and would omit their next BEGIN.
+#[test]
+fn conflict_clause_of_a_single_statement_cursor_aborts_its_transaction() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    let sql = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1) RETURNING rowid";
+    let body = json!({"baton": client.baton, "batch": {"steps": [{"stmt": {"sql": sql}}]}});
+    let outcome = wait_for(client.start_body(Endpoint::Cursor, body.to_string())).unwrap();
+    let response = outcome.response.unwrap();
+    let mut entries =
+        serde_json::Deserializer::from_slice(&response).into_iter::<serde_json::Value>();
+    client.baton = entries.next().unwrap().unwrap()["baton"].take();
+    assert_transaction_is_aborted(&mut client, "SQLITE_CONSTRAINT");
 }
