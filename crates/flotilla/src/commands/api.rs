@@ -14,6 +14,8 @@ use crate::node::ADMIN_TOKEN_VARIABLE;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Twice the time for which a node holds a request by default. Transfers have no timeout here.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
@@ -87,6 +89,25 @@ impl ApiClient {
 
     pub fn build_transfer_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, self.get_url(path))
+    }
+
+    /// Fails if the node stops answering during `step`, which may itself take an hour. The kernel of a paused
+    /// node keeps its connections alive.
+    pub async fn run_while_responsive<T>(&self, step: impl Future<Output = T>) -> Result<T> {
+        let wait_until_unresponsive = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                let probe = self.http.get(self.get_url("version")).send();
+                if tokio::time::timeout(PROBE_TIMEOUT, probe).await.is_err() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            output = step => Ok(output),
+            () = wait_until_unresponsive => Err(anyhow!("{} has not answered for {PROBE_TIMEOUT:?}", self.url)),
+        }
     }
 
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

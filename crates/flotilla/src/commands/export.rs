@@ -212,10 +212,12 @@ async fn download_export(client: &ApiClient, output: &mut Output<'_>) -> Result<
     let request = client.build_transfer_request(Method::GET, &path);
     let request = request.query(&[("format", output.arguments.get_format())]).build()?;
     let spinner = start_spinner("preparing");
-    let mut response = client.execute_request(request).await?;
+    let mut response = client.run_while_responsive(client.execute_request(request)).await??;
     drop(spinner);
     let progress = output.start_progress(response.content_length());
-    while let Some(chunk) = response.chunk().await.context(IncompleteExport)? {
+    while let Some(chunk) =
+        client.run_while_responsive(response.chunk()).await?.context(IncompleteExport)?
+    {
         output.write_all(&chunk).map_err(convert_output_error)?;
         progress.inc(chunk.len() as u64);
     }

@@ -366,3 +366,16 @@ async fn fork_takes_a_size_limit_and_a_lost_result_is_not_a_refusal() {
     let copy = harness.run_command("db show copy --json").await.expect_json();
     assert_eq!(copy["max_size_bytes"], 5 << 20);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_from_a_paused_node_fails() {
+    let harness = Harness::start(1).await;
+    harness.run_command("db create app").await.expect_success();
+    harness.cluster.get_node(0).pause();
+    let outcome = tokio::time::timeout(
+        flotilla_testkit::WAIT_TIMEOUT,
+        harness.run_command("db export app app.db"),
+    );
+    outcome.await.expect("the export hangs").expect_failure(1, "has not answered");
+    assert!(!harness.get_path("app.db").exists());
+}

@@ -1,0 +1,12 @@
+# An export from a paused node never ended
+
+**Found by** an independent model tester of the data tools, from the code.
+
+**Cause.** A transfer has no timeout in the command, since it may wait an hour for its turn. The kernel of a paused node answers keepalives, so a scheduled backup hung without an error.
+
+**Fix.** While `db export` gets no data, it probes the node every 15 s, and fails if a probe gets no answer in 30 s.
+
+**Twins, unchanged.** An import or a fork through a paused node also waits until it resumes or is killed. Giving up would turn a result that still arrives into an unknown outcome. A load balancer
+may send the probe to another node, and must close the session itself, as `haproxy.cfg` does.
+
+**Test.** `export_from_a_paused_node_fails`, which waits 45 s.
