@@ -217,7 +217,7 @@ paths:
     get:
       operationId: checkHealth
       tags: [Monitoring]
-      summary: Check that the node has joined and is not draining
+      summary: Check that the node has joined, is not draining, and reaches the store or a peer
       parameters:
         - name: strict
           in: query

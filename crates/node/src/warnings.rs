@@ -23,6 +23,11 @@ impl Node {
         self.warning_monitor.lock().causes.clone()
     }
 
+    /// Returns whether the node reaches neither the store nor a peer, and so can neither serve nor forward.
+    pub fn is_isolated(&self) -> bool {
+        self.cluster.is_isolated()
+    }
+
     pub(crate) fn update_warnings(&self) {
         let (log, now) = (&self.context.log, self.runtime.get_monotonic_time());
         let mut monitor = self.warning_monitor.lock();

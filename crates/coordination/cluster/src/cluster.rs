@@ -187,6 +187,10 @@ impl Cluster {
         self.health_monitor.store.is_throttled()
     }
 
+    pub fn is_isolated(&self) -> bool {
+        self.health_monitor.health.lock().is_isolated(self.runtime.get_monotonic_time())
+    }
+
     pub fn is_impaired(&self) -> bool {
         self.health_monitor.health.lock().get_impairment().is_some()
             || self.checkpoint_monitor.is_stalled()

@@ -44,6 +44,27 @@ pub async fn pause_owner_until_takeover(config: ClusterConfig) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn health_check_fails_only_while_both_the_store_and_the_peers_are_unreachable() -> Result<()>
+{
+    let mut fixture = Fixture::start_idle(configure_cluster(2), configure_workload()).await?;
+    let (node, peer) = (fixture.cluster.get_node(0), fixture.cluster.get_node(1));
+    let require_status = async |path, expected| {
+        let status = node.client.send_request("GET", path, &[], "").await?.status;
+        ensure!(status == expected, "{path} has status {status}");
+        Ok(())
+    };
+    let outage = fixture.add_fault(Fault::new(FaultEffect::Hold)).await?;
+    wait_until("the node notices the outage", || require_status("/health?strict", 503)).await?;
+    require_status("/health", 200).await?;
+    peer.pause();
+    wait_until("the node is isolated", || require_status("/health", 503)).await?;
+    peer.resume();
+    wait_until("the node reaches its peer", || require_status("/health", 200)).await?;
+    fixture.end_fault(outage).await?;
+    fixture.verify().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn resumed_owner_is_fenced_and_rejoins() -> Result<()> {
     pause_owner_until_takeover(configure_cluster(3)).await
 }

@@ -32,6 +32,8 @@ async fn check_health(
 ) -> Result<&'static str, ApiError> {
     let message = if !is_ready(&state) {
         "the node is joining or draining"
+    } else if state.node.is_isolated() {
+        "the node reaches neither the store nor its peers"
     } else if query.as_deref() == Some("strict") && !state.node.is_preferred() {
         "the node does not reach the store or its peers, or has a slower processor or network than they do"
     } else {

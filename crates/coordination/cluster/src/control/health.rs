@@ -74,6 +74,11 @@ impl Health {
         self.impairment.is_some_and(|impairment| impairment != Impairment::Peers)
     }
 
+    /// Returns whether neither the store nor a peer answers. A stall of the store alone affects all nodes.
+    pub fn is_isolated(&self, now: Duration) -> bool {
+        self.is_store_impaired() && self.get_stalled_time(Impairment::Peers, now) >= MAX_TIMEOUT
+    }
+
     pub fn get_stable_since(&self, now: Duration) -> Duration {
         let is_paused = self.update_time.is_some_and(|time| now > time + CHECK_TIME);
         if is_paused { now } else { self.stable_since }
