@@ -42,6 +42,36 @@ fn guarantees_hold_under_random_faults() {
 }
 
 #[test]
+fn idle_shard_is_merged_after_a_failed_merge() {
+    assert_seeds_pass(Scenario::IdleAfterStalledMerges, 2);
+}
+
+#[test]
+fn idle_shard_is_merged_after_a_takeover() {
+    assert_seeds_pass(Scenario::TakeoverAfterStalledMerges, 2);
+}
+
+#[test]
+fn moves_relieve_a_node_whose_write_budget_is_full() {
+    assert_seeds_pass(Scenario::MoveAtFullBudget, 3);
+}
+
+#[test]
+fn stopped_shard_starts_no_snapshot() {
+    assert_seeds_pass(Scenario::ShutdownDuringSnapshot, 5);
+}
+
+#[test]
+fn outage_after_an_impairment_fences_no_node() {
+    assert_seeds_pass(Scenario::OutageAfterImpairment, 20);
+}
+
+#[test]
+fn throttled_node_does_not_count_as_slow() {
+    assert_seeds_pass(Scenario::ThrottledNode, 2);
+}
+
+#[test]
 fn node_gives_away_its_shards_without_a_checkpoint() {
     assert_seeds_pass(Scenario::GiverWithoutCheckpoints, 3);
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flotilla_format::{DatabaseId, PackId};
-use flotilla_pages::{Merge, PackWriter, Replacement, Version};
+use flotilla_pages::{Merge, PackWriter, PageError, Replacement, Version};
 use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
 
@@ -26,6 +26,8 @@ pub(crate) type Replacements = BTreeMap<DatabaseId, Vec<Replacement>>;
 pub(crate) struct Compaction {
     allowance_bytes: u64,
     is_running: bool,
+    /// Whether the running compaction has timed out, or has listed its layers before the last snapshot.
+    needs_repetition: bool,
     /// Stored, but in no manifest yet.
     pub replacements: Replacements,
 }
@@ -35,6 +37,7 @@ impl Shard {
     pub(crate) fn start_compaction(self: &Arc<Self>, flushed_bytes: u64) {
         let mut compaction = self.compaction.lock();
         compaction.allowance_bytes += flushed_bytes / ALLOWANCE_DIVISOR;
+        compaction.needs_repetition = true;
         if compaction.replacements.is_empty()
             && !std::mem::replace(&mut compaction.is_running, true)
         {
@@ -59,6 +62,7 @@ impl Shard {
             let state = shard.state.lock();
             state.contents.databases.values().map(|database| database.stored.clone()).collect()
         };
+        self.compaction.lock().needs_repetition = false;
         let versions = self.run_in_foreground(list_versions).await;
         let merges = plan_merges(&versions, &mut self.compaction.lock().allowance_bytes);
         let store = self.context.store.with_class(TrafficClass::Deferrable);
@@ -68,6 +72,7 @@ impl Shard {
             let result = merge.write(version, &mut writer).await;
             if let Err(error) | Ok(Replacement { read_error: Some(error), .. }) = &result {
                 tracing::error!(shard = %self.id, %error, "cannot merge a layer");
+                self.compaction.lock().needs_repetition |= matches!(error, PageError::Timeout(_));
             }
             if let Ok(replacement) = result {
                 replacements.entry(version.database_id).or_default().push(replacement);
@@ -77,6 +82,11 @@ impl Shard {
         drop(permit);
         let mut compaction = self.compaction.lock();
         (compaction.replacements, compaction.is_running) = (replacements, false);
+        // Without replacements, an idle shard has no further snapshot that would start the next compaction.
+        if compaction.needs_repetition {
+            drop(compaction);
+            self.start_compaction(0);
+        }
     }
 }
 

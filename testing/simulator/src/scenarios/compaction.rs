@@ -12,8 +12,10 @@ use strum::VariantArray;
 
 use super::damaged_objects::execute_sql;
 use super::random_faults::draw_background_faults;
+use super::script::wait_for_condition;
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::{Failure, require};
@@ -108,6 +110,36 @@ pub async fn run_merges_above_damage() -> Result<(), Failure> {
     })?;
     cluster.store.replace_object(&key, backup);
     require_consistency(&execute_sql(&cluster, &name, &format_check(&[1, 99])).await?)
+}
+
+/// A merge's upload stalls while a database is updated, which is idle afterwards. Its layers must be merged in the
+/// end, although the owner is killed, or else its next merges time out.
+pub async fn run_idle_after_stalled_merges(is_killed: bool) -> Result<(), Failure> {
+    const LIVE_BYTES: u64 = 1500 * 3000;
+    let (cluster, name) = start_single_node().await?;
+    let count_stored_bytes =
+        || -> u64 { cluster.store.list_objects("layers/").iter().map(|object| object.size).sum() };
+    // Each snapshot has a quarter of the rows.
+    let held_merges = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.is_request_for(Method::Put, "layers/") && request.body.len() as u64 > LIVE_BYTES / 2
+    });
+    for index in 0..24 {
+        let sql = format!("UPDATE items SET body = randomblob(3000) WHERE id % 4 = {}", index % 4);
+        execute_sql(&cluster, &name, &sql).await?;
+        sleep(5 * SNAPSHOT_PERIOD).await;
+    }
+    let peak_bytes = count_stored_bytes();
+    require(peak_bytes > 4 * LIVE_BYTES, || format!("the layers have only {peak_bytes} bytes"))?;
+    let held_downloads = cluster.hold_requests(0, Method::Get, "layers/");
+    if is_killed {
+        cluster.machines[0].kill();
+    }
+    drop(held_merges);
+    sleep(Duration::from_secs(if is_killed { 1 } else { 150 })).await;
+    drop(held_downloads);
+    cluster.start_machines(1).await?;
+    let description = format!("the merge of {peak_bytes} bytes of layers");
+    wait_for_condition(&description, || count_stored_bytes() < 3 * LIVE_BYTES).await
 }
 
 /// A manifest has a valid checksum, but arbitrary numbers in a database's layers. Requests for that database

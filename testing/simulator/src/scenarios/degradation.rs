@@ -183,6 +183,26 @@ pub async fn run_slow_store() -> Result<(), Failure> {
     .await
 }
 
+/// The store throttles all nodes, which then space their requests. That delays them unequally, so not even a
+/// severe delay of one node may count as slowness.
+pub async fn run_throttled_node() -> Result<(), Failure> {
+    run_script(configure_cluster(5), async |cluster| {
+        cluster.measure_p99(PERIOD).await?;
+        cluster.store.profile.lock().refusal_probability = 0.3;
+        cluster.measure_p99(RECOVERY_TIME).await?;
+        let count_reductions = || get_statistics().get_count("flotilla_capacity_reductions_total");
+        let initial_count = count_reductions();
+        cluster.store.get_link(0).profile.lock().added_delay = Duration::from_millis(800);
+        let load = cluster.start_load(PERIOD).await;
+        let count = count_reductions() - initial_count;
+        cluster.store.get_link(0).profile.lock().added_delay = Duration::ZERO;
+        cluster.store.profile.lock().refusal_probability = 0.0;
+        load.await?;
+        require(count == 0, || format!("nodes were found slow {count} times"))
+    })
+    .await
+}
+
 fn configure_cluster(machine_count: usize) -> ClusterConfig {
     let mut config = ClusterConfig::new(machine_count, 12 * machine_count as u32, DATABASE_COUNT);
     config.workload.payload_bytes = 1000..8000;

@@ -15,10 +15,12 @@ mod impairments;
 mod limited_links;
 mod named_damage;
 mod random_faults;
+mod repeated_outages;
 mod retention;
 mod retries;
 mod revocation;
 mod script;
+mod stopped_shards;
 mod transactions;
 mod write_budget;
 
@@ -126,6 +128,18 @@ pub enum Scenario {
     MergesUnderFaults,
     /// Writes continue above a lost layer.
     MergesAboveDamage,
+    /// Merges stall during a database's last writes.
+    IdleAfterStalledMerges,
+    /// The same, and its owner is killed.
+    TakeoverAfterStalledMerges,
+    /// A node joins one whose write budget is full.
+    MoveAtFullBudget,
+    /// The last node shuts down while a snapshot hangs.
+    ShutdownDuringSnapshot,
+    /// The store fails just after one node has recovered from a hanging log.
+    OutageAfterImpairment,
+    /// One node has severe delays while the store throttles.
+    ThrottledNode,
     /// A manifest has arbitrary numbers in its layers.
     CorruptLayerReferences,
     /// The store is unreachable for 30 s.
@@ -280,6 +294,14 @@ impl Scenario {
             Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
             Self::MergesUnderFaults => compaction::run_merges_under_faults().await,
             Self::MergesAboveDamage => compaction::run_merges_above_damage().await,
+            Self::IdleAfterStalledMerges => compaction::run_idle_after_stalled_merges(false).await,
+            Self::TakeoverAfterStalledMerges => {
+                compaction::run_idle_after_stalled_merges(true).await
+            }
+            Self::MoveAtFullBudget => stopped_shards::run_move_at_full_budget().await,
+            Self::ShutdownDuringSnapshot => stopped_shards::run_shutdown_during_snapshot().await,
+            Self::OutageAfterImpairment => repeated_outages::run_outage_after_impairment().await,
+            Self::ThrottledNode => degradation::run_throttled_node().await,
             Self::CorruptLayerReferences => compaction::run_corrupt_layer_references().await,
             Self::StoreOutage => forwarding::run_store_outage().await,
             Self::BusyDatabases => balancing::run_busy_databases().await,
