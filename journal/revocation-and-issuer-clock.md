@@ -9,7 +9,8 @@ issued after the response is valid.
 
 **Not fixable.** With a clock that is further ahead, the token has the same claims as one that a correct issuer signs later. Only a claim that the cluster supplies could tell them apart.
 
-**Twin, open.** A database that is deleted and created again within that offset also accepts such a token.
+**Twin, open.** A database that is deleted and created again within that offset also accepts such a token, even within 5 s. A deletion does not wait.
+`deletion_covers_an_issuer_whose_clock_is_ahead` is expected to fail.
 
 **Tests.** `revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit`. Its sibling `..._beyond_the_limit` is expected to fail.
 

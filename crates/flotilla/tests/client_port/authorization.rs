@@ -129,8 +129,17 @@ async fn revocation_and_deletion_invalidate_tokens_on_every_node() {
     }
 }
 
-/// Returns the status of a token that was issued just before a revocation, by an issuer whose clock is ahead.
-async fn get_status_after_revocation(clock_offset: Duration) -> u16 {
+async fn revoke_tokens(client: &Client) {
+    client
+        .post_json("/v1/namespaces/app/tokens/revoke", &json!({}))
+        .await
+        .unwrap()
+        .require_success()
+        .unwrap();
+}
+
+/// Returns the status of a token that was issued just before `invalidate`, by an issuer whose clock is ahead.
+async fn get_status_after(invalidate: impl AsyncFnOnce(&Client), clock_offset: Duration) -> u16 {
     let key_pair = KeyPair::generate_for(&PKCS_ED25519).unwrap();
     let key_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&key_file, key_pair.public_key_pem()).unwrap();
@@ -141,12 +150,7 @@ async fn get_status_after_revocation(clock_offset: Duration) -> u16 {
     let claims = json!({"iat": issue_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64(), "id": "app", "a": "rw"});
     let key = EncodingKey::from_ed_der(key_pair.serialized_der());
     let token = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap();
-    client
-        .post_json("/v1/namespaces/app/tokens/revoke", &json!({}))
-        .await
-        .unwrap()
-        .require_success()
-        .unwrap();
+    invalidate(&client).await;
     let acceptance_time = issue_time - Duration::from_secs(4);
     tokio::time::sleep(acceptance_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
     send_write(&client, Some(&token), "POST", "/v2/pipeline").await.status
@@ -154,15 +158,26 @@ async fn get_status_after_revocation(clock_offset: Duration) -> u16 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit() {
-    assert_eq!(get_status_after_revocation(Duration::from_secs(5)).await, 401);
+    assert_eq!(get_status_after(revoke_tokens, Duration::from_secs(5)).await, 401);
 }
 
 /// Such a token equals one that an issuer with a correct clock signs after the revocation.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a token with a later iat survives")]
 async fn revocation_covers_an_issuer_whose_clock_is_ahead_beyond_the_limit() {
-    let status = get_status_after_revocation(Duration::from_secs(20)).await;
+    let status = get_status_after(revoke_tokens, Duration::from_secs(20)).await;
     assert_eq!(status, 401, "known issue: a token with a later iat survives");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a token with a later iat opens the new database")]
+async fn deletion_covers_an_issuer_whose_clock_is_ahead() {
+    let recreate_database = async |client: &Client| {
+        client.delete_database("app").await.unwrap();
+        client.create_database("app").await.unwrap();
+    };
+    let status = get_status_after(recreate_database, Duration::from_secs(15)).await;
+    assert_eq!(status, 401, "known issue: a token with a later iat opens the new database");
 }
 
 #[tokio::test(flavor = "multi_thread")]
