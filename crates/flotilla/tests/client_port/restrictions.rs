@@ -1,6 +1,6 @@
 //! An operator blocks, protects and limits a database.
 
-use flotilla_testkit::{CacheState, build_pipeline};
+use flotilla_testkit::{CacheState, Client, build_execute_request, build_pipeline};
 use serde_json::{Value, json};
 
 use crate::{
@@ -81,4 +81,52 @@ async fn rate_limit_refuses_new_requests_and_lets_a_transaction_finish() {
     assert!(check_error(&refusals[0], 429, "RATE_LIMITED").contains("= 1"));
     configure_database(&client, json!({"max_requests_per_second": 0})).await;
     assert_eq!(count_items(&client).await, 3 + 50 - refusals.len() as i64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_counts_the_transactions_that_follow_an_exempt_one() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for (begin, end) in [("BEGIN", "COMMIT"), ("SAVEPOINT a", "RELEASE a")] {
+        configure_database(&client, json!({"max_requests_per_second": 0})).await;
+        let mut baton = continue_stream(&client, &Value::Null, begin).await;
+        configure_database(&client, json!({"max_requests_per_second": 1})).await;
+        let (initial_count, mut commit_count) = (count_items(&client).await, 0);
+        let results = loop {
+            let requests = [INSERT, end, begin, "DELETE FROM items WHERE 0"];
+            let body = json!({"baton": baton, "requests": requests.map(build_execute_request)});
+            let body = client.send_pipeline("app", &body).await.unwrap().parse_json().unwrap();
+            commit_count += 1;
+            assert!(commit_count < 50, "no transaction was refused");
+            if body["results"][2]["type"] != "ok" {
+                break body["results"].clone();
+            }
+            baton = body["baton"].clone();
+        };
+        for index in [2, 3] {
+            assert_eq!(results[index]["error"]["code"], "RATE_LIMITED", "{results}");
+        }
+        configure_database(&client, json!({"max_requests_per_second": 0})).await;
+        assert_eq!(count_items(&client).await, initial_count + commit_count);
+        // The next round needs a full bucket.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_counts_the_exports_of_a_database_token() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let find_refusal = async |client: &Client| {
+        for _ in 0..20 {
+            let response = client.send_request("GET", "/v1/namespaces/app/export", &[], "").await;
+            if let Some(refusal) = Some(response.unwrap()).filter(|reply| reply.status != 200) {
+                return Some(refusal);
+            }
+        }
+        None
+    };
+    let refusal = find_refusal(&client.with_token(Some(&token))).await;
+    check_error(&refusal.expect("no export was refused"), 429, "RATE_LIMITED");
+    assert!(find_refusal(&client).await.is_none());
 }

@@ -1,0 +1,13 @@
+# Transactions in a loop, and exports, passed a rate limit
+
+Found by an independent model review of the manual's caveats.
+
+**How it showed.** At one request a second, a client that sent `INSERT; COMMIT; BEGIN` in each request was never refused. Nor were the exports of a database's token.
+
+**Cause.** A request with the baton of a transaction was exempt as a whole, also for what it ran after that transaction. Exports were not counted.
+
+**Fix.** The exemption only defers the charge. The engine asks for it before the first statement outside a transaction, and if it is refused, that statement and the
+later ones fail with `RATE_LIMITED`. The earlier `COMMIT` stands. The engine's own state decides, so `RELEASE`, `OR ROLLBACK` and a made-up baton are covered, which an
+examination of the SQL text would have missed. An export with a database's token counts as one request. The admin token's does not, so that backups go on.
+
+**Tests.** `rate_limit_counts_the_transactions_that_follow_an_exempt_one` and `rate_limit_counts_the_exports_of_a_database_token`. Both failed before.
