@@ -32,5 +32,10 @@ what an entry stands for. A replayed diff is applied on each read, since it has 
 
 ## Cost
 
-After a compaction, a cached page is decoded again from the block cache. During a rolling upgrade, a repetition that reaches an owner of
-0.3.0 after a newer owner stored its response gets `IDEMPOTENCY_KEY_REUSED`, and does not run.
+After a compaction, a cached page is decoded again from the block cache.
+
+## A regression in rolling upgrades
+
+An independent model tester of upgrades showed that an owner of 0.3.0 answered the repetition of a committed write with `IDEMPOTENCY_KEY_REUSED`, 1,630 times in 70 s, if a newer
+owner had stored its receipt. A node now stores the old hash until all members have announced a later version. `receipts_suit_the_earliest_release_among_the_members` tests that
+choice. CI has no earlier binary, so the mixed cluster was checked with the tester's script.

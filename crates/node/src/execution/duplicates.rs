@@ -7,9 +7,9 @@ use bytes::Bytes;
 use flotilla_engine::Access;
 use flotilla_format::{DatabaseId, Receipt, ReceiptKey};
 use flotilla_shard::{DatabaseView, ReceiptError};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::attempts::KeyLock;
+use super::request_hash::HashKind;
 use super::{Execution, Executor, Origin};
 use crate::errors::{Failure, report_unknown_outcome};
 use crate::{ErrorCode, NodeError, Operation, Reply};
@@ -20,15 +20,6 @@ const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 pub(super) enum Check<'a> {
     First(KeyLock<'a>),
     Repeated(Receipt),
-}
-
-/// A cryptographic hash, since an application's users choose parts of the body. They do not know
-/// `database_id`, so they cannot search for two bodies with the same 64 bits.
-fn hash_request(database_id: DatabaseId, body: &[u8]) -> u64 {
-    let mut hasher = blake3::Hasher::new();
-    let mut hash = [0; 8];
-    hasher.update(&database_id.0.to_le_bytes()).update(body).finalize_xof().fill(&mut hash);
-    u64::from_le_bytes(hash)
 }
 
 impl Execution {
@@ -63,16 +54,20 @@ impl Execution {
         key: String,
     ) -> Result<Check<'a>, Failure> {
         let body = self.request.body.clone();
-        let request_hash = match body.len() {
-            ..=MAX_INLINE_HASH_BYTES => hash_request(database_id, &body),
-            _ => executor.runtime.run_blocking(move || hash_request(database_id, &body)).await,
+        // A stored receipt may have either kind.
+        let compute_hashes = move || {
+            [HashKind::Fast, HashKind::Cryptographic]
+                .map(|kind| kind.hash_request(database_id, &body))
         };
+        let hashes = match self.request.body.len() {
+            ..=MAX_INLINE_HASH_BYTES => compute_hashes(),
+            _ => executor.runtime.run_blocking(compute_hashes).await,
+        };
+        let request_hash = hashes[executor.hash_selector.select_kind() as usize];
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;
-        // Receipts that release 0.3.0 or an earlier one has stored have the body's XXH3 hash.
-        let is_for_body = |hash| hash == request_hash || hash == xxh3_64(&self.request.body);
         match &check {
-            Check::Repeated(receipt) if !is_for_body(receipt.request_hash) => {
+            Check::Repeated(receipt) if !hashes.contains(&receipt.request_hash) => {
                 self.wait_until_shard_is_visible().await?;
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(ErrorCode::IdempotencyKeyReused, message).into())

@@ -6,6 +6,7 @@ mod duplicates;
 mod gate;
 mod keyed_outcomes;
 mod rate_limiter;
+mod request_hash;
 mod restrictions;
 mod sql;
 mod transfers;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use flotilla_cluster::Cluster;
 use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
@@ -27,6 +29,7 @@ pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
+use self::request_hash::HashSelector;
 use self::transfers::Transfers;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
@@ -40,6 +43,7 @@ pub(crate) struct Executor {
     peer_address: String,
     request_timeout: Duration,
     attempts: Attempts,
+    hash_selector: HashSelector,
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     rate_limiter: RateLimiter,
@@ -94,7 +98,12 @@ impl Drop for RunningExecution<'_> {
 }
 
 impl Executor {
-    pub fn new(context: Arc<ShardContext>, engine: Arc<Engine>, config: &NodeConfig) -> Arc<Self> {
+    pub fn new(
+        context: Arc<ShardContext>,
+        engine: Arc<Engine>,
+        cluster: &Arc<Cluster>,
+        config: &NodeConfig,
+    ) -> Arc<Self> {
         Arc::new(Self {
             runtime: context.runtime.clone(),
             context,
@@ -102,6 +111,7 @@ impl Executor {
             peer_address: config.peer_address.clone(),
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
+            hash_selector: HashSelector::new(Arc::downgrade(cluster)),
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
