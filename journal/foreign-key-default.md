@@ -63,5 +63,5 @@ code gave the first two rows. An independent model tester of the engine found th
 | A new orphan committed if the parent table was missing at `BEGIN`, or an old orphan was deleted | The baseline was a count, and included the children of missing tables | Both connections list their violations by row, and a merge counts the new ones | `older_orphans_are_identified_by_their_rows` |
 | An old orphan failed the commit after a rename | The counts were by table name | Rows are identified by root page and rowid | The same |
 
-The cost is a scan of the deferred keys at each `COMMIT` or `RELEASE` after such a change. An old orphan still fails the commit if its
-table is rebuilt, as the copy would in SQLite. In a table `WITHOUT ROWID` the check names no row, so there only the number counts.
+The cost is a scan of the deferred keys at each `COMMIT` or `RELEASE` after such a change. The identity by root page was wrong too:
+see [deferred-key-identity.md](deferred-key-identity.md).

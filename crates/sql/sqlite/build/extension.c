@@ -7,6 +7,7 @@ struct sqlite3;
 struct sqlite3_context;
 struct sqlite3_module;
 struct Expr;
+struct FKey;
 struct ExprList;
 struct Module;
 struct Parse;
@@ -27,6 +28,7 @@ typedef struct {
   int hasCountedViolations;
   int hasKeptViolations;
   int isRecountingViolations;
+  int omitsUnresolvedKeys;
 } FlotillaState;
 
 /* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
@@ -69,16 +71,14 @@ static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *nam
 static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, struct ExprList*, struct Expr*);
 static int flotillaIsPartialIndex(const struct Expr *condition);
 static int flotillaSkipForeignKeys(struct sqlite3 *db);
+static int flotillaOmitsKey(struct Parse *parse, struct FKey *key, struct Table *parent);
+static void flotillaIdentifyViolation(struct Parse *parse, struct FKey *key, int resultRegister);
 static int flotillaMatchRandomRowid(const char *sql);
 static int flotillaCheckDepth(struct sqlite3 *db, int depth);
 static void flotillaReduceDepth(struct sqlite3 *db, struct yyStackEntry *first, int count, int isExpression);
 static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr *expression, int flags);
 static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 
-/* Whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. */
-#define FLOTILLA_OMITS_KEY(key) \
-  (db->flotilla.isRecountingViolations && !(key)->isDeferred && !(db->flags & SQLITE_DeferFKs) \
-   && !db->flotilla.hasKeptViolations)
 #define FLOTILLA_HAS_VIOLATIONS(db) ((db)->nDeferredCons || (db)->nDeferredImmCons)
 
 /* A bit of `Table.tabFlags` that SQLite does not use. */
@@ -126,6 +126,40 @@ static int flotillaSkipForeignKeys(sqlite3 *db){
     state->hasCountedViolations = FLOTILLA_HAS_VIOLATIONS(db);
   }
   return state->hasDefaultForeignKeys;
+}
+
+/* Returns whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. `parent` can be null. */
+static int flotillaOmitsKey(Parse *parse, FKey *key, Table *parent){
+  sqlite3 *db = parse->db;
+  Index *index = 0;
+  int isMismatched;
+  if( !db->flotilla.isRecountingViolations ) return 0;
+  if( !key->isDeferred && !(db->flags & SQLITE_DeferFKs) && !db->flotilla.hasKeptViolations ) return 1;
+  if( !db->flotilla.omitsUnresolvedKeys ) return 0;
+  if( !parent ) return 1;
+  /* This flag suppresses the error "foreign key mismatch". */
+  parse->disableTriggers = 1;
+  isMismatched = sqlite3FkLocateIndex(parse, parent, key, &index, 0);
+  parse->disableTriggers = 0;
+  return isMismatched;
+}
+
+/*
+** During a recount, replaces `fkid` in a row of `PRAGMA foreign_key_check` by a record of the child table, the rowid,
+** the parent table, the names of the key's columns, and their values, whose registers follow the four of the row.
+*/
+static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegister){
+  Vdbe *vdbe = parse->pVdbe;
+  char *names = 0;
+  int recordRegister;
+  if( !parse->db->flotilla.isRecountingViolations ) return;
+  for(int index = 0; index<key->nCol; index++){
+    names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
+  }
+  recordRegister = ++parse->nMem;
+  sqlite3VdbeAddOp4(vdbe, OP_String8, 0, resultRegister + 3, 0, names, P4_DYNAMIC);
+  sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, resultRegister, 4 + key->nCol, recordRegister);
+  sqlite3VdbeAddOp2(vdbe, OP_Copy, recordRegister, resultRegister + 3);
 }
 
 FlotillaState *flotilla_get_state(sqlite3 *db){

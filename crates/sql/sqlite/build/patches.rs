@@ -234,12 +234,16 @@ pub const PATCHES: &[Patch] = &[
     patch(
         "case PragTyp_FOREIGN_KEY_CHECK: {",
         "if( pParent==0 ) continue;",
-        "$0 if( FLOTILLA_OMITS_KEY(pFK) ) continue;",
+        "$0 if( flotillaOmitsKey(pParse, pFK, pParent) ) continue;",
     ),
     patch(
         "case PragTyp_FOREIGN_KEY_CHECK: {",
         "aiCols = 0;",
-        "$0 if( FLOTILLA_OMITS_KEY(pFK) ) continue;",
+        "$0 if( flotillaOmitsKey(pParse, pFK, pParent) ) continue;",
+    ),
+    patch_unique(
+        r#"sqlite3VdbeMultiLoad(v, regResult+2, "siX", pFK->zTo, i-1);"#,
+        "$0 flotillaIdentifyViolation(pParse, pFK, regResult);",
     ),
     patch(
         "case PragTyp_FLAG: {",

@@ -5,24 +5,21 @@
 
 use std::sync::Arc;
 
-use rusqlite::ffi;
-use rusqlite::types::{Value, ValueRef};
+use rusqlite::types::Value;
 
 use crate::meter::Charge;
 use crate::statement::{RawStatement, Statement};
 use crate::{Connection, Error, MemoryAccount, Schema, extension};
 
-/// Returns the row of each violation. Its table is identified by the root page, which a rename keeps.
-/// The parameter tells whether the children of a table that does not exist count.
-const LIST_VIOLATIONS: &str = "SELECT iif(list.name = 'main', child.rootpage), violation.rowid
-    FROM pragma_database_list AS list, pragma_foreign_key_check(NULL, list.name) AS violation
-    LEFT JOIN main.sqlite_master AS child ON child.type = 'table' AND child.name = violation.\"table\"
-    WHERE ?1 OR list.name = 'main'
-        AND lower(violation.parent) IN (SELECT lower(name) FROM main.sqlite_master WHERE type = 'table')";
+/// The column of `PRAGMA foreign_key_check` that has the record of `flotillaIdentifyViolation`.
+const IDENTITY_COLUMN: usize = 3;
 
-/// The sorted rows of `LIST_VIOLATIONS`, with 0 for NULL.
+/// A violation's schema name and record. It consists of names and values, since SQLite reuses rowids and root pages.
+type Identity = Box<[u8]>;
+
 struct Violations {
-    keys: Vec<[i64; 2]>,
+    /// Sorted.
+    identities: Vec<Identity>,
     charge: Charge,
 }
 
@@ -36,36 +33,41 @@ impl Connection {
             return Ok(());
         }
         // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
-        let count = match self.list_violations(has_counted_violations) {
-            Err(error) if !has_counted_violations && error.get_code() == ffi::SQLITE_ERROR => 0,
-            violations => self.count_new_violations(violations?, account)?,
-        };
+        let violations = self.list_violations(!has_counted_violations)?;
+        let count = self.count_new_violations(violations, account)?;
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_set_violation_count(self.get_handle(), count) };
         Ok(())
     }
 
-    fn list_violations(&self, includes_missing_parents: bool) -> Result<Violations, Error> {
-        self.verify_schema()?;
-        let mut statement =
-            Statement::new(self, RawStatement::prepare(self, LIST_VIOLATIONS)?, None);
-        statement.bind(0, ValueRef::Integer(includes_missing_parents.into()))?;
+    fn list_violations(&self, omits_unresolved_keys: bool) -> Result<Violations, Error> {
+        let schemas = self.query("PRAGMA database_list", &[])?;
         let mut violations =
-            Violations { keys: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
-        let mut read_keys = || -> Result<(), Error> {
-            while statement.step()? {
-                let get_integer =
-                    |index| statement.get_value(index).map(|value| value.as_i64().unwrap_or(0));
-                violations.keys.push([get_integer(0)?, get_integer(1)?]);
-                violations.charge.grow(violations.keys.capacity() * size_of::<[i64; 2]>())?;
+            Violations { identities: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
+        let mut read_identities = || -> Result<(), Error> {
+            let mut size_bytes = 0;
+            for schema in &schemas {
+                let Value::Text(name) = &schema[1] else { unreachable!("a schema has a name") };
+                let sql = format!("PRAGMA {name}.foreign_key_check");
+                let mut statement = Statement::new(self, RawStatement::prepare(self, &sql)?, None);
+                while statement.step()? {
+                    let record = statement.get_value(IDENTITY_COLUMN)?;
+                    let record = record.as_blob().expect("the identity is a record");
+                    size_bytes += name.len() + record.len() + 2 * size_of::<Identity>();
+                    violations.charge.grow(size_bytes)?;
+                    violations.identities.push([name.as_bytes(), record].concat().into());
+                }
             }
             Ok(())
         };
-        self.context.with_state(|state| state.is_recounting_violations = 1);
-        let result = read_keys();
+        self.context.with_state(|state| {
+            state.is_recounting_violations = 1;
+            state.omits_unresolved_keys = omits_unresolved_keys.into();
+        });
+        let result = read_identities();
         self.context.with_state(|state| state.is_recounting_violations = 0);
         result?;
-        violations.keys.sort_unstable();
+        violations.identities.sort_unstable();
         Ok(violations)
     }
 
@@ -75,23 +77,17 @@ impl Connection {
         violations: Violations,
         account: &Arc<MemoryAccount>,
     ) -> Result<i64, Error> {
-        if violations.keys.is_empty() {
+        if violations.identities.is_empty() {
             return Ok(0);
         }
         // Without its table, a parent row may only have been missing between two steps of a rebuild.
-        let old_violations = match self.open_initial_state(account)?.list_violations(false) {
-            // A key had no matching unique index.
-            Err(error) if error.get_code() == ffi::SQLITE_ERROR => {
-                return Ok(violations.keys.len() as i64);
-            }
-            result => result?,
+        let old_violations = self.open_initial_state(account)?.list_violations(true)?;
+        let mut old_identities = old_violations.identities.iter().peekable();
+        let is_new = |identity: &&Identity| {
+            while old_identities.next_if(|old_identity| old_identity < identity).is_some() {}
+            old_identities.next_if_eq(identity).is_none()
         };
-        let mut old_keys = old_violations.keys.iter().peekable();
-        let is_new = |key: &&[i64; 2]| {
-            while old_keys.next_if(|old_key| old_key < key).is_some() {}
-            old_keys.next_if_eq(key).is_none()
-        };
-        Ok(violations.keys.iter().filter(is_new).count() as i64)
+        Ok(violations.identities.iter().filter(is_new).count() as i64)
     }
 
     /// Opens a connection on the state before the open transaction, which defers the same keys.

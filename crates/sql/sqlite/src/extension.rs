@@ -29,8 +29,10 @@ pub(crate) struct State {
     pub has_counted_violations: c_int,
     /// Nonzero if `PRAGMA foreign_keys = IMMEDIATE` has kept violations in this transaction.
     pub has_kept_violations: c_int,
-    /// Nonzero while `PRAGMA foreign_key_check` checks only deferred keys.
+    /// Nonzero while `PRAGMA foreign_key_check` checks only deferred keys, and returns each violation's identity.
     pub is_recounting_violations: c_int,
+    /// Nonzero if that check omits a key whose parent table does not exist, or has no matching unique index.
+    pub omits_unresolved_keys: c_int,
 }
 
 #[repr(C)]

@@ -78,7 +78,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let conversion = build_conversion(connection, &table, &column)?;
     let count_inexact_keys = || count_inexact_keys(connection, alteration);
     let inexact_key_count = count_inexact_keys()?;
-    let full_text_guard = FullTextGuard::create(connection, alteration)?;
+    let full_text_guard = FullTextGuard::create(connection, &alteration.table)?;
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
         connection.query(&format!("UPDATE OR ABORT {table} SET {column} = {column}"), &[])?;

@@ -220,6 +220,62 @@ fn alter_column_changes_no_text_of_a_full_text_index() {
 }
 
 #[test]
+fn alter_column_changes_no_text_that_a_full_text_index_reads_indirectly() {
+    const CREATE_INDEX: &str = "CREATE VIRTUAL TABLE search USING fts5(text, content = '')";
+    let create_trigger =
+        |body: &str| format!("CREATE TRIGGER copy AFTER INSERT ON items BEGIN {body}; END");
+    for setup in [
+        &["CREATE VIRTUAL TABLE search USING fts4(content=items)"][..],
+        &["CREATE VIRTUAL TABLE search USING fts5(label, content = items)"],
+        &["CREATE VIRTUAL TABLE search USING fts5(text, content = outer_view, content_rowid = id)"],
+        &[
+            "CREATE TEMP VIEW temporary_view AS SELECT * FROM outer_view",
+            "CREATE VIRTUAL TABLE temp.search USING fts5(text, content = temporary_view, content_rowid = id)",
+        ],
+        &[CREATE_INDEX, &create_trigger("INSERT INTO search VALUES (new.label)")],
+        &[CREATE_INDEX, &create_trigger("INSERT INTO search SELECT text FROM outer_view")],
+        &[
+            CREATE_INDEX,
+            "CREATE VIEW input AS SELECT NULL AS text",
+            "CREATE TRIGGER forward INSTEAD OF INSERT ON input BEGIN INSERT INTO search VALUES (new.text); END",
+            &create_trigger("INSERT INTO input VALUES (new.code)"),
+        ],
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE items(code TEXT, label AS ('order ' || code))",
+            "CREATE TABLE unrelated(code TEXT)",
+            "CREATE VIEW outer_view AS SELECT * FROM inner_view",
+            "CREATE VIEW inner_view AS SELECT rowid AS id, code AS text FROM items",
+        ]);
+        client.execute_all(setup);
+        client.execute_all(&[
+            "INSERT INTO items VALUES ('007')",
+            "INSERT INTO unrelated VALUES ('007')",
+        ]);
+        let alteration = "ALTER TABLE items ALTER code TO code INTEGER";
+        assert!(client.execute_error(alteration).contains("virtual table search"), "{setup:?}");
+        client.execute("ALTER TABLE unrelated ALTER code TO code INTEGER");
+        client.execute_all(&["UPDATE items SET code = '7'", alteration]);
+    }
+}
+
+#[test]
+fn alter_column_converts_values_that_no_full_text_index_reads() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(title TEXT, x INTEGER)",
+        "CREATE VIRTUAL TABLE bounds USING rtree(id, min_x, max_x)",
+        "CREATE VIRTUAL TABLE search USING fts5(title, content = items)",
+        "CREATE VIRTUAL TABLE contentless USING fts4(title, content='')",
+        "CREATE TRIGGER copy AFTER INSERT ON items BEGIN INSERT INTO bounds VALUES (new.rowid, new.x, new.x); END",
+        "INSERT INTO items VALUES ('a', 5)",
+        "ALTER TABLE items ALTER x TO x REAL",
+    ]);
+    assert_eq!(client.execute("SELECT quote(x) FROM items"), "5.0");
+}
+
+#[test]
 fn alter_column_resets_no_reference_to_a_converted_key() {
     const ALTERATION: &str = "ALTER TABLE parent ALTER id TO id INT UNIQUE";
     for (action, expected) in [("CASCADE", "1"), ("SET NULL", "'1'"), ("SET DEFAULT", "'1'")] {
