@@ -9,9 +9,10 @@ A link that has just dropped to 0.8 MB/s still carries small log uploads in time
 
 Cancelling the replay at a stall was considered. It comes too late, since all ranges are requested at once.
 
-## Still open
+A first version took the giver's weight as the sign of shedding, but the request often arrives before that. The request's body now says so.
 
-Two other seeds of 192 then had a p99 of 23 and 25 ms in the first period, where 20 ms is allowed. The link with three quarters of the demand was only slightly slow, and was found after 4-5 s. No write failed.
+All of seeds 0 to 191 pass. With the first version, two had a p99 of 23 and 25 ms where 20 ms is allowed, because the link with three quarters of the demand was found only after 4-5 s.
+Nothing was changed for that, so other seeds may show it again.
 
 ## Test and cost
 

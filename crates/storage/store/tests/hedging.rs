@@ -1,20 +1,22 @@
-//! Hedging on a store that answers nothing.
+//! Hedging on a store that answers nothing but log uploads.
 
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{
-    ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
-    StoredObject,
+    Backlog, ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends,
+    StoreError, StoredObject, TrafficClass,
 };
 use flotilla_system::SystemPlatform;
 use parking_lot::Mutex;
+
+const LOG_LATENCY: Duration = Duration::from_millis(125);
 
 #[derive(Default)]
 struct HangingBackend {
@@ -35,6 +37,10 @@ impl HangingBackend {
 impl StoreBackend for HangingBackend {
     async fn put(&self, key: &str, _: Bytes, _: PutCondition) -> Result<ObjectVersion, StoreError> {
         *self.put_counts.lock().entry(key.to_owned()).or_default() += 1;
+        if key == "log" {
+            tokio::time::sleep(LOG_LATENCY).await;
+            return Ok(ObjectVersion::default());
+        }
         pending().await
     }
 
@@ -77,4 +83,30 @@ fn uploads_in_flight_and_their_hedges_are_bounded() {
     let started_count = backend.count_keys("large", 1);
     assert!(started_count < 64, "{started_count} uploads were started, and none has ended");
     runtime.cancel();
+}
+
+#[test]
+fn upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue() {
+    let platform = SystemPlatform::new().unwrap();
+    let runtime = Runtime::new(platform.clone());
+    let backend = Arc::new(HangingBackend::default());
+    let backends = StoreBackends { log: backend.clone(), background: backend.clone() };
+    let store = Store::new(runtime.clone(), &backends).with_class(TrafficClass::Checkpoint);
+    let log_store = store.with_class(TrafficClass::Log);
+    platform.run_main(runtime.run_on(Pool::Log, async move {
+        for _ in 0..3 {
+            log_store.try_put("log", Bytes::new()).await.unwrap();
+        }
+    }));
+    store.record_upload_demand(0, Backlog { min_rate: 0.0, is_awaited: true });
+    let start_time = Instant::now();
+    runtime
+        .spawn(Pool::Background, async move { store.put("pack", vec![0; 1 << 20].into()).await });
+    while backend.count_keys("pack", 2) == 0 {
+        assert!(start_time.elapsed() < Duration::from_secs(60), "the upload is never hedged");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    runtime.cancel();
+    let hedge_delay = start_time.elapsed();
+    assert!(hedge_delay >= 32 * LOG_LATENCY, "the upload was hedged after {hedge_delay:?}");
 }

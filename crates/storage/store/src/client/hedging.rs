@@ -22,6 +22,10 @@ pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The store itself takes up to this long for each byte, apart from the link.
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
+/// A connection sends at least this much while a log upload waits in the same queue.
+const MIN_BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
+/// The log's latency gets no new samples while all writes wait.
+const MAX_QUEUED_TIME: Duration = Duration::from_secs(30);
 
 impl Store {
     /// Starts attempts at growing intervals until one succeeds. An attempt counts the chunks of its body in the
@@ -70,7 +74,7 @@ impl Store {
                     self.wait_until_sent(body_receiver).await;
                     // A delay that has grown during an outage would leave the link idle after it.
                     select(
-                        pin!(self.wait_until_overdue(limits, size, hedge_delay)),
+                        pin!(self.wait_until_overdue(method, size, hedge_delay)),
                         pin!(outage_end),
                     )
                     .await;
@@ -133,18 +137,32 @@ impl Store {
 
     /// Waits for `delay`. A bulk transfer waits longer while others of its kind complete, since it then
     /// shares a busy link with them, and socket buffers hide its own progress.
-    async fn wait_until_overdue(&self, limits: &OperationLimits, size: u64, delay: Duration) {
-        let deadline = self.runtime.get_monotonic_time() + delay + STALL_TIMEOUT;
+    async fn wait_until_overdue(&self, method: Method, size: u64, delay: Duration) {
+        let limits = self.shared.limits.get_limits(self.class, method);
+        let first_time = self.runtime.get_monotonic_time();
         loop {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(delay).await;
-            if size <= MAX_SMALL_BYTES
-                || limits.last_bulk_operation.lock().end <= start_time
-                || self.runtime.get_monotonic_time() >= deadline
-            {
+            if size <= MAX_SMALL_BYTES {
+                return;
+            }
+            let elapsed_time = self.runtime.get_elapsed_time(first_time);
+            let is_overdue = limits.last_bulk_operation.lock().end <= start_time
+                || elapsed_time >= delay + STALL_TIMEOUT;
+            if is_overdue && elapsed_time >= self.estimate_queued_time(method, size) {
                 return;
             }
         }
+    }
+
+    /// Returns how long an upload may take on a link that checkpoints fill. A hedge would take the spare rate with
+    /// which they catch up, and the bytes in a socket buffer are sent even after a cancellation.
+    fn estimate_queued_time(&self, method: Method, size: u64) -> Duration {
+        if method != Method::Put || !self.is_backlog_awaited() {
+            return Duration::ZERO;
+        }
+        let round_trip_count = size.div_ceil(MIN_BYTES_PER_ROUND_TRIP) as u32;
+        (self.get_log_latencies().recent * round_trip_count).min(MAX_QUEUED_TIME)
     }
 
     async fn run_attempt<T: Send + 'static>(

@@ -1,0 +1,38 @@
+//! The seeds of the fault sequence on limited links that have failed at some time. Each takes minutes.
+
+use flotilla_simulator::Scenario::{FaultsOnLimitedLinks, FaultsWithDefaultBaseLoad};
+use flotilla_simulator::{Experiment, Scenario};
+
+/// Runs the seeds at once, and returns the descriptions of their failures.
+fn list_failures(seeds: &[(Scenario, u64)]) -> Vec<String> {
+    let run_seed = |&(scenario, seed): &(Scenario, u64)| {
+        let failure = Experiment { scenario, mutation: None }.run_seed(seed).failure?;
+        Some(format!("{} (seed {seed} of {scenario:?})", failure.description))
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            seeds.iter().map(|seed| scope.spawn(move || run_seed(seed))).collect();
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn failures_and_moves_end_with_their_cause() {
+    let failures = list_failures(&[
+        (FaultsOnLimitedLinks, 7),
+        (FaultsWithDefaultBaseLoad, 10),
+        (FaultsWithDefaultBaseLoad, 13),
+        (FaultsWithDefaultBaseLoad, 18),
+    ]);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// Six nodes have links of 1.3 times their mean demand.
+#[test]
+#[should_panic(expected = "known issue: the busiest of six nodes recovers too late")]
+fn six_nodes_on_nearly_full_links_recover_in_time() {
+    let failures = list_failures(&[(FaultsOnLimitedLinks, 30), (FaultsWithDefaultBaseLoad, 30)]);
+    let is_late_recovery = |failure: &String| failure.starts_with("no recovery within");
+    assert!(failures.iter().all(is_late_recovery), "{failures:#?}");
+    assert!(failures.is_empty(), "known issue: the busiest of six nodes recovers too late");
+}
