@@ -1,5 +1,8 @@
 // The files of deploy/routing, while the owner is frozen.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo, Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -18,6 +21,29 @@ test("haproxy: a request at a frozen owner ends before the owner resumes", async
   const firstEvent = await Promise.race([freeze, request]);
   await client.execute("INSERT INTO items VALUES (1)").finally(() => freeze);
   assert.equal(firstEvent, "closed");
+});
+
+test("haproxy: a node at its connection limit keeps its sessions", async (context) => {
+  const urls = [];
+  for (let index = 0; index < 3; index++) {
+    // After its first database request, this mock of a node answers no further connection.
+    const acceptedSockets = new Set<Socket>();
+    let isFull = false;
+    const server = createServer((request, response) => {
+      if (request.url?.startsWith("/db/")) {
+        isFull = true;
+        void setTimeout(5000).then(() => response.end());
+      } else if (acceptedSockets.has(request.socket)) {
+        response.writeHead(200, { "content-length": 0 }).end();
+      }
+    });
+    server.on("connection", (socket) => isFull || acceptedSockets.add(socket));
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    urls.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  }
+  const response = await fetch(await startHaproxy({ name: "app", urls }));
+  assert.equal(response.status, 200);
 });
 
 test("wrapper: requests leave a frozen owner, and a write runs once", async (context) => {
