@@ -1,9 +1,10 @@
 //! More slow queries than a node has threads for.
 
 use anyhow::{Result, bail, ensure};
-use flotilla_testkit::{Cluster, wait_until};
-use futures::future::select_all;
+use flotilla_testkit::{Cluster, build_execute_request, wait_until};
+use futures::future::{join_all, select_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
 
 use crate::fixture::configure_cluster;
 use crate::tenants::ENDLESS_QUERY;
@@ -46,5 +47,54 @@ async fn endless_queries_get_a_bounded_number_of_threads_and_stop_with_their_cli
     for name in &names {
         ensure!(client.query_integer(name, "SELECT 1").await? == 1);
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn short_transaction_commits_during_endless_queries_in_other_transactions() -> Result<()> {
+    const BEGIN_STATEMENTS: [&str; 5] = ["BEGIN IMMEDIATE", "BEGIN", "BEGIN", "BEGIN", "BEGIN"];
+    /// The limit on slow requests with a connection, and threads for short work.
+    const MAX_THREAD_COUNT: f64 = 512.0 + 100.0;
+    let cluster = Cluster::start(configure_cluster(1)).await?;
+    let client = &cluster.get_client(0);
+    let run_statement = async |name: &str, baton: Value, sql: &str| {
+        let body = json!({"baton": baton, "requests": [build_execute_request(sql)]});
+        let response = client.send_pipeline(name, &body).await?.parse_json()?;
+        ensure!(response["results"][0]["type"] == "ok", "{sql}: {response}");
+        Ok(response["baton"].clone())
+    };
+    let begin_transactions = async |index| {
+        let (name, mut streams) = (format!("app-{index}"), Vec::new());
+        client.create_database(&name).await?;
+        for sql in BEGIN_STATEMENTS {
+            streams.push((name.clone(), run_statement(&name, Value::Null, sql).await?));
+        }
+        anyhow::Ok(streams)
+    };
+    client.create_database("bystander").await?;
+    let streams = stream::iter(0..DATABASE_COUNT).map(begin_transactions).buffer_unordered(32);
+    let streams: Vec<_> = streams.try_concat().await?;
+    let get_metric = async |name| anyhow::Ok(client.get_metrics().await?.get_value(name));
+
+    let queries =
+        streams.iter().map(|(name, baton)| run_statement(name, baton.clone(), ENDLESS_QUERY));
+    let check_saturated_node = async {
+        wait_until("each query has begun", || async {
+            let job_count = get_metric("flotilla_sql_long_jobs_total").await?;
+            ensure!(job_count >= streams.len() as f64, "{job_count} jobs are long");
+            Ok(())
+        })
+        .await?;
+        let mut baton = Value::Null;
+        for sql in ["BEGIN", "SELECT 1", "CREATE TABLE items (value)", "COMMIT"] {
+            baton = run_statement("bystander", baton, sql).await?;
+        }
+        get_metric("flotilla_sql_threads").await
+    };
+    let thread_count = tokio::select! {
+        results = join_all(queries) => bail!("the endless queries ended first: {:?}", results[0]),
+        result = check_saturated_node => result?,
+    };
+    ensure!(thread_count <= MAX_THREAD_COUNT, "the node has {thread_count} threads");
     Ok(())
 }

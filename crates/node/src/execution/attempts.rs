@@ -79,6 +79,15 @@ impl Attempts {
         Ok(KeyLock { attempts: self, key: key.clone() })
     }
 
+    /// Returns whether another attempt has waited for `key` since the previous call.
+    pub fn check_for_waiters(&self, key: &ReceiptKey) -> bool {
+        self.0.lock().get_mut(key).is_some_and(|state| {
+            let had_waiters = !state.waiters.is_empty();
+            state.waiters.retain(|waiter| !waiter.is_closed());
+            had_waiters
+        })
+    }
+
     /// Keeps `outcome` for a repetition, which would find its baton consumed, or would wait for the
     /// write lock of the transaction that this attempt has begun. The caller holds `key`.
     pub fn keep_stream_outcome(&self, key: &ReceiptKey, id: VolumeId, outcome: &SqlOutcome) {
@@ -141,6 +150,18 @@ mod tests {
         drop(lock);
         assert_eq!(release.try_recv(), Err(TryRecvError::Closed));
         assert!(attempts.0.lock().is_empty());
+    }
+
+    #[test]
+    fn waiter_is_reported_until_one_check_after_it_has_left() {
+        let attempts = Attempts::default();
+        let _lock = lock_key(&attempts);
+        assert!(!attempts.check_for_waiters(&KEY));
+        let release = attempts.try_lock_key(&KEY, &CancellationToken::new()).err().unwrap();
+        assert!(attempts.check_for_waiters(&KEY));
+        drop(release);
+        assert!(attempts.check_for_waiters(&KEY));
+        assert!(!attempts.check_for_waiters(&KEY));
     }
 
     #[test]

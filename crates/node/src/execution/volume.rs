@@ -4,13 +4,13 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
-use flotilla_format::{DatabaseId, DatabaseName};
+use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::{PageError, ReadHistory};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
 
-use super::Execution;
 use super::restrictions::RateCharge;
+use super::{Execution, Executor};
 use crate::Credential;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
@@ -26,6 +26,8 @@ pub(super) struct ShardVolume {
     ticket: ConfirmationTicket,
     database_id: DatabaseId,
     page_size: u32,
+    executor: Weak<Executor>,
+    receipt_key: Option<ReceiptKey>,
     rate_charge: Option<RateCharge>,
 }
 
@@ -45,7 +47,7 @@ impl ShardVolume {
         database: DatabaseView,
         rate_charge: Option<RateCharge>,
     ) -> Self {
-        let Execution { executor, shard, request, ticket, .. } = execution;
+        let Execution { executor, shard, request, ticket, receipt, .. } = execution;
         Self {
             context: executor.context.clone(),
             engine: Arc::downgrade(&executor.engine),
@@ -55,6 +57,8 @@ impl ShardVolume {
             credential: request.credential.clone(),
             database_id: database.metadata.id,
             page_size: database.version.page_size,
+            executor: Arc::downgrade(executor),
+            receipt_key: receipt.as_ref().map(|receipt| receipt.key.clone()),
             rate_charge,
         }
     }
@@ -101,6 +105,11 @@ impl Volume for ShardVolume {
 
     fn get_durable_snapshot(&self) -> Arc<dyn Snapshot> {
         self.create_snapshot(VersionChoice::Durable)
+    }
+
+    fn check_for_repetition(&self) -> bool {
+        let attempt = self.executor.upgrade().zip(self.receipt_key.as_ref());
+        attempt.is_some_and(|(executor, key)| executor.attempts.check_for_waiters(key))
     }
 
     fn prepare_read(&self) {

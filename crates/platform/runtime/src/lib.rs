@@ -9,5 +9,5 @@ mod timeout;
 
 pub use cancellation::{CancellationToken, UntilCancelled};
 pub use memory_pressure::{MemoryPressure, get_memory_pressure, set_memory_pressure};
-pub use platform::{JobInterruption, Platform, Pool};
+pub use platform::{EvictionClass, JobInterruption, Platform, Pool};
 pub use runtime::Runtime;

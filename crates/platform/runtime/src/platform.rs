@@ -21,8 +21,17 @@ pub enum Pool {
 #[derive(Clone)]
 pub struct JobInterruption {
     pub token: CancellationToken,
-    /// Whether the platform cancels `token` when too many such jobs are long or blocked.
-    pub is_evictable: bool,
+    /// If set, the platform cancels `token` when too many jobs of this class are long or blocked.
+    pub eviction_class: Option<EvictionClass>,
+}
+
+/// Each class has its own limit, so that a burst of restartable jobs aborts no transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EvictionClass {
+    /// An evicted job runs again.
+    Restartable,
+    /// An evicted job fails, and loses its transaction or temporary objects.
+    Stateful,
 }
 
 /// The services of the operating system that a node depends on.

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
-use flotilla_runtime::{CancellationToken, JobInterruption, Pool, Runtime};
+use flotilla_runtime::{CancellationToken, EvictionClass, JobInterruption, Pool, Runtime};
 use flotilla_system::{SystemPlatform, abort_on_panic};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -351,9 +351,9 @@ fn jobs_above_the_limit_on_threads_wait_for_one() {
 #[test]
 fn job_that_has_computed_longest_is_evicted_first_and_other_jobs_continue() {
     run_test(async |runtime| {
-        let start_job = |is_evictable, run: fn(&Runtime)| {
+        let start_job = |eviction_class, run: fn(&Runtime)| {
             let (inner, token) = (runtime.clone(), CancellationToken::new());
-            let interruption = JobInterruption { token: token.clone(), is_evictable };
+            let interruption = JobInterruption { token: token.clone(), eviction_class };
             let (sender, has_started) = oneshot::channel();
             runtime.spawn_blocking(Box::new(move || {
                 inner.set_job_interruption(Some(interruption));
@@ -363,15 +363,20 @@ fn job_that_has_computed_longest_is_evicted_first_and_other_jobs_continue() {
             }));
             async move { has_started.await.map(|()| token).unwrap() }
         };
-        let pinned_token = start_job(false, compute_until_demoted).await;
-        let long_token = start_job(true, compute_until_demoted).await;
+        let pinned_token = start_job(None, compute_until_demoted).await;
+        let stateful_token = start_job(Some(EvictionClass::Stateful), compute_until_demoted).await;
+        let long_token = start_job(Some(EvictionClass::Restartable), compute_until_demoted).await;
         let mut blocked_tokens = Vec::new();
         // Together they exceed the limit on threads, so they all start only if most are evicted.
         for _ in 0..1500 {
-            blocked_tokens.push(start_job(true, |_| ()).await);
+            blocked_tokens.push(start_job(Some(EvictionClass::Restartable), |_| ()).await);
         }
         assert!(long_token.is_cancelled() && !pinned_token.is_cancelled());
-        assert!(!blocked_tokens[0].is_cancelled());
+        assert!(!blocked_tokens[0].is_cancelled() && !stateful_token.is_cancelled());
+        for _ in 0..1500 {
+            start_job(Some(EvictionClass::Stateful), |_| ()).await;
+        }
+        assert!(stateful_token.is_cancelled() && !blocked_tokens[0].is_cancelled());
         runtime.cancel();
     });
 }

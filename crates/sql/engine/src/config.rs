@@ -24,8 +24,6 @@ pub struct EngineConfig {
     pub max_readers_per_database: usize,
     /// The node's requests that run for the second time, because the platform has evicted their first run.
     pub max_restarted_requests: usize,
-    /// The node's running requests whose streams have a connection, but not the write lock.
-    pub max_stateful_readers: usize,
     /// The use of the base pool above which idle connections are closed.
     pub connection_pool_bytes: usize,
 }
@@ -44,7 +42,6 @@ impl Default for EngineConfig {
             max_streams_per_database: 256,
             max_readers_per_database: 4,
             max_restarted_requests: 128,
-            max_stateful_readers: 384,
             connection_pool_bytes: 384 << 20,
         }
     }

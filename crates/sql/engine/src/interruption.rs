@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_runtime::{CancellationToken, JobInterruption};
+use flotilla_runtime::{CancellationToken, EvictionClass, JobInterruption};
 use flotilla_sqlite::Reservation;
 use futures::future::pending;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -17,20 +17,16 @@ use crate::database::Database;
 use crate::execution::{self, DiscardedRun};
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
-use crate::{Committer, Engine, EngineConfig, ErrorCode, SqlError, SqlOutcome};
+use crate::{Committer, Engine, EngineConfig, ErrorCode, SqlError, SqlOutcome, Volume};
 
-/// The node's limits on the requests that the platform may not evict.
+/// The node's limit on the requests that the platform may not evict.
 pub(crate) struct ThreadPermits {
     restarted_requests: Semaphore,
-    stateful_readers: Semaphore,
 }
 
 impl ThreadPermits {
     pub fn new(config: &EngineConfig) -> Self {
-        Self {
-            restarted_requests: Semaphore::new(config.max_restarted_requests),
-            stateful_readers: Semaphore::new(config.max_stateful_readers),
-        }
+        Self { restarted_requests: Semaphore::new(config.max_restarted_requests) }
     }
 }
 
@@ -52,24 +48,25 @@ impl Engine {
         abandonment: &CancellationToken,
         mut deadline: Duration,
     ) -> Result<SqlOutcome, SqlError> {
-        let database = request.database.clone();
-        let mut is_evictable = stream.connection.is_none();
-        // A database has one writer, which would keep its other writers waiting. A close only frees resources.
-        let is_exempt = stream.write_lock.is_some() || request.job.plan.is_stream_close;
-        let mut permits =
-            (!is_evictable && !is_exempt).then_some(&self.thread_permits.stateful_readers);
+        let (database, volume) = (request.database.clone(), request.job.volume.clone());
+        // A first run needs no permit, since a short request would wait for those of slow ones.
+        let mut permits = None;
+        let mut eviction_class = Some(match stream.connection {
+            None => EvictionClass::Restartable,
+            Some(_) => EvictionClass::Stateful,
+        });
         loop {
             let _permit = match acquire_permit(&database, permits, abandonment, deadline).await {
                 Ok(permit) => permit,
                 Err(error) => return request.job.refuse(self, &database, Some(stream), error),
             };
             let token = CancellationToken::new();
-            let supervision = self.interrupt_abandoned_job(&stream, abandonment, &token);
+            let supervision = self.interrupt_abandoned_job(&stream, &*volume, abandonment, &token);
             // On a saturated node, a light database would otherwise wait for a job of every busy one.
             let has_low_priority =
                 database.request_count.get_value() > 1 && !stream.has_open_transaction();
             let (engine, interruption) =
-                (self.clone(), JobInterruption { token: token.clone(), is_evictable });
+                (self.clone(), JobInterruption { token: token.clone(), eviction_class });
             let run = move || {
                 let AdmittedJob { database, job, .. } = &request;
                 execution::run(&engine, database, job, stream, committer, interruption)
@@ -92,7 +89,12 @@ impl Engine {
                 Err((request, discarded)) => (*request, *discarded),
             };
             stream = match initial_stream {
-                Some(stream) if is_evictable && !abandonment.is_cancelled() => stream,
+                Some(stream)
+                    if eviction_class == Some(EvictionClass::Restartable)
+                        && !abandonment.is_cancelled() =>
+                {
+                    stream
+                }
                 stream => {
                     metrics::counter!("flotilla_sql_interruptions_total").increment(1);
                     let message = "the request was stopped without effect: its caller had stopped \
@@ -102,7 +104,7 @@ impl Engine {
                 }
             };
             metrics::counter!("flotilla_sql_evictions_total").increment(1);
-            (is_evictable, permits) = (false, Some(&self.thread_permits.restarted_requests));
+            (eviction_class, permits) = (None, Some(&self.thread_permits.restarted_requests));
             deadline = self.runtime.get_monotonic_time() + self.config.queue_timeout;
         }
     }
@@ -112,6 +114,7 @@ impl Engine {
     fn interrupt_abandoned_job<'a>(
         &'a self,
         stream: &Stream,
+        volume: &'a dyn Volume,
         abandonment: &'a CancellationToken,
         token: &'a CancellationToken,
     ) -> impl Future<Output = Infallible> + use<'a> {
@@ -131,6 +134,10 @@ impl Engine {
             abandonment.run_until_cancelled(transaction_timeout).await;
             if has_effects {
                 self.runtime.sleep(self.config.statement_timeout).await;
+                // The repetition would start from nothing, and be interrupted at the same point.
+                while transaction_deadline.is_none() && volume.check_for_repetition() {
+                    self.runtime.sleep(self.config.statement_timeout).await;
+                }
             }
             token.cancel();
             pending().await

@@ -47,6 +47,11 @@ pub trait Volume: Send + Sync {
     /// at once if too many writes are waiting already.
     async fn wait_for_write_capacity(&self) -> bool;
 
+    /// Returns whether a repetition of the request has waited for its result since the previous call.
+    fn check_for_repetition(&self) -> bool {
+        false
+    }
+
     /// Announces a request that will probably only read, so that its confirmation can run beside it.
     fn prepare_read(&self) {}
 

@@ -1,4 +1,4 @@
-//! Bounds the threads of jobs that have lost their slots, among those that can be restarted. Otherwise a
+//! Bounds the threads of jobs that have lost their slots, for one `EvictionClass`. Otherwise a
 //! burst of slow or blocked jobs would take every thread, and short jobs would wait behind them.
 
 use std::collections::HashMap;

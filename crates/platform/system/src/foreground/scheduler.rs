@@ -6,6 +6,7 @@ use std::task::{Poll, Waker};
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
+use flotilla_runtime::EvictionClass;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Builder;
 
@@ -43,7 +44,8 @@ pub struct Scheduler {
     supervisor_signal: Condvar,
     slot_count: usize,
     pub time_slices: TimeSlices,
-    pub evictable_jobs: EvictableJobs,
+    restartable_jobs: EvictableJobs,
+    stateful_jobs: EvictableJobs,
     /// It has no threads of its own, and runs on the thread in `State::poller`.
     pub driver: TokioRuntime,
 }
@@ -175,13 +177,21 @@ impl Scheduler {
             is_stopped: false,
         };
         Ok(Self {
-            evictable_jobs: EvictableJobs::new(state.max_job_count / 4),
+            restartable_jobs: EvictableJobs::new(state.max_job_count / 4),
+            stateful_jobs: EvictableJobs::new(state.max_job_count / 2),
             state: Mutex::new(state),
             supervisor_signal: Condvar::new(),
             slot_count: core_count.max(2),
             time_slices: TimeSlices::new((core_count / 2).max(1)),
             driver: TokioRuntime::build(&mut Builder::new_current_thread())?,
         })
+    }
+
+    pub fn get_evictable_jobs(&self, class: EvictionClass) -> &EvictableJobs {
+        match class {
+            EvictionClass::Restartable => &self.restartable_jobs,
+            EvictionClass::Stateful => &self.stateful_jobs,
+        }
     }
 
     pub fn submit_work(self: &Arc<Self>, work: Work) {

@@ -84,9 +84,11 @@ pub fn set_job_interruption(interruption: Option<JobInterruption>) {
         else {
             return;
         };
-        worker.interruption.replace(interruption);
-        if job.is_recorded_as_evictable {
-            worker.scheduler.evictable_jobs.remove_current_job();
+        let previous = worker.interruption.replace(interruption);
+        if job.is_recorded_as_evictable
+            && let Some(class) = previous.and_then(|previous| previous.eviction_class)
+        {
+            worker.scheduler.get_evictable_jobs(class).remove_current_job();
             worker.job.set(Some(JobState { is_recorded_as_evictable: false, ..job }));
         }
     });
@@ -158,8 +160,10 @@ impl Worker {
 
     /// Called by a job that is about to wait without a slot.
     fn record_if_evictable(&self, mut job: JobState) -> JobState {
-        if let Some(JobInterruption { token, is_evictable: true }) = &*self.interruption.borrow() {
-            self.scheduler.evictable_jobs.record_job(token, job.used_cpu_time);
+        if let Some(JobInterruption { token, eviction_class: Some(class) }) =
+            &*self.interruption.borrow()
+        {
+            self.scheduler.get_evictable_jobs(*class).record_job(token, job.used_cpu_time);
             job.is_recorded_as_evictable = true;
         }
         job

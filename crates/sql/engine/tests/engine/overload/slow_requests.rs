@@ -149,19 +149,28 @@ fn request_that_outlasts_its_transaction_stops_and_aborts_it() {
 }
 
 #[test]
-fn readers_in_transactions_share_a_limit_that_spares_writers() {
-    let config = EngineConfig { max_stateful_readers: 1, ..EngineConfig::default() };
-    let mut writer = create_client(config);
-    let mut readers = [2, 3].map(|id| writer.open_database(id));
-    readers.iter_mut().for_each(|reader| reader.execute_all(&["BEGIN", "SELECT 1"]));
-    let _running = readers[0].start(build_requests(&[ENDLESS_QUERY]));
-    wait_for_yields(&writer);
-    let mut waiting = readers[1].start(build_requests(&["SELECT 2"]));
-    for sql in ["BEGIN IMMEDIATE", INSERT, "COMMIT"] {
-        writer.execute(sql);
-    }
-    let has_waited = (&mut waiting).now_or_never().is_none();
-    writer.engine.close_volume(readers[0].volume.get_id());
-    assert!(has_waited);
-    assert_eq!(format_rows(&wait_for(waiting).unwrap().results[0]), "2");
+fn evicted_request_of_a_transaction_aborts_it_and_frees_the_write_lock() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    *client.platform.yields_until_eviction.lock() = Some(0);
+    let results = client.send_statements(&[INSERT, SLOW_INSERT, "COMMIT"]).results;
+    *client.platform.yields_until_eviction.lock() = None;
+    assert_eq!(results.len(), 3);
+    results.iter().for_each(|result| assert_starts_with(format_error(result), "QUEUE_TIMEOUT"));
+    client.open_stream().execute(INSERT);
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    assert_eq!(client.execute(COUNT), "1");
+}
+
+#[test]
+fn abandoned_write_continues_while_a_repetition_waits() {
+    let mut client = Client::with_table();
+    saturate_processor(&client);
+    client.volume.repetition_count.store(2, Relaxed);
+    let request = client.start(build_requests(&[INSERT, ENDLESS_QUERY])).map(get_refusal).shared();
+    wait_for_yields(&client);
+    std::mem::take(&mut client.abandonment).cancel();
+    client.advance_clock_until(|| request.clone().now_or_never().is_some());
+    assert_eq!(client.volume.repetition_count.load(Relaxed), 0, "the write stopped early");
+    assert_eq!(client.execute(COUNT), "0");
 }

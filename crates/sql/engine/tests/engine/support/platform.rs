@@ -80,7 +80,7 @@ impl Platform for ManualClockPlatform {
         if self.yield_count.fetch_add(1, Relaxed) + 1 == scheduled_count {
             self.advance_clock(duration);
         }
-        if let Some(JobInterruption { token, is_evictable: true }) =
+        if let Some(JobInterruption { token, eviction_class: Some(_) }) =
             INTERRUPTION.with_borrow(Clone::clone)
             && let Some(remaining_count) = &mut *self.yields_until_eviction.lock()
         {

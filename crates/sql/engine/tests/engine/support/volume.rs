@@ -64,6 +64,8 @@ pub struct MemoryVolume {
     state: Mutex<State>,
     pub has_write_capacity: watch::Sender<bool>,
     max_size_bytes: AtomicU64,
+    /// The number of further calls for which `check_for_repetition` returns true.
+    pub repetition_count: AtomicU32,
 }
 
 impl MemoryVolume {
@@ -74,6 +76,7 @@ impl MemoryVolume {
             state: Mutex::default(),
             has_write_capacity: watch::Sender::new(true),
             max_size_bytes: AtomicU64::new(1 << 30),
+            repetition_count: AtomicU32::new(0),
         })
     }
 
@@ -86,6 +89,7 @@ impl MemoryVolume {
             state: Mutex::new(state),
             has_write_capacity: watch::Sender::new(true),
             max_size_bytes: AtomicU64::new(1 << 30),
+            repetition_count: AtomicU32::new(0),
         })
     }
 
@@ -166,6 +170,10 @@ impl MemoryVolume {
 impl Volume for MemoryVolume {
     fn get_id(&self) -> VolumeId {
         self.id
+    }
+
+    fn check_for_repetition(&self) -> bool {
+        self.repetition_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
     }
 
     fn get_page_size(&self) -> u32 {
