@@ -12,5 +12,5 @@
 **Fix.** A relay holds the response of the export to a file until the kill, and the test requires the command's restart. For an import and
 a fork, the store tells which node uploads a layer of that database's shard, and the test kills that node.
 
-**Strictness.** The database, the three kills and all earlier assertions are the same. Each kill now provably interrupts its transfer. Before, an upload for
+**Strictness.** The database, the three kills and all earlier assertions are the same. The first two kills now provably interrupt their transfers. An independent model reviewer found the test as strict. Before, an upload for
 another shard could trigger the first two.

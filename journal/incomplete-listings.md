@@ -12,4 +12,6 @@ request fails and is repeated. So `verify`, `repair`, the nodes' discovery and t
 
 **Twins.** Deletions: [deletion-error-abort.md](deletion-error-abort.md). The bodies of objects have checksums.
 
+**Cost.** A listing without `IsTruncated` is never accepted, since it may be incomplete. No store is known to send one.
+
 **Test.** `listing_with_status_200_fails_unless_it_is_complete`, which failed before.

@@ -19,3 +19,6 @@ subdirectories keeps the numeric order of its files.
 **A regression, found by a second tester.** The first version took any eight or more digits for a time, so `2024010112_a` ran before `202401019_b`, and `20240102-2024-bonus` at 20:24.
 Now only a date of this century, alone or with a whole time, is one. If the order of two times agrees neither with their versions nor with their texts, or that of a time and
 another number not with their versions, they are refused while a database lacks one. The test has these cases, which failed before.
+
+**A third tester** found that `24-01-02-120000` still preceded `240101120000`, which is now refused, and that Unix times beside dates were refused for good. A time is now one number of 14 digits, which
+is comparable with others. The message names a way out that needs no new version: flat files, which run in the order of their versions.

@@ -11,3 +11,5 @@ reported the second as not repairable, and fenced its owner anyway, which had th
 segment, blob or batch too. The message names the remedy.
 
 **Test.** `reset_is_refused_while_an_owner_has_the_only_intact_copy_of_another_shard`, with a manifest and with a segment. It failed before.
+
+**A twin, found by a second tester.** The first version read no layer, although a fence also empties the caches, from which a database with a missing layer can still be exported. A reset now costs a whole `verify` of the other shards. The test has that case.

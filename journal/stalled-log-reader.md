@@ -24,5 +24,5 @@ counted in lines.
 
 **Cost.** A line is written shortly after its event, not before the response, so a SIGKILL can lose the last lines. Commits log nothing.
 
-**A regression, found by an independent model tester of the operator's tools.** A drain waited 1 s in all for the log, so a reader of 40 KB/s lost 900 audit entries. It now waits while
-lines are written, and a full audit log no longer refuses the drain itself. `drain_waits_for_a_slow_reader_of_a_full_audit_log` failed before.
+**A regression, found by an independent model tester of the operator's tools.** A drain waited 1 s in all for the log, so a reader of 40 KB/s lost 900 audit entries. It now waits up to 5 s for
+each line, which covers a reader of large blocks, and a full audit log no longer refuses the drain itself. `drain_waits_for_a_slow_reader_of_a_full_audit_log` failed before.

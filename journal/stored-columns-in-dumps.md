@@ -13,3 +13,5 @@ Found by an independent model tester of the operator's tools.
 **Test.** `dump_keeps_stored_values_that_their_expressions_no_longer_yield`, which failed before.
 
 **Cost.** One more scan of a table for each such column.
+
+**Twins, found by a second tester.** The comparison applied a `REAL` operand's affinity to the stored text, and arithmetic on a blob depends on the encoding too. The test has both.

@@ -22,9 +22,7 @@ pub(crate) fn rebuild_stale_indexes(
         connection.pragma_update(None, "synchronous", "off")?;
         connection.execute_batch("REINDEX EXPRESSIONS")?;
         for (name, sql) in list_definitions(connection, "type = 'index'")? {
-            if Lexer::new(&sql).any(|token| token.is("WHERE"))
-                || has_float_default(connection, &name)?
-            {
+            if Lexer::new(&sql).any(|token| token.is("WHERE")) {
                 connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name)))?;
             }
         }
@@ -55,15 +53,6 @@ fn list_definitions(
         Ok::<_, rusqlite::Error>(texts.map(|text| String::from_utf8_lossy(&text).into_owned()))
     };
     Ok(query_column("name")?.zip(query_column("sql")?).collect())
-}
-
-/// Rows from before an `ADD COLUMN` have no value, and SQLite converts its default for them.
-fn has_float_default(connection: &Connection, index_name: &str) -> rusqlite::Result<bool> {
-    let query =
-        "SELECT count(*) > 0 FROM sqlite_schema AS s, temp.pragma_table_info(s.tbl_name) AS c
-         WHERE s.name = ?1 AND c.cid IN (SELECT cid FROM temp.pragma_index_info(?1))
-           AND c.dflt_value GLOB '*[.eE]*' AND c.dflt_value NOT GLOB '*[^-+.0-9eE]*'";
-    connection.query_row(query, [index_name], |row| row.get(0))
 }
 
 /// Without a float or a NUL in the table's own content, a mismatch is damage, which a rebuild would hide.

@@ -12,7 +12,9 @@ use tracing_subscriber::fmt::MakeWriter;
 const MAX_DIAGNOSTIC_BYTES: usize = 4 << 20;
 /// Above this size, the client port refuses the requests that would add an audit entry.
 const MAX_AUDIT_BYTES: usize = 16 << 20;
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A write to a pipe also blocks between two large reads.
+const LINE_TIMEOUT: Duration = Duration::from_secs(5);
+const PANIC_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub static LOG_QUEUE: LogQueue = LogQueue::new();
 
@@ -53,22 +55,26 @@ impl LogQueue {
         self.push_signal.notify_one();
     }
 
-    /// Waits until the lines that are queued now are written, or until one takes `FLUSH_TIMEOUT`. Call it before the process ends.
+    /// Waits until the lines that are queued now are written, or until one takes `LINE_TIMEOUT`. Call it before the process ends.
     pub fn flush_lines(&self) {
         let mut state = self.state.lock();
         for _ in 0..=state.lines.len() {
             if state.size_bytes == 0
-                || self.write_signal.wait_for(&mut state, FLUSH_TIMEOUT).timed_out()
+                || self.write_signal.wait_for(&mut state, LINE_TIMEOUT).timed_out()
             {
                 return;
             }
         }
     }
 
-    /// Like `flush_lines`, but for `FLUSH_TIMEOUT` in all, since a node that has panicked must not go on.
+    /// Like `flush_lines`, but for `PANIC_FLUSH_TIMEOUT` in all, since a node that has panicked must not go on.
     pub fn flush_lines_after_panic(&self) {
         let mut state = self.state.lock();
-        self.write_signal.wait_while_for(&mut state, |state| state.size_bytes > 0, FLUSH_TIMEOUT);
+        self.write_signal.wait_while_for(
+            &mut state,
+            |state| state.size_bytes > 0,
+            PANIC_FLUSH_TIMEOUT,
+        );
     }
 
     /// Waits for a line, and writes it with one call, so that it does not mix with another process's.

@@ -197,6 +197,10 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
         (["0_init", "20231231120000_b", "20240101_c"], [0, 20231231120000, 20240101]),
         (["202401011_a", "202401019_b", "2024010112_c"], [202401011, 202401019, 2024010112]),
         (["0002-50-50-a", "99999999_b", "100000000_c"], [25050, 99999999, 100000000]),
+        (
+            ["1700000000_a", "2024-01-01-090000_b", "2024-01-01-12-30-00_c"],
+            [1700000000, 20240101090000, 20240101123000],
+        ),
     ] {
         let name = create_database(&harness).await;
         let paths = names.map(|name| format!("{name}/up.sql"));
@@ -214,7 +218,7 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
     check_cases(&[
         (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("is ambiguous")),
         (&[("20240102-2024-a/up.sql", UP), ("20240102120000_b/up.sql", UP)], Err("is ambiguous")),
-        (&[("2024010112_a/up.sql", UP), ("20231231120000_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("240101120000_a/up.sql", UP), ("24-01-02-120000_b/up.sql", UP)], Err("is ambiguous")),
         (
             &[("0000_a.sql", UP), ("0001_b.sql", UP), ("meta/_journal.json", journal)],
             Err("lists 0001_b.sql before 0000_a.sql"),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use flotilla_format::ShardId;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_testkit::wait_until;
@@ -88,10 +89,21 @@ async fn reset_fences_the_owner_that_serves_the_shard_from_memory() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reset_is_refused_while_an_owner_has_the_only_intact_copy_of_another_shard() {
-    for directory in ["shards", "segments"] {
-        let fixture = Fixture::start("100ms").await;
+    for directory in ["shards", "segments", "layers"] {
+        let snapshot_period = if directory == "layers" { "1s" } else { "1h" };
+        let fixture = Fixture::start_with_snapshots("100ms", snapshot_period).await;
         let keys = match directory {
             "shards" => vec![format_manifest_key(ShardId(0))],
+            "layers" => {
+                let check_backlog = || async {
+                    ensure!(
+                        fixture.harness.cluster.sum_metric("flotilla_backlog_bytes").await? == 0.0
+                    );
+                    Ok(())
+                };
+                wait_until("all commits are in layers", check_backlog).await.unwrap();
+                fixture.list_keys("layers/0").await
+            }
             _ => fixture.insert_tracked_row(directory).await,
         };
         fixture.delete_objects(&[&keys[..], &[format_manifest_key(ShardId(1))]].concat()).await;
@@ -99,9 +111,11 @@ async fn reset_is_refused_while_an_owner_has_the_only_intact_copy_of_another_sha
             fixture.harness.run_command("repair --store STORE --yes --reset-shard 1").await;
         let output = outcome.expect_failure(4, "is damaged");
         assert!(
-            output.contains("shard 1: it is not reset") && output.contains(&keys[0]),
+            output.contains("shard 1: it is not reset")
+                && keys.iter().any(|key| output.contains(key)),
             "{output}"
         );
+        assert_eq!(fixture.harness.cluster.sum_metric("flotilla_fenced_total").await.unwrap(), 0.0);
         fixture.insert_row(VICTIM).await;
     }
 }

@@ -63,6 +63,7 @@ async fn failed_or_truncated_script_commits_no_open_transaction() {
         ("BEGIN;\nDELETE FROM t;", "no COMMIT"),
         ("\nDELETE FROM t", "line 2: the statement has no final semicolon"),
         ("-- Clean\rDELETE FROM t;\r", "line 1: a comment contains a CR"),
+        ("SELECT 'a\nb';\r-- Clean\rDELETE FROM t;\r", "line 2: a comment contains a CR"),
         (".unknown\nDELETE FROM t;", "line 1: unknown command"),
     ] {
         harness.run_with_input("shell app", script).await.expect_failure(1, message);

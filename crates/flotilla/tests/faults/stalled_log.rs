@@ -65,7 +65,8 @@ async fn drain_waits_for_a_slow_reader_of_a_full_audit_log() {
     assert_eq!(client.send_request("POST", "/v1/drain", &[], "").await.unwrap().status, 200);
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || {
-        // The 512 entries take several seconds.
+        // A pause between two reads, and then several seconds for the 512 entries.
+        std::thread::sleep(Duration::from_secs(2));
         let mut lines = BufReader::new(&pipe).lines().map(Result::unwrap).inspect(|_| {
             std::thread::sleep(Duration::from_millis(8));
         });

@@ -197,9 +197,15 @@ fn has_stale_values(
         let may_use_encoding = Lexer::new(expression)
             .skip(1)
             .any(|token| token.text.starts_with(['(', '<', '>', '|']) || token.is("BETWEEN"));
+        // So does the number that a blob stands for.
+        let blob_tests = String::from_iter(Lexer::new(expression).filter_map(|token| {
+            let name = token.get_name();
+            let is_column = connection.column_exists(None, table_name, &name).unwrap_or(false);
+            is_column.then(|| format!(" OR typeof({}) = 'blob'", quote_identifier(&name)))
+        }));
         let query = format!(
-            "SELECT 'stale' FROM {table} NOT INDEXED WHERE {table}.{column} COLLATE BINARY IS NOT {expression}
-             UNION ALL SELECT encoding FROM temp.pragma_encoding WHERE {may_use_encoding} AND encoding != 'UTF-8' LIMIT 1"
+            "SELECT 'stale' FROM {table} NOT INDEXED WHERE {table}.{column} COLLATE BINARY IS NOT +{expression}
+               OR (SELECT encoding FROM temp.pragma_encoding) != 'UTF-8' AND ({may_use_encoding}{blob_tests}) LIMIT 1"
         );
         match query_texts(connection, &query) {
             Ok(rows) if rows.is_empty() => {}
@@ -324,6 +330,7 @@ fn write_insert(
     let get_overhead = |value: &ValueRef| match value {
         ValueRef::Null => 1,
         ValueRef::Text(_) | ValueRef::Blob(_) => 4,
+        ValueRef::Integer(-128..128) => 2,
         ValueRef::Integer(_) | ValueRef::Real(_) => 9,
     };
     let max_bytes = MAX_VALUE_BYTES - 2 - values.iter().map(get_overhead).sum::<usize>();

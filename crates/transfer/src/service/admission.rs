@@ -45,20 +45,19 @@ impl Admission {
             timeout,
         };
         let streams = create_gate(config.max_running_count);
-        // Half of the streams, so that tenants with slow downloads cannot block the admin.
-        let token_share = create_gate(config.max_running_count.div_ceil(2));
+        // Exports leave a slot to the imports that may read them. Each kind has at most half of the slots, so its
+        // own pipelines never wait, and tenants with slow downloads cannot block the admin.
+        let half_count = config.max_running_count.div_ceil(2);
+        let exports = create_gate((config.max_running_count - 1).max(half_count + 1));
+        let create_export_gates =
+            || vec![create_gate(half_count), exports.clone(), streams.clone()];
         let imports = create_queue(vec![streams.clone()], config.timeout);
-        // An export may wait for the import that reads it, so exports leave a slot.
-        let export_share = create_gate((config.max_running_count - 1).max(1));
-        let admin_exports = Queue {
-            admission: imports.admission.clone(),
-            gates: vec![export_share, streams.clone()],
-            ..imports
-        };
+        let admin_exports =
+            Queue { admission: imports.admission.clone(), gates: create_export_gates(), ..imports };
         Self {
             imports,
             admin_exports,
-            token_streams: create_queue(vec![token_share, streams], config.idle_timeout),
+            token_streams: create_queue(create_export_gates(), config.idle_timeout),
             forks: create_queue(vec![create_gate(config.max_running_count)], config.timeout),
         }
     }

@@ -118,6 +118,9 @@ fn dump_keeps_stored_values_that_their_expressions_no_longer_yield() {
     for sql in [
         "CREATE TABLE t(a, b AS (a LIKE 'x%') STORED); PRAGMA case_sensitive_like = ON;",
         "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(a, b AS (CAST(a AS BLOB)) STORED);",
+        "PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(a, b AS (a + 0) STORED); INSERT INTO t VALUES (CAST('12' AS BLOB));",
+        "CREATE TABLE t(a REAL, b TEXT); INSERT INTO t VALUES (1e15, '1.00e+15'); PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a REAL, b TEXT AS (a) STORED)'; PRAGMA writable_schema = RESET;",
     ] {
         let original = create_database(&format!("{sql} INSERT INTO t VALUES ('X')"));
         let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
@@ -150,6 +153,8 @@ fn row_that_exceeds_the_limit_by_its_header_fails_the_dump() {
     let result =
         write_dump(create_database(&sql).path(), &mut std::io::sink(), &Supervisor::default());
     assert!(result.unwrap_err().to_string().contains("export a SQLite file"));
+    let sql = format!("CREATE TABLE t AS SELECT zeroblob({}), 2, 3", (32 << 20) - 12);
+    write_dump(create_database(&sql).path(), &mut std::io::sink(), &Supervisor::default()).unwrap();
 }
 
 #[test]

@@ -222,9 +222,6 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
     const STALE_PARTIAL_INDEX: &str = "
         CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');";
-    const STALE_DEFAULT: &str = "
-        CREATE TABLE t(a); INSERT INTO t VALUES (1); ALTER TABLE t ADD b TEXT DEFAULT 'old'; CREATE INDEX i ON t(b);
-        PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '''old''', '0.50');";
     // The index has the tokens that a version with 15 significant digits computes.
     let build_full_text_table = |module: &str, column: &str, value: &str| {
         format!(
@@ -251,7 +248,6 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     1,
                 ),
                 ("fts5", &build_full_text_table("fts5", "c0", "0.1 + 0.2"), search, 1),
-                ("default", STALE_DEFAULT, "SELECT count(*) FROM t INDEXED BY i WHERE b < '1'", 1),
                 (
                     "nul",
                     &build_full_text_table("fts5", "c0", "'30000000000000004' || char(0)"),
@@ -514,6 +510,31 @@ fn stalled_clients_time_out() {
             }
             let result = export.chunks.try_for_each(async |_| Ok(())).await;
             assert_eq!(result.unwrap_err().code, ErrorCode::TransferTimeout);
+        },
+    );
+}
+
+#[test]
+fn exports_leave_a_slot_to_the_imports_that_read_them() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            fixture.import_bytes("app", LARGE_SQL, Default::default()).await.unwrap();
+            let scope = TokenScope::IssuedAt { unix_time_ms: 0 };
+            let token = Credential::Token { is_read_only: true, scope, expiry_time_ms: u64::MAX };
+            let begin_export = |credential| {
+                let (owner, name) = (fixture.owner.clone(), parse_name("app"));
+                fixture.transfers.export_database(owner, credential, name, ExportFormat::Sqlite)
+            };
+            let mut stalled_exports = Vec::new();
+            for credential in [Credential::Admin, Credential::Admin, token.clone()] {
+                stalled_exports.push(begin_export(credential).await.unwrap());
+            }
+            let mut fourth_export = Box::pin(begin_export(token));
+            assert!((&mut fourth_export).now_or_never().is_none());
+            let import = fixture.import_bytes("copy", SAMPLE_SQL, Default::default());
+            let result = fixture.runtime.run_with_timeout(Duration::from_secs(30), import).await;
+            result.expect("the import has no slot").unwrap();
         },
     );
 }

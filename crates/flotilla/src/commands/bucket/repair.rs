@@ -9,7 +9,8 @@ use flotilla_shard::repair::{DamagedBatch, Repairer, ShardLoss, ShardRepair};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use super::{Bucket, BucketArguments, describe_damage, run_on_bucket};
+use super::verify::list_shard_problems;
+use super::{Bucket, BucketArguments, run_on_bucket};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_time, print_line, print_result};
 
@@ -113,31 +114,22 @@ async fn plan_repairs(
             Err(error) => report.unrepaired.push(format!("shard {shard}: {error}")),
         }
     }
-    // A reset fences all nodes, and an owner's memory may have the only intact copy of a damaged object.
+    // A reset fences all nodes, and an owner's memory or cache may have the only intact copy of a damaged object.
     if repairs.iter().any(|repair| repair.is_reset) {
-        report.unrepaired.extend(list_unreadable_shards(bucket, skipped_shards).await?);
+        report.unrepaired.extend(list_shard_problems(bucket, skipped_shards).await?);
     }
     if !report.unrepaired.is_empty() {
         report.unrepaired.extend(repairs.extract_if(.., |repair| repair.is_reset).map(|repair| {
             format!(
                 "shard {}: it is not reset, since that fences the owners of the other damaged shards; \
-                 reset those too, or write to them and wait for their next snapshot",
+                 reset those too, or write to them and wait for their next snapshot, and export and delete \
+                 each database with a damaged layer",
                 repair.shard
             )
         }));
     }
     repairs.iter().for_each(|repair| report.add_repair(repair));
     Ok((report, repairs))
-}
-
-/// Describes those of `shards` that a successor could not load.
-async fn list_unreadable_shards(bucket: &Bucket, shards: Vec<ShardId>) -> Result<Vec<String>> {
-    let find_damage = async |shard| {
-        let damage = describe_damage(bucket.read_view(shard).await)?.err();
-        Ok(damage.map(|message| format!("shard {shard}: {message}")))
-    };
-    let results = stream::iter(shards).map(find_damage).buffered(CONCURRENT_SHARD_COUNT);
-    results.try_filter_map(async |damage| Ok(damage)).try_collect().await
 }
 
 /// Returns the number of `repairs` that failed.

@@ -40,14 +40,14 @@ struct Problem {
     message: String,
 }
 
-struct Verifier {
-    bucket: Bucket,
+struct Verifier<'a> {
+    bucket: &'a Bucket,
     region_permits: Semaphore,
     progress: ProgressBar,
 }
 
 struct ShardCheck<'a> {
-    verifier: &'a Verifier,
+    verifier: &'a Verifier<'a>,
     shard: ShardId,
     /// The latest state that has been read.
     view: Mutex<ShardView>,
@@ -56,9 +56,7 @@ struct ShardCheck<'a> {
 pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
     run_on_bucket(arguments, async |bucket| {
         let shard_count = bucket.reader.shard_count;
-        let region_permits = Semaphore::new(CONCURRENT_REGION_COUNT);
-        let verifier =
-            Verifier { bucket, region_permits, progress: start_progress(None, "verifying") };
+        let verifier = Verifier::new(&bucket);
         let mut report = Report {
             shard_count,
             problems: verifier.verify_node_records().await?,
@@ -80,7 +78,30 @@ pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
     })
 }
 
-impl Verifier {
+/// Describes the damage of `shards`.
+pub(super) async fn list_shard_problems(
+    bucket: &Bucket,
+    shards: Vec<ShardId>,
+) -> Result<Vec<String>> {
+    let verifier = Verifier::new(bucket);
+    let reports = stream::iter(&shards).map(|shard| verifier.verify_shard(*shard));
+    let reports: Vec<_> = reports.buffered(CONCURRENT_SHARD_COUNT).try_collect().await?;
+    verifier.progress.finish_and_clear();
+    let problems = shards.iter().zip(reports).flat_map(|(shard, report)| {
+        report
+            .problems
+            .into_iter()
+            .map(move |problem| format!("shard {shard}: {}", problem.message))
+    });
+    Ok(problems.collect())
+}
+
+impl<'a> Verifier<'a> {
+    fn new(bucket: &'a Bucket) -> Self {
+        let region_permits = Semaphore::new(CONCURRENT_REGION_COUNT);
+        Self { bucket, region_permits, progress: start_progress(None, "verifying") }
+    }
+
     async fn verify_node_records(&self) -> Result<Vec<Problem>> {
         let store = self.bucket.store.clone();
         let ids = self.bucket.run_read(async move { Ok(list_incarnations(&store).await) }).await?;

@@ -91,8 +91,9 @@ fn sort_subdirectories(migrations: &mut [Migration]) {
         let [first, second] = [&migrations[index - 1], &migrations[index]];
         if !has_certain_order((&first.path, first.version), (&second.path, second.version)) {
             let message = format!(
-                "the order of {} and {} is ambiguous; renumber the one that no database has",
-                first.path, second.path
+                "the order of {} and {} is ambiguous; renumber the one that no database has, or move all \
+                 migrations to files such as {}_name.up.sql, which run in the order of their versions",
+                first.path, second.path, first.version
             );
             for migration in &mut migrations[index - 1..=index] {
                 migration.steps = Err(anyhow!(message.clone()));

@@ -30,8 +30,8 @@ pub fn parse_version(path: &str) -> Result<i64> {
         .context("the name must start with a version number, as in 0001_users.sql or V1__users.sql")
 }
 
-/// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields its date
-/// and its time of day, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
+/// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields 14
+/// digits, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
 pub fn parse_order_key(path: &str) -> OrderKey {
     let mut numbers = split_numbers(path.trim_start_matches(['V', 'v', '-']));
     let has_year = numbers.first().is_some_and(|first| first.starts_with("20"));
@@ -45,12 +45,14 @@ pub fn parse_order_key(path: &str) -> OrderKey {
     if is_time {
         let mut time = numbers[0].split_off(DATE_DIGIT_COUNT);
         // A shorter number after a date is a counter.
-        if time.is_empty() && numbers.get(1).is_some_and(|number| number.len() >= 4) {
-            time = numbers.remove(1);
+        match numbers[1..].iter().map(String::len).collect::<Vec<_>>()[..] {
+            [length, ..] if time.is_empty() && length >= 4 => time = numbers.remove(1),
+            [2, 2, 2, ..] if time.is_empty() => time = numbers.drain(1..4).collect(),
+            _ => {}
         }
         let fraction = time.split_off(time.len().min(TIME_DIGIT_COUNT));
-        let time = format!("{time:0<TIME_DIGIT_COUNT$}");
-        numbers.splice(1..1, [time, fraction].into_iter().filter(|digits| !digits.is_empty()));
+        numbers[0] += &format!("{time:0<TIME_DIGIT_COUNT$}");
+        numbers.splice(1..1, Some(fraction).filter(|digits| !digits.is_empty()));
     }
     let numbers = numbers.iter().map(|digits| digits.parse().unwrap_or(u128::MAX)).collect();
     OrderKey { numbers, is_time }
@@ -62,10 +64,17 @@ pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
     let [first_key, second_key] = [first.0, second.0].map(parse_order_key);
     first_key != second_key
         && match (first_key.is_time, second_key.is_time) {
-            (false, false) => true,
+            (false, false) => first.1 < second.1 || !may_differ_only_in_hyphens(first, second),
             (true, true) => first.1 < second.1 || first.0 < second.0,
             _ => first.1 < second.1,
         }
+}
+
+/// Recognizes two spellings of one format, as in `24-01-02` and `240101`, whose first numbers are not comparable.
+fn may_differ_only_in_hyphens(first: (&str, i64), second: (&str, i64)) -> bool {
+    let get_first_length = |path| split_numbers(path).first().map(String::len);
+    first.1.checked_ilog10() == second.1.checked_ilog10()
+        && get_first_length(first.0) != get_first_length(second.0)
 }
 
 /// Returns the leading digits of `path`, and the numbers that follow after hyphens. `2fa` is not a number.

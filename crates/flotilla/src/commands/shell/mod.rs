@@ -84,11 +84,13 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
 }
 
 /// A script whose lines end in CR is one line, which a `--` comment ends.
-fn has_carriage_return_in_comment(line: &str) -> bool {
-    let mut rest = line;
-    while let Some((length, _)) = scan_element(rest.as_bytes()) {
-        if rest.starts_with("--") {
-            return rest.trim_end().contains('\r');
+fn has_carriage_return_in_comment(pending: Option<Statement>, line: &str) -> bool {
+    let text =
+        [pending.map_or(&[][..], |statement| statement.sql), b"\n", line.as_bytes()].concat();
+    let mut rest = &text[..];
+    while let Some((length, _)) = scan_element(rest) {
+        if rest.starts_with(b"--") && rest[..length].trim_ascii_end().contains(&b'\r') {
+            return true;
         }
         rest = &rest[length..];
     }
@@ -101,8 +103,13 @@ impl Shell {
         for (index, line) in input.lines().enumerate() {
             let line = line.with_context(|| format!("cannot read line {}", index + 1))?;
             ensure!(
-                index > 0 || !has_carriage_return_in_comment(&line),
-                "line 1: a comment contains a CR, and would hide the statements after it; end lines with LF or CRLF"
+                !line.contains('\r')
+                    || !has_carriage_return_in_comment(
+                        self.splitter.get_pending_statement(),
+                        &line
+                    ),
+                "line {}: a comment contains a CR, and would hide the statements after it; end lines with LF or CRLF",
+                index + 1
             );
             self.run_line(line.trim_start_matches(|first| index == 0 && first == '\u{feff}'))
                 .await?;
