@@ -6,7 +6,7 @@
 
 **Fix.** While `db export` gets no data, it probes the node every 15 s, and fails if a probe gets no answer in 30 s.
 
-**Twins, unchanged.** An import or a fork through a paused node also waits until it resumes or is killed. Giving up would turn a result that still arrives into an unknown outcome. A load balancer
+**Twins.** An import and a fork waited in the same way. They now probe too, and exit with code 3, since they may still take effect when the node resumes. A load balancer
 may send the probe to another node, and must close the session itself, as `haproxy.cfg` does.
 
-**Test.** `export_from_a_paused_node_fails`, which waits 45 s.
+**Test.** `transfers_through_a_paused_node_fail`, which waits 45 s.

@@ -11,5 +11,14 @@
 4 KiB for its response in the database's buffers. Without such a stream the limit stays, since it slows a bulk load that the buffers would refuse.
 
 **Remaining.** Behind 4,096 waiting requests, or without a free buffer, the holder still times out. Every bound on memory has such a point.
+`commit_behind_the_limit_of_unanswered_requests_succeeds` is the expected failure.
 
 **Test.** "ws: requests that wait for a transaction's lock do not block its COMMIT" in `libsql-client.test.ts`, which failed before.
+
+## Reading ahead closed the socket
+
+An independent model tester of the upgrade sent 1,000 statements of 200 KB beside an idle transaction. The further requests filled the database's buffers, and the next
+one closed the socket, which 0.3.0 had only slowed. Their reservations had the same limit as a request's body, so the body failed first.
+
+They now have a lower limit, of 48 MiB for the database and 128 MiB for the node, and none is granted under memory pressure. That leaves room for a request of any size, whatever
+the transaction holds. The cost is that a `COMMIT` behind 48 MiB of waiting requests times out, as in 0.3.0. The test is `idle_transaction_keeps_the_backpressure_on_large_requests`, which failed before.

@@ -44,6 +44,8 @@ const _: () = assert!(FAIRNESS_TIERS[0].node_bytes < flotilla_peer::MAX_PENDING_
 const LARGE_REQUEST: UsageLimit = UsageLimit { database_bytes: 96 << 20, node_bytes: 256 << 20 };
 const SMALL_REQUEST: UsageLimit = UsageLimit { database_bytes: 128 << 20, node_bytes: usize::MAX };
 const RESPONSE: UsageLimit = UsageLimit { database_bytes: usize::MAX, node_bytes: usize::MAX };
+/// Reading ahead is optional, so it stops while the next request of any size still fits.
+const READ_AHEAD: UsageLimit = UsageLimit { database_bytes: 48 << 20, node_bytes: 128 << 20 };
 
 #[derive(Default)]
 struct Usage {
@@ -88,6 +90,12 @@ impl MemoryBudget {
             );
             ApiError::new(ErrorCode::TooManyRequests, message)
         })
+    }
+
+    /// Reserves memory for the response to a request beyond a WebSocket's usual limit, without waiting.
+    pub fn reserve_read_ahead(self: &Arc<Self>, database: &DatabaseName) -> Option<Reservation> {
+        let MemoryPressure::Normal = get_memory_pressure() else { return None };
+        self.try_reserve(database, OVERHEAD_BYTES, READ_AHEAD, MemoryPressure::Normal)
     }
 
     pub fn get_used_bytes(&self) -> usize {

@@ -195,6 +195,27 @@ test("a refused COMMIT keeps pragmas and reports its own error", async () => {
   assert.deepEqual(await connection.get("PRAGMA foreign_keys"), { foreign_keys: 0 });
 });
 
+for (const [name, throwsError] of [
+  ["after a refused COMMIT", false],
+  ["after the application's error", true],
+] as const) {
+  test(`a refused ROLLBACK ${name} keeps the connection usable`, async () => {
+    const { database, connection } = await createMigratedDatabase();
+    await connection.exec("PRAGMA foreign_keys = OFF");
+    const transaction = connection.transaction(async () => {
+      await connection.run("DELETE FROM authors");
+      await configureDatabase(database, { block_reads: true });
+      if (throwsError) throw Object.assign(new Error("failed"), { code: "APPLICATION" });
+    });
+    await assert.rejects(transaction(), { code: throwsError ? "APPLICATION" : "BLOCKED" });
+    await assert.rejects(connection.get("SELECT 1"), { code: "BLOCKED" });
+    await configureDatabase(database, { block_reads: false });
+    await connection.transaction(() => connection.run("INSERT INTO authors VALUES (2, 'b')"))();
+    assert.deepEqual(await connection.all(SELECT_NAMES), [{ name: "a" }, { name: "b" }]);
+    assert.deepEqual(await connection.get("PRAGMA foreign_keys"), { foreign_keys: 0 });
+  });
+}
+
 test("expected failure: a proxy's error keeps pragmas", async (context) => {
   const { connection } = await createMigratedDatabase();
   await connection.exec("PRAGMA foreign_keys = OFF");
@@ -240,7 +261,6 @@ for (const [name, [createResponse, expectedError]] of Object.entries(LOST_RESPON
       );
       await configureDatabase(database, { block_reads: false });
       assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "b"]);
-      if (connection.inTransaction) await connection.exec("ROLLBACK");
       await connection.transaction(() => connection.run("DELETE FROM authors"))();
     }
   });

@@ -79,6 +79,22 @@ def test_django_rolls_back_a_created_model() -> None:
 
 
 @pytest.mark.usefixtures("migrated_django")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends no savepoints")
+def test_django_keeps_the_outer_block_after_an_inner_error() -> None:
+    from django.contrib.auth.models import Group
+
+    for name in ["outer", "inner", "taken"]:
+        Group.objects.create(name=name)
+    with transaction.atomic():
+        Group.objects.filter(name="outer").update(name="kept")
+        with pytest.raises(DatabaseError), transaction.atomic():
+            Group.objects.filter(name="inner").update(name="taken")
+            # A read sends the buffered writes.
+            Group.objects.count()
+    assert Group.objects.filter(name="kept").exists()
+
+
+@pytest.mark.usefixtures("migrated_django")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client stays in its transaction")
 def test_django_sends_writes_after_a_broken_commit() -> None:
     from django.contrib.auth.models import Group

@@ -110,6 +110,16 @@ impl ApiClient {
         }
     }
 
+    /// Sends an import or a fork, which may still take effect after its node has stopped answering.
+    pub async fn fetch_transfer_result<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<T> {
+        self.run_while_responsive(self.fetch_json(request))
+            .await
+            .context(Failure::OutcomeUnknown)?
+    }
+
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.fetch_json(self.build_request(Method::GET, path)).await
     }

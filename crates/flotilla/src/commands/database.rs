@@ -152,7 +152,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
             let path = format!("v1/namespaces/{source}/fork/{target}");
             let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()) });
             let request = client.build_transfer_request(Method::POST, &path).json(&settings);
-            let database = client.fetch_json(request).await?;
+            let database = client.fetch_transfer_result(request).await?;
             drop(spinner);
             print_created(database)
         }

@@ -87,7 +87,7 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
     let import = async {
         // The producer may be an export that waits for the transfer slot which this import would take.
         Pin::new(&mut chunks).peek().await;
-        client.fetch_json(request.body(Body::wrap_stream(chunks))).await
+        client.fetch_transfer_result(request.body(Body::wrap_stream(chunks))).await
     };
     let result = tokio::select! {
         result = import => result,

@@ -9,6 +9,15 @@ use crate::{configure_cluster, count_items, start_cluster};
 
 const ENDLESS_QUERY: &str = "SELECT max(value) FROM generate_series(1, 1e18)";
 
+/// Opens a socket with the headers of `libsql-client-go`.
+async fn open_go_socket(client: &Client) -> Socket {
+    let url = client.get_url().replace("http://", "ws://") + "/db/app";
+    let request = ClientRequestBuilder::new(url.parse().unwrap())
+        .with_header("user-agent", "Go-http-client/1.1")
+        .with_sub_protocol("hrana1");
+    Socket::send_upgrade(request, "hrana1").await.open_streams(ADMIN_TOKEN).await
+}
+
 async fn cancel_endless_query(client: &Client) {
     let cancel_query = || async {
         let activity = client.get_json("/v1/top").await?;
@@ -51,11 +60,7 @@ async fn cancellation_stops_the_requests_behind_it_on_its_stream() {
 async fn go_client_gets_errors_that_leave_its_connection_usable() {
     let config = configure_cluster(1).with_node_flag("--statement-timeout", "50s");
     let (_cluster, client) = start_cluster(config).await;
-    let url = client.get_url().replace("http://", "ws://") + "/db/app";
-    let request = ClientRequestBuilder::new(url.parse().unwrap())
-        .with_header("user-agent", "Go-http-client/1.1")
-        .with_sub_protocol("hrana1");
-    let mut socket = Socket::send_upgrade(request, "hrana1").await.open_streams(ADMIN_TOKEN).await;
+    let mut socket = open_go_socket(&client).await;
 
     let insert = "INSERT INTO items VALUES (1) RETURNING printf('%.*c', 17000000, 'a')";
     assert_eq!(socket.execute_sql(1, insert).await.err().unwrap()["code"], "OUTCOME_UNKNOWN");
@@ -66,4 +71,58 @@ async fn go_client_gets_errors_that_leave_its_connection_usable() {
     let error = socket.receive_response(request_id).await.unwrap_err();
     assert_eq!(error["code"], "STATEMENT_CANCELLED");
     assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "1");
+}
+
+/// Replays the client: it reports a failed read as a bad connection, and `database/sql` then retries on a new one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the repeated write runs again")]
+async fn go_client_writes_once_if_its_socket_breaks() {
+    const INSERT: &str = "INSERT INTO items VALUES (1)";
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = open_go_socket(&client).await;
+    socket.send_request(build_execute(1, INSERT)).await;
+    let check_commit = || async {
+        anyhow::ensure!(count_items(&client).await == 1);
+        Ok(())
+    };
+    wait_until("the write commits", check_commit).await.unwrap();
+    drop(socket);
+    drop(open_go_socket(&client).await.execute_sql(1, INSERT).await);
+    assert_eq!(count_items(&client).await, 1, "known issue: the repeated write runs again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the COMMIT is not read before the transaction times out")]
+async fn commit_behind_the_limit_of_unanswered_requests_succeeds() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    socket.execute_sql(1, "BEGIN IMMEDIATE").await.unwrap();
+    socket.send_request(build_execute(2, "INSERT INTO items VALUES (1)")).await;
+    for _ in 0..4096 {
+        socket.send_request(build_execute(2, "SELECT 1")).await;
+    }
+    if let Err(error) = socket.execute_sql(1, "COMMIT").await {
+        assert_eq!(error["code"], "TRANSACTION_TIMEOUT");
+        panic!("known issue: the COMMIT is not read before the transaction times out");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_transaction_keeps_the_backpressure_on_large_requests() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    socket.execute_sql(1, "BEGIN").await.unwrap();
+    // 256 of them fit in a database's buffers, and all do not.
+    let sql = format!("INSERT INTO items VALUES (1) -- {}", "a".repeat(400_000));
+    // Delays them until its idle transaction times out.
+    let mut lock_holder = Socket::open(&client, ADMIN_TOKEN).await;
+    lock_holder.execute_sql(1, "BEGIN IMMEDIATE").await.unwrap();
+    let mut request_ids = Vec::new();
+    for _ in 0..360 {
+        request_ids.push(socket.send_request(build_execute(2, &sql)).await);
+    }
+    for request_id in request_ids {
+        socket.receive_response(request_id).await.unwrap();
+    }
+    assert_eq!(count_items(&client).await, 360);
 }

@@ -368,14 +368,21 @@ async fn fork_takes_a_size_limit_and_a_lost_result_is_not_a_refusal() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn export_from_a_paused_node_fails() {
+async fn transfers_through_a_paused_node_fail() {
     let harness = Harness::start(1).await;
     harness.run_command("db create app").await.expect_success();
     harness.cluster.get_node(0).pause();
-    let outcome = tokio::time::timeout(
-        flotilla_testkit::WAIT_TIMEOUT,
-        harness.run_command("db export app app.db"),
-    );
-    outcome.await.expect("the export hangs").expect_failure(1, "has not answered");
+    let transfers = async {
+        tokio::join!(
+            harness.run_command("db export app app.db"),
+            harness.run_with_input("db import imported -", "CREATE TABLE items (value);"),
+            harness.run_command("db fork app forked"),
+        )
+    };
+    let outcomes = tokio::time::timeout(flotilla_testkit::WAIT_TIMEOUT, transfers).await;
+    let (export, import, fork) = outcomes.expect("a transfer hangs");
+    export.expect_failure(1, "has not answered");
+    import.expect_failure(3, "has not answered");
+    fork.expect_failure(3, "has not answered");
     assert!(!harness.get_path("app.db").exists());
 }

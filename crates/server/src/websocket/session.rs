@@ -153,9 +153,9 @@ impl Session {
         let SocketContext { state, database, idle_transaction_count, .. } = &*self.context;
         let reservation = async {
             drop(idle_transaction_count.subscribe().wait_for(|count| *count > 0).await);
-            match Box::pin(state.budget.reserve_request(database, 0)).await {
-                Ok(reservation) => reservation,
-                Err(_) => pending().await,
+            match state.budget.reserve_read_ahead(database) {
+                Some(reservation) => reservation,
+                None => pending().await,
             }
         };
         self.outbox.reserve_slot(reservation).await

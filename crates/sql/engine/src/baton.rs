@@ -17,6 +17,8 @@ const MAX_ENCODED_BYTES: usize = 128;
 /// Precedes a baton whose stream has lost a request. A node that does not know the database's id
 /// cannot encode a new baton.
 pub(crate) const ABORT_PREFIX: char = '!';
+/// Precedes a baton whose client has been told that its transaction is rolled back.
+pub(crate) const ROLLBACK_PREFIX: char = '~';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {

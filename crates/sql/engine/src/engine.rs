@@ -12,7 +12,9 @@ use tokio::sync::Semaphore;
 
 use crate::ErrorCode;
 use crate::admission::BacklogCounters;
-use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, generate_stream_id};
+use crate::baton::{
+    ABORT_PREFIX, Baton, ROLLBACK_PREFIX, decode_transaction_baton, generate_stream_id,
+};
 use crate::connection_pool::ConnectionPool;
 use crate::database::Database;
 use crate::expiry::{ExpiryGuard, run_expiry};
@@ -206,14 +208,15 @@ impl Engine {
 }
 
 /// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an
-/// unknown stream, whose transaction `StreamTable::take` reports as lost.
+/// unknown stream, whose transaction `StreamTable::take` reports as lost. With `ROLLBACK_PREFIX`, that stream
+/// has no transaction.
 fn accept_baton(
     text: &str,
     database: &Database,
     volume_id: VolumeId,
     access: Access,
 ) -> Result<Baton, SqlError> {
-    let aborted_text = text.strip_prefix(ABORT_PREFIX);
+    let aborted_text = text.strip_prefix([ABORT_PREFIX, ROLLBACK_PREFIX]);
     let baton = Baton::decode(aborted_text.unwrap_or(text), volume_id.database_id, access);
     let baton = baton.ok_or_else(|| {
         let message = "the baton was not issued for this database and access level";
@@ -224,5 +227,6 @@ fn accept_baton(
     }
     let stream = database.streams.lock().close(&baton.stream_id);
     drop(stream);
-    Ok(Baton { stream_id: generate_stream_id(&database.runtime), ..baton })
+    let has_transaction = baton.has_transaction && !text.starts_with(ROLLBACK_PREFIX);
+    Ok(Baton { stream_id: generate_stream_id(&database.runtime), has_transaction, ..baton })
 }

@@ -4,11 +4,11 @@
 //! After an HTTP error it silently continues on a new stream. It is recognized by the start and end of its bodies, so that
 //! other clients keep their HTTP status.
 
-use flotilla_hrana::{Error, ErrorCode};
+use flotilla_hrana::ErrorCode;
 use flotilla_sqlite::Session;
 
 use crate::Endpoint;
-use crate::baton::{ABORT_PREFIX, Baton};
+use crate::baton::{ABORT_PREFIX, Baton, ROLLBACK_PREFIX};
 use crate::refusal::{BodySummary, write_errors};
 
 const BATON_PREFIX: &[u8] = br#"{"baton":""#;
@@ -42,6 +42,9 @@ pub fn build_session_response(
         return None;
     }
     let text = summary.baton.as_deref()?.trim_start_matches(ABORT_PREFIX);
+    if text.starts_with(ROLLBACK_PREFIX) {
+        return Some(write_errors(endpoint, &summary, code.get_name(), message, text));
+    }
     let baton = Baton::decode_unchecked(text)?;
     let has_counters = !baton.has_transaction && baton.session != Session::default();
     if !baton.has_settings() && !has_counters {
@@ -55,29 +58,23 @@ pub fn build_session_response(
     Some(write_errors(endpoint, &summary, code.get_name(), message, &next_baton))
 }
 
-/// Returns whether `body` is the ROLLBACK with which `transaction()` follows a failure that has ended its stream.
-/// An error of it would replace that of the COMMIT, which may have taken effect.
+/// Returns whether `body` is the ROLLBACK with which `transaction()` follows a failure. An error of it would replace
+/// that of the COMMIT, which may have taken effect, and the client would never send another ROLLBACK.
 pub fn is_rollback_of_lost_stream(body: &[u8]) -> bool {
-    body.strip_suffix(ROLLBACK_SUFFIX)
-        .is_some_and(|prefix| prefix == br#"{"baton":null"# || find_aborted_baton(prefix).is_some())
+    body.strip_suffix(ROLLBACK_SUFFIX).is_some_and(|prefix| {
+        prefix == br#"{"baton":null"# || parse_transaction_baton(prefix).is_some()
+    })
 }
 
 /// Returns the response in place of any failure of such a ROLLBACK, after which the client reports its first error.
 pub fn build_rollback_response(body: &[u8]) -> Vec<u8> {
     let mut writer = Endpoint::Pipeline.create_writer();
-    let baton = body.strip_suffix(ROLLBACK_SUFFIX).and_then(find_aborted_baton);
+    let baton = body.strip_suffix(ROLLBACK_SUFFIX).and_then(parse_transaction_baton);
     // Only the owner can encode the same settings without a transaction.
-    if let Some((text, _)) = baton.filter(|(_, baton)| baton.has_settings()) {
-        let message =
-            "ROLLBACK was refused, and must be sent again; an earlier COMMIT may have taken effect";
-        let error = Error::new(ErrorCode::OutcomeUnknown.get_name(), message);
-        writer.write_error(&error);
-        writer.write_autocommit(false);
-        return writer.finish(Some(text));
-    }
+    let baton = baton.filter(|(_, baton)| baton.has_settings());
     writer.write_empty_result("sequence");
     writer.write_autocommit(true);
-    writer.finish(None)
+    writer.finish(baton.map(|(text, _)| format!("{ROLLBACK_PREFIX}{text}")).as_deref())
 }
 
 fn has_known_start(body: &[u8]) -> bool {
@@ -86,8 +83,9 @@ fn has_known_start(body: &[u8]) -> bool {
     REQUEST_PREFIXES.iter().any(|prefix| rest[baton_length..].starts_with(prefix))
 }
 
-fn find_aborted_baton(body_prefix: &[u8]) -> Option<(&str, Baton)> {
+fn parse_transaction_baton(body_prefix: &[u8]) -> Option<(&str, Baton)> {
     let text = str::from_utf8(body_prefix.strip_prefix(BATON_PREFIX)?.strip_suffix(b"\"")?).ok()?;
-    let baton = Baton::decode_unchecked(text.strip_prefix(ABORT_PREFIX)?)?;
+    let text = text.strip_prefix(ABORT_PREFIX).unwrap_or(text);
+    let baton = Baton::decode_unchecked(text)?;
     baton.has_transaction.then_some((text, baton))
 }

@@ -81,6 +81,8 @@ fn search_of_a_table_without_rowid_returns_its_keys() {
     assert_eq!(search_index(&mut client, "words_index"), "near;far");
     let neighbors = "SELECT word, id FROM words, vector_top_k('words_index', embedding, 1)";
     assert_eq!(client.execute(neighbors), "far,far;near,near");
+    client.execute("ALTER TABLE words RENAME word TO \"\"");
+    assert_eq!(search_index(&mut client, "words_index"), "near;far");
 }
 
 #[test]

@@ -90,3 +90,19 @@ fn schema_change_of_another_stream_hides_no_pending_row_of_a_temporary_table() {
         assert_eq!(client.execute("SELECT count(*) FROM documents WHERE body MATCH 'term'"), "2");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: query_only refuses to write the pending rows")]
+fn query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change() {
+    let mut client = Client::with_table();
+    client.execute("CREATE VIRTUAL TABLE temp.documents USING fts5(body)");
+    client.execute_all(&[
+        "BEGIN",
+        "INSERT INTO documents VALUES ('term')",
+        "PRAGMA query_only = ON",
+    ]);
+    client.open_stream().execute("CREATE TABLE other(value)");
+    let result = &client.send_statements(&["SELECT count(*) FROM documents('term')"]).results[0];
+    assert_eq!(result["type"], "ok", "known issue: query_only refuses to write the pending rows");
+    assert_eq!(format_rows(result), "1");
+}

@@ -62,7 +62,7 @@ fn open_search(call: &Call) -> CallResult<Box<dyn Rows>> {
     // `index_info` has rows for a table WITHOUT ROWID.
     let lookup = format!(
         "SELECT tbl_name, sql, ifnull(
-             (SELECT name FROM pragma_index_info(tbl_name, '{schema}')),
+             (SELECT format('\"%w\"', name) FROM pragma_index_info(tbl_name, '{schema}')),
              (SELECT column1 FROM (VALUES ('_rowid_'), ('rowid'), ('oid'))
               WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(tbl_name, '{schema}'))))
          FROM {schema}.sqlite_schema WHERE type = 'index' AND name = ?1 COLLATE NOCASE"
@@ -74,7 +74,7 @@ fn open_search(call: &Call) -> CallResult<Box<dyn Rows>> {
     if index.get_text(2)?.is_empty() {
         return Err(create_error("the table's columns rowid, _rowid_ and oid hide its rowid"));
     }
-    let (table, key) = (quote_identifier(index.get_text(0)?), quote_identifier(index.get_text(2)?));
+    let (table, key) = (quote_identifier(index.get_text(0)?), index.get_text(2)?);
     // `typeof` does not read the blob. The cosine distance to a zero vector is NULL.
     let search = format!(
         "SELECT {key} FROM {schema}.{table} WHERE typeof({column}) <> 'null' AND ({condition})
