@@ -10,3 +10,6 @@
 may send the probe to another node, and must close the session itself, as `haproxy.cfg` does.
 
 **Test.** `transfers_through_a_paused_node_fail`, which waits 45 s.
+
+**A full accept queue.** An independent model tester of the latest fixes filled the paused node's queue, so the probe failed at its timeout on connecting, which counted as an answer.
+Now any timeout counts. `export_from_a_node_with_a_full_accept_queue_fails` failed before.

@@ -49,7 +49,8 @@ can offset a new one.
 A plain drop still leaves its children to a later parent. `new_table_inherits_no_children_of_a_dropped_parent` is the expected
 failure. Its statements equal those of `dropping_a_parent_keeps_its_children_for_a_later_refill`, a rebuild that must keep the
 children, up to the values of the last `INSERT`. Any refusal or cascade that passes one fails the other, and the Python client
-cannot opt out, since it closes the stream of its `PRAGMA foreign_keys = OFF`.
+cannot opt out, since it closes the stream of its `PRAGMA foreign_keys = OFF`. So this is a choice of compatibility: refusing such a drop
+until the stream sets the pragma would turn the wrong answer into an error, and break unchanged rebuilds.
 
 ## Violations that still committed
 

@@ -11,3 +11,9 @@ later ones fail with `RATE_LIMITED`. The earlier `COMMIT` stands. The engine's o
 examination of the SQL text would have missed. An export with a database's token counts as one request. The admin token's does not, so that backups go on.
 
 **Tests.** `rate_limit_counts_the_transactions_that_follow_an_exempt_one` and `rate_limit_counts_the_exports_of_a_database_token`. Both failed before.
+
+## A refused BEGIN on a WebSocket
+
+An independent model tester of the latest fixes pipelined inserts behind `COMMIT; BEGIN`. The `BEGIN` got `RATE_LIMITED` as the error of a statement, which left the stream usable,
+so the next insert autocommitted. That error now closes a WebSocket stream, as a refused request and a cancellation do. This also covers a `BEGIN` that a sequence skips after another
+refused statement. Over HTTP the rest of the pipeline is refused, and the client sees the error before its next one. `rate_limited_begin_stops_the_requests_behind_it_on_its_stream` failed before.

@@ -15,7 +15,8 @@ Tests: `go_client_gets_errors_that_leave_its_connection_usable`, which sends Go'
 
 That error was first always 400, and an independent model tester of the engine lost a write to it. The client has one buffer for nested
 blocks, and raises `IntegrityError` for 400. An application caught it around an inner block, and the outer block continued without its
-earlier statements. A batch of several statements now fails with 409, a plain `DatabaseError`. An application that catches that around
+earlier statements. A batch now fails with 409, a plain `DatabaseError`. At first a single statement kept 400, and an independent model tester of the
+latest fixes showed that it can be the outer block's, sent by a read in the inner one. The cost is that no buffered write raises `IntegrityError`. An application that catches that around
 an inner block still loses them: the server cannot see the blocks.
 
 ## What it cannot

@@ -128,3 +128,16 @@ def test_tokens_are_limited_to_their_database_and_access(database: Database) -> 
     with pytest.raises(ValueError, match="read-?only"):
         reader.execute("DROP TABLE books")
     assert reader.execute("SELECT count(*) FROM books").fetchone() == (0,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client hides a script's errors")
+def test_script_runs_after_the_commit_of_an_aborted_transaction(database: Database) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value NOT NULL)")
+    connection.execute("INSERT INTO items VALUES (0)")
+    with pytest.raises(ValueError, match="NOT NULL"):
+        connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.commit()
+    connection.executescript("INSERT INTO items VALUES (1);")
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]

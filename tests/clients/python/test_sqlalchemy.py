@@ -99,3 +99,17 @@ def test_failed_commit_of_a_session_never_commits(database: Database) -> None:
         session.execute(text("INSERT INTO parent VALUES (1)"))
         session.commit()
         assert session.scalar(text("SELECT count(*) FROM child")) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the pool gets it without a rollback")
+def test_aborted_transaction_fails_no_later_session(database: Database) -> None:
+    engine = create_libsql_engine(database)
+    with engine.begin() as connection:
+        connection.exec_driver_sql("CREATE TABLE items (value NOT NULL)")
+    with pytest.raises(ValueError, match="ROLLBACK"), Session(engine) as session:
+        session.execute(text("INSERT INTO items VALUES (0)"))
+        with pytest.raises(ValueError, match="NOT NULL"):
+            session.execute(text("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1")).all()
+        session.commit()
+    with Session(engine) as session:
+        assert session.scalar(text("SELECT count(*) FROM items")) == 0

@@ -57,13 +57,13 @@ def test_django_migrates_and_stores_models() -> None:
         cursor.execute("SELECT %s, %s, %s, %s", blobs)
         assert cursor.fetchall() == [blobs]
     User.objects.create(username="grace")
-    with pytest.raises(DatabaseError) as failure, transaction.atomic():
-        User.objects.update(last_name="Partial")
-        User.objects.update(username="duplicate")
-    # Applications continue after an IntegrityError, but the first update may belong to an outer block.
-    assert not isinstance(failure.value, IntegrityError)
-    with pytest.raises(IntegrityError), transaction.atomic():
-        User.objects.update(username="duplicate")
+    for has_earlier_write in [True, False]:
+        with pytest.raises(DatabaseError) as failure, transaction.atomic():
+            if has_earlier_write:
+                User.objects.update(last_name="Partial")
+            User.objects.update(username="duplicate")
+        # Applications continue after an IntegrityError, but any update may belong to an outer block.
+        assert not isinstance(failure.value, IntegrityError)
     assert not User.objects.filter(last_name="Partial").exists()
 
 

@@ -97,8 +97,9 @@ impl ApiClient {
         let wait_until_unresponsive = async {
             loop {
                 tokio::time::sleep(PROBE_INTERVAL).await;
-                let probe = self.http.get(self.get_url("version")).send();
-                if tokio::time::timeout(PROBE_TIMEOUT, probe).await.is_err() {
+                // The timeout on connecting counts too, since a paused node's accept queue can be full.
+                let probe = self.http.get(self.get_url("version")).timeout(PROBE_TIMEOUT).send();
+                if probe.await.is_err_and(|error| error.is_timeout()) {
                     break;
                 }
             }
@@ -106,7 +107,7 @@ impl ApiClient {
         tokio::select! {
             biased;
             output = step => Ok(output),
-            () = wait_until_unresponsive => Err(anyhow!("{} has not answered for {PROBE_TIMEOUT:?}", self.url)),
+            () = wait_until_unresponsive => Err(anyhow!("{} has not answered a probe before its timeout", self.url)),
         }
     }
 

@@ -5,7 +5,7 @@ use serde_json::json;
 use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 
 use crate::socket::{Socket, build_execute};
-use crate::{configure_cluster, count_items, start_cluster};
+use crate::{configure_cluster, configure_database, count_items, create_token, start_cluster};
 
 const ENDLESS_QUERY: &str = "SELECT max(value) FROM generate_series(1, 1e18)";
 
@@ -125,4 +125,26 @@ async fn idle_transaction_keeps_the_backpressure_on_large_requests() {
         socket.receive_response(request_id).await.unwrap();
     }
     assert_eq!(count_items(&client).await, 360);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limited_begin_stops_the_requests_behind_it_on_its_stream() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket =
+        Socket::open(&client, &create_token(&client, "app", json!({"access": "rw"})).await).await;
+    socket.execute_sql(1, "BEGIN").await.unwrap();
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    let request = json!({"type": "sequence", "stream_id": 1, "sql": "COMMIT; BEGIN"});
+    let mut error = None;
+    for _ in 0..100 {
+        error = socket.call(request.clone()).await.err();
+        if error.is_some() {
+            break;
+        }
+    }
+    assert_eq!(error.unwrap()["code"], "RATE_LIMITED");
+    configure_database(&client, json!({"max_requests_per_second": 0})).await;
+    let result = socket.execute_sql(1, "INSERT INTO items VALUES (1)").await;
+    assert_eq!(result.unwrap_err()["code"], "STREAM_EXPIRED");
+    assert_eq!(count_items(&client).await, 0);
 }

@@ -386,3 +386,19 @@ async fn transfers_through_a_paused_node_fail() {
     fork.expect_failure(3, "has not answered");
     assert!(!harness.get_path("app.db").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_from_a_node_with_a_full_accept_queue_fails() {
+    let harness = Harness::start(1).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    // This queue has room for one connection.
+    let listener = socket.listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    let process = harness.spawn_command(&format!("db export app app.db --url http://{address}"));
+    let _export_connection = listener.accept().await.unwrap();
+    let _queued_connection = TcpStream::connect(address).await.unwrap();
+    let outcome =
+        tokio::time::timeout(flotilla_testkit::WAIT_TIMEOUT, Outcome::wait_for_process(process));
+    outcome.await.expect("the export hangs").expect_failure(1, "has not answered");
+}

@@ -13,6 +13,10 @@ const TRANSACTION_PREFIX: &[u8] = br#"{"batch": {"steps": [{"stmt": {"sql": "BEG
 const TRANSACTION_SUFFIX: &[u8] = br#", {"stmt": {"sql": "COMMIT"}}]}}"#;
 const BLOB_PREFIX: &[u8] = br#"{"type":"blob","base64":""#;
 
+/// The status of a transaction that has failed. For 400 the client raises `IntegrityError`, which applications catch
+/// around an inner block. Any statement may be that of an outer block, which must not continue without it.
+pub const TRANSACTION_ERROR_STATUS: StatusCode = StatusCode::CONFLICT;
+
 /// Returns whether `body` is an `atomic()` block. It has no conditions, and the client ignores its errors.
 pub fn is_transaction(body: &[u8]) -> bool {
     body.starts_with(TRANSACTION_PREFIX) && body.ends_with(TRANSACTION_SUFFIX)
@@ -49,16 +53,6 @@ pub fn chain_steps(batch: &RawValue) -> Result<String, String> {
         }
     }
     Ok(output + "]}")
-}
-
-/// Returns the status of a transaction of `step_count` steps that has failed.
-///
-/// For 400 the client raises `IntegrityError`, which applications catch around an inner block. The other statements
-/// may be those of an outer block, which must not continue without them.
-pub fn select_error_status(step_count: usize) -> StatusCode {
-    // BEGIN, the pragma and COMMIT.
-    const CONTROL_STEP_COUNT: usize = 3;
-    if step_count > CONTROL_STEP_COUNT + 1 { StatusCode::CONFLICT } else { StatusCode::BAD_REQUEST }
 }
 
 /// The client has the default user agent of its HTTP library. Other users of that ignore the added field.

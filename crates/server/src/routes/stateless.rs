@@ -73,13 +73,13 @@ pub fn decode_response(endpoint: StatelessEndpoint, body: &Bytes) -> Response {
         step_errors: Vec<Option<ErrorFields>>,
     }
 
-    let mut status = StatusCode::BAD_REQUEST;
+    let status = match endpoint {
+        StatelessEndpoint::Transaction => django::TRANSACTION_ERROR_STATUS,
+        _ => StatusCode::BAD_REQUEST,
+    };
     let error = match decode_pipeline(body, 0).map(|outcome| outcome.result) {
         Some(Ok(response)) if matches!(endpoint, StatelessEndpoint::Transaction) => {
             let batch = serde_json::from_slice::<BatchResponse>(&response).ok();
-            if let Some(batch) = &batch {
-                status = django::select_error_status(batch.result.step_errors.len());
-            }
             match batch.map(|batch| batch.result.step_errors.into_iter().flatten().next()) {
                 Some(None) => return response.into_response(),
                 error => error.flatten(),

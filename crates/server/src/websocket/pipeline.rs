@@ -119,9 +119,14 @@ pub fn decode_pipeline(body: &Bytes, index: usize) -> Option<PipelineOutcome> {
     Some(PipelineOutcome { baton, result })
 }
 
-/// Returns whether an operator has cancelled a statement of the pipeline or cursor whose response is `body`.
-pub fn has_cancellation(body: &[u8]) -> bool {
-    memmem::find(body, br#""code":"STATEMENT_CANCELLED""#).is_some()
+/// Returns why the server has refused the rest of the pipeline or cursor whose response is `body`, if it has.
+pub fn find_interruption(body: &[u8]) -> Option<&'static str> {
+    let causes = [
+        (r#""code":"STATEMENT_CANCELLED""#, "an operator cancelled an earlier request"),
+        (r#""code":"RATE_LIMITED""#, "an earlier request exceeded the rate limit"),
+    ];
+    let is_in_body = |(field, _): &(&str, &str)| memmem::find(body, field.as_bytes()).is_some();
+    causes.into_iter().find(is_in_body).map(|(_, cause)| cause)
 }
 
 /// Parses only the header and the first entry. Returns `None` if `body` is not a cursor response.

@@ -15,7 +15,7 @@ use super::messages::{ErrorJson, JsonText, RequestResult};
 use super::outbox::Responder;
 use super::pipeline::{
     PipelineOutcome, SqlWork, decode_cursor, decode_pipeline, encode_close_pipeline,
-    has_cancellation, is_in_transaction,
+    find_interruption, is_in_transaction,
 };
 use crate::budget::{Reservation, attach_reservation};
 use crate::error::ApiError;
@@ -51,8 +51,8 @@ pub struct Stream {
     /// Why the stream is unusable. Its transaction is lost or in an unknown state, so a further
     /// statement could be committed without the ones before it.
     failure: Option<ErrorJson>,
-    /// Whether an operator has cancelled a statement, on which the requests behind it may depend.
-    is_cancelled: bool,
+    /// Why the server has refused statements, such as a BEGIN, on which the requests behind them may depend.
+    interruption: Option<&'static str>,
     cursor: Option<Cursor>,
     _reservation: Reservation,
 }
@@ -63,7 +63,7 @@ impl Stream {
             context,
             baton: None,
             failure: None,
-            is_cancelled: false,
+            interruption: None,
             cursor: None,
             _reservation: reservation,
         }
@@ -147,13 +147,13 @@ impl Stream {
         if self.baton.is_none() && !closes_stream {
             self.record_failure("the database's owner closed it and rolled back its transaction");
         }
-        // Any later request may have been sent before its client saw the cancellation. An aborted transaction
+        // Any later request may have been sent before its client saw the interruption. An aborted transaction
         // refuses them by itself, and lets its ROLLBACK succeed.
-        if self.is_cancelled
+        if let Some(cause) = self.interruption
             && !self.context.is_go_client
             && !self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton))
         {
-            self.record_failure("an operator cancelled an earlier request");
+            self.record_failure(cause);
             Box::pin(self.close_on_owner()).await;
         }
         let result = result?;
@@ -202,11 +202,11 @@ impl Stream {
         let body = self.execute_request(credential.clone(), operation, body).await?;
         let byte_count = body.len();
         let decode = move || match is_cursor {
-            true => (decode_cursor(&body), has_cancellation(&body)),
-            false => (decode_pipeline(&body, result_index), has_cancellation(&body)),
+            true => (decode_cursor(&body), find_interruption(&body)),
+            false => (decode_pipeline(&body, result_index), find_interruption(&body)),
         };
-        let (outcome, is_cancelled) = state.process_bytes(byte_count, decode).await;
-        self.is_cancelled |= is_cancelled;
+        let (outcome, interruption) = state.process_bytes(byte_count, decode).await;
+        self.interruption = self.interruption.or(interruption);
         let PipelineOutcome { baton, result } =
             outcome.ok_or_else(ApiError::from_unexpected_reply)?;
         self.baton = baton.map(|baton| (baton, credential));
