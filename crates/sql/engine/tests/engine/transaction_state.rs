@@ -75,6 +75,22 @@ fn interrupted_optimization_leaves_no_transaction() {
 }
 
 #[test]
+fn interrupted_optimization_commits_no_incomplete_index() {
+    let mut client = Client::with_table();
+    create_segments(&mut client);
+    let count_blocks = "SELECT count(*) FROM documents_segments";
+    let block_count = client.execute(count_blocks);
+    for check_index in 1..=40 {
+        client.execute("BEGIN");
+        let sql = "SELECT optimize(documents) FROM documents LIMIT 1";
+        let result = execute_with_timeout(&mut client, sql, check_index);
+        assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
+        client.send_statements(&["COMMIT", "ROLLBACK"]);
+        assert_eq!(client.execute(count_blocks), block_count, "{check_index}");
+    }
+}
+
+#[test]
 fn query_stops_at_its_timeout_after_a_commit_of_its_own() {
     let mut client = Client::new();
     client.execute("CREATE VIRTUAL TABLE documents USING fts4(body)");
