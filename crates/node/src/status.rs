@@ -61,6 +61,10 @@ impl Node {
         ClusterStatus { incarnation: self.incarnation, shard_count: self.shard_count, members }
     }
 
+    pub fn count_open_shards(&self) -> usize {
+        self.shards.get_all().len()
+    }
+
     /// Asks each of `members` for its health and warnings. The result has the order of `members`.
     pub async fn check_members(
         &self,

@@ -66,9 +66,9 @@ pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Resu
     let client = ApiClient::new(&api)?;
     let spinner = start_spinner("draining");
     let request = client.build_request(Method::POST, "v1/drain").header("prefer", "wait");
-    let response: Value = client.fetch_json(request.json(&json!({}))).await?;
-    // The node closes its port only after its shards have moved, or have stopped moving.
-    let wait_until_closed = async {
+    let drain = async {
+        let response: Value = client.fetch_json(request.json(&json!({}))).await?;
+        // The node closes its port only after its shards have moved, or have stopped moving.
         while !client
             .get_json::<Value>("v1/status")
             .await
@@ -76,10 +76,12 @@ pub async fn drain_node(DrainArguments { timeout, api }: DrainArguments) -> Resu
         {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        anyhow::Ok(response)
     };
-    let result = tokio::time::timeout(*timeout, wait_until_closed).await.ok();
-    result
-        .with_context(|| format!("{} still accepts requests after --timeout {timeout}", api.url))?;
+    let result = tokio::time::timeout(*timeout, drain).await.ok();
+    let response = result.with_context(|| {
+        format!("{} still accepts requests after --timeout {timeout}", api.url)
+    })??;
     drop(spinner);
     if let Some(count) = response.get("remaining_shard_count") {
         bail!(

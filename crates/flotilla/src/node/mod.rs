@@ -130,10 +130,8 @@ async fn serve_node(
     crate::dev::announce_url(url)?;
 
     let peer_key = PeerKey::derive(&secrets.peer_secret.derive_key_material(&cluster));
-    let transport = TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip());
-    if let Some(address) = &arguments.advertise {
-        check_advertised_address(address, &transport, &peer_listener).await?;
-    }
+    let transport =
+        Arc::new(TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip()));
     let server_config = ServerConfig {
         authenticator: Authenticator::new(
             secrets.admin_tokens,
@@ -159,7 +157,7 @@ async fn serve_node(
         services: NodeServices {
             runtime: runtime.clone(),
             store,
-            transport: Arc::new(transport),
+            transport: transport.clone(),
             cache_device: Arc::new(cache_file),
             cluster,
         },
@@ -167,24 +165,11 @@ async fn serve_node(
         server_config: Arc::new(server_config),
         peer_listener: peer_listener.into_std()?,
         peer_key,
+        transport,
+        advertised_address: arguments.advertise.clone(),
         drain_timeout: arguments.drain_timeout.into(),
     };
     supervisor.run_incarnations(client_listener).await
-}
-
-/// The members would fence each incarnation whose address another node answers. An address that this node
-/// cannot reach, as behind NAT, passes.
-async fn check_advertised_address(
-    address: &str,
-    transport: &TcpTransport,
-    listener: &TcpListener,
-) -> Result<()> {
-    let is_taken = tokio::select! {
-        is_listening = transport.is_peer_listening(address) => is_listening,
-        _ = listener.accept() => false,
-    };
-    ensure!(!is_taken, "another node of this cluster answers at --advertise {address}");
-    Ok(())
 }
 
 /// A node that listens on all addresses is reachable at the host by which its peers reach it.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_node::{Node, NodeConfig, NodeServices};
-use flotilla_peer::{PeerKey, serve_peers};
+use flotilla_peer::{PeerKey, TcpTransport, serve_peers};
 use flotilla_server::{Server, ServerConfig};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use tokio::net::TcpListener;
@@ -24,6 +24,8 @@ pub struct Supervisor {
     pub server_config: Arc<ServerConfig>,
     pub peer_listener: std::net::TcpListener,
     pub peer_key: PeerKey,
+    pub transport: Arc<TcpTransport>,
+    pub advertised_address: Option<String>,
     pub drain_timeout: Duration,
 }
 
@@ -37,8 +39,12 @@ impl Supervisor {
             let start = async {
                 let duplicate = || fcntl_dupfd_cloexec(&self.peer_listener, 0);
                 let peer_listener = retry_without_descriptors(duplicate).await?;
+                let peer_listener = TcpListener::from_std(peer_listener.into())?;
+                if let Some(address) = &self.advertised_address {
+                    check_advertised_address(address, &self.transport, &peer_listener).await?;
+                }
                 let node = Node::start(self.services.clone(), self.node_config.clone()).await;
-                anyhow::Ok((node, peer_listener.into()))
+                anyhow::Ok((node, peer_listener.into_std()?))
             };
             let Some(start) = drain_request.run_until_cancelled(start).await else { return Ok(()) };
             let (node, peer_listener) = start?;
@@ -77,6 +83,21 @@ impl Supervisor {
         tracing::info!("left the cluster");
         Ok(())
     }
+}
+
+/// The members would fence each incarnation whose address another node answers. An address that this node
+/// cannot reach, as behind NAT, passes. No incarnation of this node may be serving `listener`.
+async fn check_advertised_address(
+    address: &str,
+    transport: &TcpTransport,
+    listener: &TcpListener,
+) -> Result<()> {
+    let is_taken = tokio::select! {
+        is_listening = transport.is_peer_listening(address) => is_listening,
+        _ = listener.accept() => false,
+    };
+    ensure!(!is_taken, "another node of this cluster answers at --advertise {address}");
+    Ok(())
 }
 
 /// A node that is fenced while it drains has nothing left to hand over.

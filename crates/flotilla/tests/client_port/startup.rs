@@ -166,3 +166,25 @@ async fn address_of_another_node_is_refused() {
     let error = run_failing_node(&cluster, &[("--store", &store), ("--advertise", address)]).await;
     assert!(error.contains(&format!("answers at --advertise {address}")), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn address_of_a_node_that_starts_later_is_refused() {
+    let cluster = Cluster::start(configure_cluster(2)).await.unwrap();
+    let store = format!(
+        "s3://{}/{}",
+        cluster.get_store_endpoint("").bucket,
+        flotilla_testkit::STORE_PREFIX
+    );
+    let address = &cluster.get_node(0).peer_address;
+    cluster.kill_all_nodes();
+    let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+    let start_after_first_check = async {
+        drop((listener.accept().await.unwrap(), listener));
+        cluster.start_stopped_nodes(flotilla_testkit::CacheState::Deleted).await.unwrap();
+    };
+    let changes = [("--store", store.as_str()), ("--advertise", address)];
+    let (error, ()) = tokio::join!(run_failing_node(&cluster, &changes), start_after_first_check);
+    assert!(error.contains("the incarnation was fenced"), "{error}");
+    assert!(error.contains(&format!("answers at --advertise {address}")), "{error}");
+    cluster.wait_until_healthy().await.unwrap();
+}

@@ -87,3 +87,18 @@ async fn drain_during_an_outage_of_the_store_reports_its_remaining_shards() {
     harness.run_command("drain").await.expect_failure(1, "could not move");
     harness.cluster.get_node(0).wait_for_log("cannot seal the log").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_of_the_last_node_fails_only_during_an_outage_of_the_store() {
+    Harness::start(1).await.run_command("drain").await.expect_success();
+    let harness = Harness::start(1).await;
+    harness.cluster.add_fault_per_node(FaultEffect::Hang).await.unwrap();
+    harness.run_command("drain").await.expect_failure(1, "could not move");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_timeout_includes_the_wait_for_the_response() {
+    let harness = Harness::start(1).await;
+    harness.cluster.get_node(0).pause();
+    harness.run_command("drain --timeout 1s").await.expect_failure(1, "after --timeout 1s");
+}

@@ -248,9 +248,13 @@ async fn request_drain(
     state.stop_accepting.wait_until_cancelled().await;
     let status = state.node.get_status();
     let own = status.members.iter().find(|member| member.incarnation == status.incarnation);
-    // The last node has no receiver.
-    match own.filter(|own| own.shard_count > 0 && status.members.len() > 1) {
-        Some(own) => Json(json!({"remaining_shard_count": own.shard_count})),
-        None => Json(json!({})),
+    // The last node has no receiver, so its view still names it as the owner of the shards that it has released.
+    let remaining_shard_count = match status.members.len() {
+        1 => state.node.count_open_shards(),
+        _ => own.map_or(0, |own| own.shard_count as usize),
+    };
+    match remaining_shard_count {
+        0 => Json(json!({})),
+        count => Json(json!({"remaining_shard_count": count})),
     }
 }
