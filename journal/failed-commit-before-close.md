@@ -62,15 +62,6 @@ The same tester saw Python's next write survive `rollback()` after `RAISE(ROLLBA
 cursor of one step, which has no `get_autocommit`, so it took the transaction for open and omitted its next `BEGIN`. In such a cursor a conflict clause now
 aborts the transaction, which then needs a `ROLLBACK`. The test is `conflict_clause_of_a_single_statement_cursor_aborts_its_transaction`.
 
-## Open: a connection that nobody rolls back
+## A connection that nobody rolls back
 
-An independent model tester of the latest fixes found two costs of keeping an aborted transaction after its failed `COMMIT`. Python's `executescript` then runs nothing and hides
-the error, and SQLAlchemy's pool fails one unrelated session. 0.3.0 had neither. These options were considered, and none was built.
-
-| Option | Why not |
-|---|---|
-| End the transaction at the failed `COMMIT`, as 0.3.0 did | A repeated `commit()` then succeeds without the writes. That is worse than `executescript`, which hides every other error too |
-| Let any other statement start afresh | A program that repairs its transaction and commits again would commit only the repair |
-| Let only a `BEGIN` end it, once a `COMMIT` has reported the abort | It helps only scripts that start with `BEGIN`, and the baton would need that state |
-
-The expected failures are `test_script_runs_after_the_commit_of_an_aborted_transaction` and `test_aborted_transaction_fails_no_later_session`.
+Keeping an aborted transaction after its failed `COMMIT` had two costs: see [script-after-failed-commit.md](script-after-failed-commit.md).

@@ -6,7 +6,8 @@ pragma. That left two problems.
 ## A plain drop leaves orphans
 
 `PRAGMA foreign_keys` reads 1, yet after `DROP TABLE users` the children stay, and the next user with that id owns them.
-The goal was one default in which a rebuild keeps the children and a plain drop does not. None exists: when `DROP TABLE`
+The goal was one default in which a rebuild keeps the children and a plain drop does not. No default does both, though a refusal
+would replace the wrong answer with an error, at the cost of compatibility. When `DROP TABLE`
 arrives in autocommit mode, a rebuild that refills the table from a copy or from the client has sent exactly the same
 statements as a plain drop. None of these options was built.
 

@@ -131,6 +131,18 @@ def test_tokens_are_limited_to_their_database_and_access(database: Database) -> 
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client hides a script's errors")
+def test_script_in_an_aborted_transaction_runs_or_fails(database: Database) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value NOT NULL)")
+    with pytest.raises(ValueError, match="NOT NULL"):
+        connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
+    try:
+        connection.executescript("INSERT INTO items VALUES (1);")
+    except ValueError:
+        return
+    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
+
+
 def test_script_runs_after_the_commit_of_an_aborted_transaction(database: Database) -> None:
     connection = connect(database)
     connection.execute("CREATE TABLE items (value NOT NULL)")

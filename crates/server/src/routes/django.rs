@@ -1,11 +1,16 @@
 //! What `django-libsql-backend` needs beyond version 1 of Hrana (journal/stock-client-errors.md).
 
+use std::time::Duration;
+
 use axum::http::header::USER_AGENT;
 use axum::http::{HeaderMap, StatusCode};
+use flotilla_node::ErrorCode;
 use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use tokio::time::{Instant, timeout_at};
 
+use crate::error::ApiError;
 use crate::limits::MAX_REQUEST_BYTES;
 
 /// No other client sends this pragma here, where it has no effect.
@@ -16,6 +21,23 @@ const BLOB_PREFIX: &[u8] = br#"{"type":"blob","base64":""#;
 /// The status of a transaction that has failed. For 400 the client raises `IntegrityError`, which applications catch
 /// around an inner block. Any statement may be that of an outer block, which must not continue without it.
 pub const TRANSACTION_ERROR_STATUS: StatusCode = StatusCode::CONFLICT;
+
+/// Below the client's default timeout of 30 s. After that timeout it stays in its transaction, and never sends later
+/// writes. After an HTTP error it leaves the transaction.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// Returns the result of `execution`, or `OUTCOME_UNKNOWN` once the request is `TRANSACTION_TIMEOUT` old.
+pub async fn limit_transaction_time<T>(
+    start_time: Instant,
+    execution: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    timeout_at(start_time + TRANSACTION_TIMEOUT, execution).await.unwrap_or_else(|_| {
+        let message = format!(
+            "the transaction had no result after {TRANSACTION_TIMEOUT:?}, and may still commit"
+        );
+        Err(ApiError::new(ErrorCode::OutcomeUnknown, message))
+    })
+}
 
 /// Returns whether `body` is an `atomic()` block. It has no conditions, and the client ignores its errors.
 pub fn is_transaction(body: &[u8]) -> bool {
@@ -75,4 +97,24 @@ pub fn add_blob_values(response: &[u8]) -> Option<Vec<u8>> {
         copied_length = end;
     }
     (copied_length > 0).then(|| [&output, &response[copied_length..]].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_transaction_fails_before_the_timeout_of_the_client() {
+        for (duration_seconds, expected_code) in [(20, None), (60, Some(ErrorCode::OutcomeUnknown))]
+        {
+            let start_time = Instant::now();
+            let execution = async {
+                tokio::time::sleep(Duration::from_secs(duration_seconds)).await;
+                Ok(())
+            };
+            let result = limit_transaction_time(start_time, execution).await;
+            assert_eq!(result.err().map(|error| error.0.code), expected_code);
+            assert!(start_time.elapsed() < Duration::from_secs(30));
+        }
+    }
 }

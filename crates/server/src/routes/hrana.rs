@@ -105,7 +105,8 @@ async fn handle_request(
     let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref());
     let result = match database.clone() {
         Ok(database) => {
-            execute_request(state, &mut route, operation, database, parts, &mut body).await
+            execute_request(state, &mut route, operation, database, parts, &mut body, start_time)
+                .await
         }
         Err(error) => Err(error),
     };
@@ -160,6 +161,7 @@ async fn execute_request(
     database: DatabaseName,
     parts: Parts,
     body: &mut SqlBody,
+    start_time: Instant,
 ) -> Result<(DatabaseName, Bytes), ApiError> {
     let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
     let idempotency_key = get_idempotency_key(&parts.headers)?;
@@ -168,7 +170,7 @@ async fn execute_request(
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
     let refusal = state.wait_until_refused(&database, &credential);
-    let body = match (body.read_all(&state.budget, &database, refusal).await, route) {
+    let body = match (body.read_all(&state.budget, &database, refusal).await, &mut *route) {
         (Err(error), SqlRoute::Stream(Endpoint::Pipeline))
             if error.0.code == ErrorCode::TooManyRequests =>
         {
@@ -183,7 +185,13 @@ async fn execute_request(
     let rollback_body = is_rollback_of_lost_stream(&body).then(|| body.clone());
     let request =
         Request { database: database.clone(), credential, idempotency_key, operation, body };
-    let mut response = state.execute_sql(request).await?;
+    let mut response = match route {
+        SqlRoute::Stateless(StatelessEndpoint::Transaction) => {
+            Box::pin(django::limit_transaction_time(start_time.into(), state.execute_sql(request)))
+                .await?
+        }
+        _ => state.execute_sql(request).await?,
+    };
     if let Some(body) = rollback_body
         && memchr::memmem::find(&response, br#"{"type":"error""#).is_some()
     {

@@ -85,8 +85,10 @@ impl Engine {
             (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
         let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
         let baton = plan.pipeline.baton.as_ref();
-        let baton =
-            baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
+        let baton = baton
+            .map(|text| accept_baton(text, &database, volume_id, access))
+            .transpose()?
+            .map(|baton| detach_script(baton, &plan, &database));
         if baton.is_some_and(|baton| baton.has_transaction) {
             on_continuation();
         }
@@ -205,6 +207,18 @@ impl Engine {
         };
         self.runtime.run_blocking(decode_body).await
     }
+}
+
+/// Moves a script to a new stream if the client's COMMIT has already failed on its aborted transaction. Python's
+/// `executescript` would hide that error (journal/script-after-failed-commit.md).
+fn detach_script(baton: Baton, plan: &Plan, database: &Database) -> Baton {
+    if !(baton.follows_failed_commit() && plan.is_script()) {
+        return baton;
+    }
+    let stream = database.streams.lock().remove_state(&baton);
+    drop(stream);
+    let stream_id = generate_stream_id(&database.runtime);
+    Baton { stream_id, has_transaction: false, has_temporary_objects: false, ..baton }
 }
 
 /// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an

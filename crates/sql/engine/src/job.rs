@@ -6,7 +6,7 @@ use bytes::Bytes;
 use flotilla_hrana::Error;
 use flotilla_sqlite::Connection;
 
-use crate::baton::{Baton, generate_stream_id};
+use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
 use crate::stream::Stream;
@@ -80,7 +80,9 @@ impl Job {
         }
         // Also after `close`, whose failure leaves the Rust and Python clients inside their transaction.
         let baton = self.baton.filter(|baton| baton.has_transaction).map(|baton| {
-            let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
+            let nonce =
+                if self.plan.is_closing_commit() { FAILED_COMMIT_NONCE } else { baton.nonce };
+            let baton = Baton { stream_id: generate_stream_id(&database.runtime), nonce, ..baton };
             baton.encode(self.volume.get_id().database_id, self.access)
         });
         Ok(self.create_outcome(Ok(writer.finish(baton.as_deref()).into())))

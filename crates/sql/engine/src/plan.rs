@@ -82,6 +82,23 @@ impl Plan {
         last_change.unwrap_or(is_in_transaction)
     }
 
+    /// Returns whether this is the COMMIT of the Rust and Python clients.
+    pub fn is_closing_commit(&self) -> bool {
+        use StreamRequest::{Batch, Close, GetAutocommit};
+        matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit, Close]
+            if steps.len() == 1 && classify_first_step(steps) == Some(StatementKind::Commit))
+    }
+
+    /// Returns whether this has the form of Python's `executescript`, and does not start by ending a transaction.
+    /// That client's `execute` requests rows. Rust's does not, and differs only if it has arguments.
+    pub fn is_script(&self) -> bool {
+        use StatementKind::{Commit, Rollback};
+        use StreamRequest::{Batch, Close, GetAutocommit};
+        matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit] | [Batch(steps), GetAutocommit, Close]
+            if steps.iter().all(is_script_step)
+                && !matches!(classify_first_step(steps), None | Some(Commit | Rollback)))
+    }
+
     /// Returns whether the same request could write on any stream.
     pub fn may_write(&self) -> bool {
         self.has_write || !self.earlier_sql_ids.is_empty()
@@ -93,6 +110,19 @@ impl Plan {
 pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
     body.len() <= MAX_STREAM_CLOSE_BYTES
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
+}
+
+fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
+    !statement.returns_rows
+        && statement.arguments.is_empty()
+        && statement.named_arguments.is_empty()
+}
+
+fn classify_first_step(steps: &[BatchStep]) -> Option<StatementKind> {
+    match &steps.first()?.statement.sql {
+        SqlSource::Text(text) => Some(StatementKind::classify(text)),
+        SqlSource::Stored(_) => None,
+    }
 }
 
 fn is_closing_pipeline(pipeline: &Pipeline) -> bool {

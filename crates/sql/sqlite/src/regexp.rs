@@ -66,6 +66,15 @@ fn parse_pattern(pattern: &[u8]) -> Result<(Hir, Option<Charge>), Error> {
     Ok((expression.map_err(create_pattern_error)?, charge))
 }
 
+/// Returns the charge for a compiled pattern and its searches.
+fn estimate_search_bytes(automaton: &NFA, regex: &Regex, size_limit: usize) -> usize {
+    automaton.memory_usage()
+        + regex.memory_usage()
+        + MAX_CACHE_COUNT * size_limit
+        + SEARCH_BYTES_PER_STATE * automaton.states().len()
+        + BACKTRACKER_BYTES
+}
+
 impl CompiledPattern {
     fn compile(pattern: &[u8]) -> Result<Self, Error> {
         let (expression, _expression_charge) = parse_pattern(pattern)?;
@@ -89,10 +98,7 @@ impl CompiledPattern {
                 && let Ok(regex) =
                     Regex::builder().configure(regex_config).build_from_hir(&expression)
             {
-                let search_bytes = MAX_CACHE_COUNT * size_limit
-                    + SEARCH_BYTES_PER_STATE * automaton.states().len()
-                    + BACKTRACKER_BYTES;
-                let size_bytes = automaton.memory_usage() + regex.memory_usage() + search_bytes;
+                let size_bytes = estimate_search_bytes(&automaton, &regex, size_limit);
                 if let Some(charge) = &mut charge {
                     charge.shrink(size_bytes);
                     charge.grow(size_bytes)?;
@@ -282,9 +288,18 @@ mod tests {
         let pattern = format!(r"\b{}(?:x{{58000}}|é\b\d)", "()".repeat(50));
         USAGE_BYTES.set((0, 0));
         let mut compiled = CompiledPattern::compile(pattern.as_bytes()).unwrap();
+        let (retained_bytes, peak_bytes) = USAGE_BYTES.get();
+        assert!(peak_bytes as usize <= MAX_AUTOMATON_COUNT * SIZE_LIMITS[1], "{peak_bytes}");
+
+        USAGE_BYTES.set((retained_bytes, retained_bytes));
         assert_eq!(compiled.match_text("é".repeat(200).as_bytes(), |_| true), Some(false));
         let peak_bytes = USAGE_BYTES.get().1 as usize;
-        assert!(peak_bytes <= MAX_AUTOMATON_COUNT * SIZE_LIMITS[1], "{peak_bytes}");
+        let charged_bytes =
+            estimate_search_bytes(&compiled.automaton, &compiled.regex, SIZE_LIMITS[1]);
+        assert!(peak_bytes <= charged_bytes, "{peak_bytes} > {charged_bytes}");
+        // That charge is mostly for the caches of lazy DFAs, which this search cannot use.
+        let cache_bytes = MAX_CACHE_COUNT * SIZE_LIMITS[1];
+        assert!(peak_bytes <= charged_bytes - cache_bytes, "{peak_bytes} of {charged_bytes}");
     }
 
     /// The simulation, which charges for each byte, is up to 100 times slower.

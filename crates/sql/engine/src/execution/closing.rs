@@ -4,16 +4,25 @@
 //! They keep the answer for their next stream. After `false` they would omit its BEGIN, and autocommit its
 //! statements. After an error of either request, they keep their previous answer and the returned baton.
 
-use flotilla_hrana::Error;
+use flotilla_hrana::{Error, StreamRequest};
 use flotilla_sqlite::Connection;
 
 use super::Execution;
 use super::failure::convert_to_request_error;
 use crate::SqlError;
+use crate::plan::Plan;
 use crate::sql::StatementKind;
 use crate::stream::Transaction;
 
 impl Execution<'_> {
+    /// Returns whether the transaction is aborted, and the client has tried to commit it.
+    pub(super) fn is_abort_reported(&self, plan: &Plan) -> bool {
+        let leaves_new_transaction = self.begin_kind.is_some()
+            && !matches!(plan.pipeline.requests.last(), Some(StreamRequest::Close));
+        matches!(self.stream.transaction, Transaction::Aborted(_))
+            && (plan.is_closing_commit() || self.follows_failed_commit && !leaves_new_transaction)
+    }
+
     /// `was_in_transaction` tells whether the pipeline's statements began inside a transaction.
     pub(super) fn run_closing_requests(
         &mut self,

@@ -24,7 +24,7 @@ use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
-use crate::baton::{Baton, generate_stream_id};
+use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
 use crate::stream::{Stream, Transaction};
@@ -46,6 +46,8 @@ struct Execution<'a> {
     begin_kind: Option<sql::StatementKind>,
     /// Whether the request is a cursor of one step, whose client cannot see that a conflict clause has ended its transaction.
     hides_autocommit: bool,
+    /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
+    follows_failed_commit: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -155,6 +157,7 @@ impl<'a> Execution<'a> {
             begin_kind: None,
             hides_autocommit: endpoint == Endpoint::Cursor
                 && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
+            follows_failed_commit: job.baton.is_some_and(|baton| baton.follows_failed_commit()),
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,
@@ -172,7 +175,7 @@ impl<'a> Execution<'a> {
                 connection.roll_back().map_err(failure::convert_to_request_error)?;
             }
         }
-        let was_in_transaction = !self.stream.is_autocommit();
+        let was_in_transaction = !self.stream.is_autocommit() || self.follows_failed_commit;
         for (index, request) in requests.iter().enumerate() {
             if matches!(requests[index..], [StreamRequest::GetAutocommit, StreamRequest::Close])
                 && !self.is_closed
@@ -289,7 +292,7 @@ impl<'a> Execution<'a> {
     ) -> Result<SqlOutcome, SqlError> {
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
-        let baton = (!self.is_closed).then(|| self.create_baton(job.baton.as_ref()));
+        let baton = (!self.is_closed).then(|| self.create_baton(job));
         let baton_text = baton.map(|baton| baton.encode(self.volume.get_id().database_id, access));
         let Self { engine, volume, mut stream, output, .. } = self;
         let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
@@ -368,12 +371,16 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
-    fn create_baton(&self, previous_baton: Option<&Baton>) -> Baton {
+    fn create_baton(&self, job: &Job) -> Baton {
         let runtime = &self.database.runtime;
         Baton {
-            stream_id: previous_baton
+            stream_id: job
+                .baton
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
-            nonce: runtime.generate_random_u64().to_le_bytes(),
+            nonce: match self.is_abort_reported(&job.plan) {
+                true => FAILED_COMMIT_NONCE,
+                false => runtime.generate_random_u64().to_le_bytes(),
+            },
             has_transaction: !self.stream.is_autocommit(),
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,

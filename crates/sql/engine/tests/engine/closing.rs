@@ -12,6 +12,21 @@ fn send_with_close(client: &mut Client, statements: &[&str]) -> Response {
     client.send(json!([batch, {"type": "get_autocommit"}, {"type": "close"}]))
 }
 
+/// Sends `statements` as Python's `executescript` does, which closes the stream if they end in COMMIT.
+fn send_script(client: &mut Client, statements: &[&str]) -> Response {
+    let build_step = |(index, sql): (usize, _)| {
+        let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
+        json!({"condition": condition, "stmt": {"sql": sql, "want_rows": false}})
+    };
+    let steps: Value = statements.iter().enumerate().map(build_step).collect();
+    let mut requests = vec![
+        json!({"type": "batch", "batch": {"steps": steps}}),
+        json!({"type": "get_autocommit"}),
+    ];
+    requests.extend((statements.last() == Some(&"COMMIT")).then(|| json!({"type": "close"})));
+    client.send(requests.into())
+}
+
 fn begin_with_orphan() -> Client {
     let mut client = Client::with_table();
     client.execute_all(&[
@@ -86,4 +101,67 @@ fn close_reports_a_transaction_that_its_client_does_not_expect() {
         assert_eq!(response.baton, Value::Null);
         assert_eq!(client.execute(&format!("{INSERT} RETURNING rowid")), "1");
     }
+}
+
+#[test]
+fn script_runs_after_the_failed_commit_of_an_aborted_transaction() {
+    for is_refused in [false, true] {
+        for script in [&[INSERT][..], &["BEGIN", INSERT, "COMMIT"]] {
+            let mut client = Client::with_table();
+            client.execute_all(&["BEGIN", INSERT, INSERT]);
+            if is_refused {
+                client.volume.fail_next_commit(VolumeError::Overloaded("injected".to_owned()));
+            } else {
+                client.simulate_takeover();
+            }
+            assert_eq!(send_script(&mut client, &["COMMIT"]).results[2]["type"], "error");
+            client.simulate_takeover();
+            // Neither a statement nor a repeated COMMIT succeeds meanwhile.
+            let statement =
+                json!({"sql": "SELECT ?", "args": [{"type": "null"}], "want_rows": false});
+            let batch = json!({"type": "batch", "batch": {"steps": [{"stmt": statement}]}});
+            let results = client.send(json!([batch, {"type": "get_autocommit"}])).results;
+            assert_eq!(results[1]["response"]["is_autocommit"], false);
+            assert_eq!(send_with_close(&mut client, &[INSERT]).results[2]["type"], "error");
+            assert_eq!(send_script(&mut client, &["COMMIT"]).results[2]["type"], "error");
+            let results = send_script(&mut client, script).results;
+            assert_eq!(results[1]["response"]["is_autocommit"], true);
+            assert_eq!(client.open_stream().execute(COUNT), "1");
+        }
+    }
+}
+
+#[test]
+fn script_of_a_transaction_never_autocommits() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    for script in [&[INSERT][..], &[INSERT, "COMMIT"], &[INSERT]] {
+        assert_eq!(send_script(&mut client, script).results[1]["response"]["is_autocommit"], false);
+    }
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+
+    let mut client = begin_with_orphan();
+    send_script(&mut client, &["COMMIT"]);
+    send_script(&mut client, &["INSERT INTO parent VALUES (7)"]);
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+    send_script(&mut client, &["COMMIT"]);
+    assert_eq!(client.execute(COUNT), "1");
+}
+
+/// Its client keeps its answer of false, and would autocommit without a baton.
+#[test]
+fn failed_script_after_a_failed_commit_leaves_the_transaction_aborted() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    send_script(&mut client, &["COMMIT"]);
+    let response = send_script(&mut client, &["BEGIN", INSERT, "DELETE FROM missing", "COMMIT"]);
+    assert_starts_with(format_error(&response.results[2]), "SQLITE_ERROR: no such table");
+    assert_starts_with(
+        format_error(&send_with_close(&mut client, &[INSERT]).results[2]),
+        "STREAM_EXPIRED",
+    );
+    send_script(&mut client, &[INSERT]);
+    assert_eq!(client.open_stream().execute(COUNT), "1");
 }
