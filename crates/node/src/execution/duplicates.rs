@@ -63,7 +63,9 @@ impl Execution {
             ..=MAX_INLINE_HASH_BYTES => compute_hashes(),
             _ => executor.runtime.run_blocking(compute_hashes).await,
         };
-        let request_hash = hashes[executor.hash_selector.select_kind() as usize];
+        self.body_hash = hashes[HashKind::Cryptographic as usize];
+        let kind = executor.hash_selector.select_kind(executor.runtime.get_monotonic_time());
+        let request_hash = hashes[kind as usize];
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;
         match &check {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use flotilla_engine::{SqlOutcome, VolumeId};
-use flotilla_format::{Receipt, ReceiptKey};
+use flotilla_format::ReceiptKey;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
@@ -26,11 +26,7 @@ struct Entries {
 }
 
 /// Includes the hash of the body, which has the baton.
-type Key = (VolumeId, ReceiptKey, u64);
-
-fn create_key(id: VolumeId, receipt: &Receipt) -> Key {
-    (id, receipt.key.clone(), receipt.request_hash)
-}
+pub(super) type Key = (VolumeId, ReceiptKey, u64);
 
 fn get_entry_bytes(outcome: &SqlOutcome) -> usize {
     ENTRY_OVERHEAD_BYTES + outcome.response.as_ref().map_or(0, Bytes::len)
@@ -38,7 +34,7 @@ fn get_entry_bytes(outcome: &SqlOutcome) -> usize {
 
 impl KeyedOutcomes {
     /// Ignores an error of the whole request, after which the baton is still valid.
-    pub fn keep_outcome(&self, id: VolumeId, receipt: &Receipt, outcome: &SqlOutcome) {
+    pub fn keep_outcome(&self, key: Key, outcome: &SqlOutcome) {
         let Some(body) =
             outcome.response.as_ref().ok().filter(|body| body.len() <= MAX_RESPONSE_BYTES)
         else {
@@ -48,7 +44,7 @@ impl KeyedOutcomes {
         let outcome = SqlOutcome { response: Ok(Bytes::copy_from_slice(body)), ..*outcome };
         let mut entries = self.0.lock();
         entries.used_bytes += get_entry_bytes(&outcome);
-        let replaced = entries.outcomes.insert(create_key(id, receipt), outcome);
+        let replaced = entries.outcomes.insert(key, outcome);
         entries.used_bytes -= replaced.as_ref().map_or(0, get_entry_bytes);
         while entries.used_bytes > CAPACITY_BYTES
             && let Some((_, oldest)) = entries.outcomes.pop_front()
@@ -57,13 +53,13 @@ impl KeyedOutcomes {
         }
     }
 
-    pub fn find_outcome(&self, id: VolumeId, receipt: &Receipt) -> Option<SqlOutcome> {
-        self.0.lock().outcomes.get(&create_key(id, receipt)).cloned()
+    pub fn find_outcome(&self, key: &Key) -> Option<SqlOutcome> {
+        self.0.lock().outcomes.get(key).cloned()
     }
 
-    pub fn remove_outcome(&self, id: VolumeId, receipt: &Receipt) {
+    pub fn remove_outcome(&self, key: &Key) {
         let mut entries = self.0.lock();
-        let removed = entries.outcomes.remove(&create_key(id, receipt));
+        let removed = entries.outcomes.remove(key);
         entries.used_bytes -= removed.as_ref().map_or(0, get_entry_bytes);
     }
 }

@@ -75,6 +75,8 @@ struct Execution {
     ticket: ConfirmationTicket,
     /// What to log with a change, apart from the response.
     receipt: Option<Receipt>,
+    /// The cryptographic hash of a body with a client's key. The kind of the receipt's hash can differ between attempts.
+    body_hash: u64,
     /// Cancelled once nobody waits for the reply.
     abandonment: CancellationToken,
 }
@@ -136,6 +138,7 @@ impl Executor {
             arrival_time: self.runtime.get_monotonic_time(),
             ticket: self.context.log.begin_read(),
             receipt: None,
+            body_hash: 0,
             abandonment: abandonment.clone(),
         };
         let mut running = RunningExecution { runtime: &self.runtime, abandonment, future: None };
@@ -155,6 +158,7 @@ impl Executor {
 
     /// Frees what idle transfers and finished or sealed senders have left.
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
+        self.hash_selector.select_kind(self.runtime.get_monotonic_time());
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {

@@ -61,9 +61,10 @@ impl Execution {
             running.mark_as_continuation();
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
-        if let Some(outcome) = client_receipt
-            .as_ref()
-            .and_then(|receipt| executor.keyed_outcomes.find_outcome(volume_id, receipt))
+        let outcome_key =
+            client_receipt.as_ref().map(|receipt| (volume_id, receipt.key.clone(), self.body_hash));
+        if let Some(outcome) =
+            outcome_key.as_ref().and_then(|key| executor.keyed_outcomes.find_outcome(key))
         {
             running.mark_as_continuation();
             check_access(self).await?;
@@ -115,8 +116,8 @@ impl Execution {
             if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
-            if let Some(receipt) = client_receipt.as_ref().filter(|_| outcome.has_consumed_baton) {
-                executor.keyed_outcomes.keep_outcome(volume_id, receipt, &outcome);
+            if let Some(key) = outcome_key.filter(|_| outcome.has_consumed_baton) {
+                executor.keyed_outcomes.keep_outcome(key, &outcome);
             }
             return self.release_outcome(database_id, outcome, client_receipt).await;
         };
@@ -154,7 +155,11 @@ impl Execution {
                 durability.await?;
                 self.log_response(id, receipt.clone(), body).await?;
                 let volume_id = create_volume_id(&self.shard, id);
-                self.executor.keyed_outcomes.remove_outcome(volume_id, &receipt);
+                self.executor.keyed_outcomes.remove_outcome(&(
+                    volume_id,
+                    receipt.key,
+                    self.body_hash,
+                ));
             }
             _ if needs_confirmation => drop(try_join(durability, self.confirm_ownership()).await?),
             _ => durability.await?,
