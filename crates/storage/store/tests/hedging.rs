@@ -85,8 +85,8 @@ fn uploads_in_flight_and_their_hedges_are_bounded() {
     runtime.cancel();
 }
 
-#[test]
-fn upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue() {
+/// Returns the time until the first hedge of an upload of `size` bytes, while writes wait for checkpoints.
+fn measure_hedge_delay(size: usize) -> Duration {
     let platform = SystemPlatform::new().unwrap();
     let runtime = Runtime::new(platform.clone());
     let backend = Arc::new(HangingBackend::default());
@@ -100,13 +100,24 @@ fn upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue() {
     }));
     store.record_upload_demand(0, Backlog { min_rate: 0.0, is_awaited: true });
     let start_time = Instant::now();
-    runtime
-        .spawn(Pool::Background, async move { store.put("pack", vec![0; 1 << 20].into()).await });
+    runtime.spawn(Pool::Background, async move { store.put("pack", vec![0; size].into()).await });
     while backend.count_keys("pack", 2) == 0 {
         assert!(start_time.elapsed() < Duration::from_secs(60), "the upload is never hedged");
         std::thread::sleep(Duration::from_millis(10));
     }
     runtime.cancel();
-    let hedge_delay = start_time.elapsed();
+    start_time.elapsed()
+}
+
+#[test]
+fn upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue() {
+    let hedge_delay = measure_hedge_delay(1 << 20);
     assert!(hedge_delay >= 32 * LOG_LATENCY, "the upload was hedged after {hedge_delay:?}");
+}
+
+/// 256 log latencies are 32 s, and a write that waits for a checkpoint fails after 30 s.
+#[test]
+fn lost_upload_is_hedged_before_waiting_writes_fail() {
+    let hedge_delay = measure_hedge_delay(8 << 20);
+    assert!(hedge_delay < Duration::from_secs(30), "the upload was hedged after {hedge_delay:?}");
 }

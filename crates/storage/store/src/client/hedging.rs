@@ -24,8 +24,9 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 /// A connection sends at least this much while a log upload waits in the same queue.
 const MIN_BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
-/// The log's latency gets no new samples while all writes wait.
-const MAX_QUEUED_TIME: Duration = Duration::from_secs(30);
+/// The log's latency may be the store's own, and gets no new samples while all writes wait. This time plus one
+/// hedge delay must stay below the 30 s after which a write that waits for a checkpoint fails.
+const MAX_QUEUED_TIME: Duration = Duration::from_secs(20);
 
 impl Store {
     /// Starts attempts at growing intervals until one succeeds. An attempt counts the chunks of its body in the
