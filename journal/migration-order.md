@@ -22,3 +22,5 @@ another number not with their versions, they are refused while a database lacks 
 
 **A third tester** found that `24-01-02-120000` still preceded `240101120000`, which is now refused, and that Unix times beside dates were refused for good. A time is now one number of 14 digits, which
 is comparable with others. The message names a way out that needs no new version: flat files, which run in the order of their versions.
+
+**A fourth tester** found that a date with a counter, `2024010112`, then preceded every time. It now counts as that date, followed by its counter.

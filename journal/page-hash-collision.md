@@ -39,4 +39,4 @@ After a compaction, a cached page is decoded again from the block cache.
 An independent model tester of upgrades showed that an owner of 0.3.0 answered the repetition of a committed write with `IDEMPOTENCY_KEY_REUSED`, 1,630 times in 70 s, if a newer
 owner had stored its receipt. A node now stores the old hash until all members have announced a later version, and for 10 minutes after it has last seen an earlier one. A second tester showed that a fenced
 process of 0.3.0 rejoins by itself, and that a change of the kind made the repetition of a keyed read miss its kept outcome, whose key now always has the cryptographic hash.
-`receipts_suit_a_member_of_an_earlier_release_while_it_may_return` tests the choice, and `repetition_gets_its_response_after_the_owner_has_learned_the_version_of_a_peer` the key. A longer absence is open, with an expected failure: closing it needs both hashes in a receipt, which 0.3.0 could not read. CI has no earlier binary, so the mixed cluster was checked with the tester's script.
+`receipts_suit_a_member_of_an_earlier_release_while_it_may_return` tests the choice, and `repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_peer` the key. A longer absence is open, with an expected failure: closing it needs both hashes in a receipt, which 0.3.0 could not read. CI has no earlier binary, so the mixed cluster was checked with the tester's script.

@@ -17,3 +17,6 @@ examination of the SQL text would have missed. An export with a database's token
 An independent model tester of the latest fixes pipelined inserts behind `COMMIT; BEGIN`. The `BEGIN` got `RATE_LIMITED` as the error of a statement, which left the stream usable,
 so the next insert autocommitted. That error now closes a WebSocket stream, as a refused request and a cancellation do. This also covers a `BEGIN` that a sequence skips after another
 refused statement. Over HTTP the rest of the pipeline is refused, and the client sees the error before its next one. `rate_limited_begin_stops_the_requests_behind_it_on_its_stream` failed before.
+
+**A regression, found by an independent model tester.** The serverless client follows each `COMMIT` with `SELECT 1`, to learn that its transaction has ended. When that was refused, its next atomic batch had
+no `BEGIN`, and committed in part. That one text is no longer charged. `rate_limit_spares_the_autocommit_probe_after_a_commit` failed before.

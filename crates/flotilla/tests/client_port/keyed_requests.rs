@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use flotilla_testkit::{
-    CacheState, Client, Cluster, build_execute_request, build_pipeline, wait_until,
-};
+use flotilla_testkit::{Client, build_execute_request, build_pipeline, wait_until};
 use flotilla_teststore::{Fault, FaultEffect};
 use serde_json::{Value, json};
 
@@ -104,44 +102,22 @@ async fn read_only_token_stores_no_response() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn repetition_gets_its_response_after_the_owner_has_learned_the_version_of_a_peer() {
-    let cluster = Cluster::start(configure_cluster(3).with_peer_proxies()).await.unwrap();
-    let (node, client) = (cluster.get_node(0), cluster.get_client(0));
-    cluster.get_network().partition_node(0, [2]);
-    node.kill();
-    node.start(CacheState::Deleted).await.unwrap();
-    let begin_transaction = || async {
-        let name = format!("app-{}", rand::random::<u32>());
-        client.create_database(&name).await?;
-        let response =
-            client.send_pipeline(&name, &build_stream_request(&Value::Null, "BEGIN")).await?;
-        // The open transaction keeps the shard on its owner.
-        ensure!(cluster.find_owner(&name, 0).await?.index == 0);
-        Ok((name, get_baton_after_success(&response)))
-    };
-    let (name, baton) = wait_until("node 0 owns a database", begin_transaction).await.unwrap();
-    let (path, body) =
-        (format!("/db/{name}/v3/pipeline"), build_stream_request(&baton, "SELECT 1"));
-    let send_read = async || {
-        client
-            .send_request("POST", &path, &[("idempotency-key", "key")], body.to_string())
-            .await
-            .unwrap()
-    };
-    let response = send_read().await;
+async fn repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_peer() {
+    let (cluster, _) = start_cluster(configure_cluster(2).with_peer_proxies()).await;
+    cluster.wait_until_settled().await.unwrap();
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    // The open transaction keeps the shard on its owner.
+    let baton = continue_stream(&owner.client, &Value::Null, "BEGIN").await;
+    let body = build_stream_request(&baton, "SELECT count(*) FROM items").to_string();
+    let response = send_keyed_request(&owner.client, "key", &body).await.unwrap();
     get_baton_after_success(&response);
-    cluster.restore_links();
-    let check_versions = || async {
-        let status = client.get_status().await?;
-        ensure!(
-            status["members"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .all(|member| member["version"].is_string())
-        );
+    cluster.get_network().partition_node(2, [owner.index]);
+    cluster.add_node().await.unwrap();
+    let check_members = || async {
+        ensure!(owner.client.get_status().await?["members"].as_array().unwrap().len() == 3);
         Ok(())
     };
-    wait_until("node 0 knows all versions", check_versions).await.unwrap();
-    assert_eq!(send_read().await.get_text(), response.get_text());
+    wait_until("the owner knows the new member", check_members).await.unwrap();
+    let repetition = send_keyed_request(&owner.client, "key", &body).await.unwrap();
+    assert_eq!(repetition.get_text(), response.get_text());
 }

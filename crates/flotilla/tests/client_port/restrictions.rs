@@ -130,3 +130,16 @@ async fn rate_limit_counts_the_exports_of_a_database_token() {
     check_error(&refusal.expect("no export was refused"), 429, "RATE_LIMITED");
     assert!(find_refusal(&client).await.is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_spares_the_autocommit_probe_after_a_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    continue_stream(&client, &Value::Null, "SELECT 2").await;
+    let requests = ["COMMIT", "SELECT 1"].map(build_execute_request);
+    let response =
+        client.send_pipeline("app", &json!({"baton": baton, "requests": requests})).await;
+    let results = &response.unwrap().parse_json().unwrap()["results"];
+    assert_eq!(results[1]["type"], "ok", "{results}");
+}

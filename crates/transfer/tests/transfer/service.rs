@@ -538,3 +538,21 @@ fn exports_leave_a_slot_to_the_imports_that_read_them() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an index on a float default of an older SQLite")]
+fn index_on_a_float_default_of_an_older_version_is_imported() {
+    // SQLite 3.40 reads this default as '0.50', which the index holds.
+    let bytes = create_file_bytes(
+        "CREATE TABLE t(a); INSERT INTO t VALUES (1); ALTER TABLE t ADD b TEXT DEFAULT '0.50'; CREATE INDEX i ON t(b);
+         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '''0.50''', '0.50');",
+    );
+    let mut result = None;
+    run_test(
+        |_| {},
+        async |fixture| {
+            result = Some(fixture.import_bytes("app", &bytes, Default::default()).await)
+        },
+    );
+    result.unwrap().expect("known issue: an index on a float default of an older SQLite");
+}

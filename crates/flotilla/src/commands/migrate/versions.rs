@@ -40,10 +40,13 @@ pub fn parse_order_key(path: &str) -> OrderKey {
         let date = numbers.drain(..3).collect();
         numbers.insert(0, date);
     }
-    // A date, alone or with minutes, seconds or their fractions. Other lengths have a counter.
-    let is_time = has_year && matches!(numbers[0].len(), DATE_DIGIT_COUNT | 12 | 14..);
+    let is_time = has_year && numbers[0].len() >= DATE_DIGIT_COUNT;
     if is_time {
         let mut time = numbers[0].split_off(DATE_DIGIT_COUNT);
+        // Digits that are not minutes, seconds or their fractions are a counter.
+        if matches!(time.len(), 1..=3 | 5) {
+            numbers.insert(1, std::mem::replace(&mut time, "0".to_owned()));
+        }
         // A shorter number after a date is a counter.
         match numbers[1..].iter().map(String::len).collect::<Vec<_>>()[..] {
             [length, ..] if time.is_empty() && length >= 4 => time = numbers.remove(1),

@@ -14,6 +14,8 @@ use crate::{ErrorCode, SqlError, VolumeError};
 
 /// The length up to which a text is examined after the deadline, in case it is a ROLLBACK.
 pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
+/// The serverless client learns from this statement that its transaction has ended, so a rate limit spares it.
+const AUTOCOMMIT_PROBE: &str = "SELECT 1";
 /// Short statements never reach SQLite's progress handler.
 const STATEMENTS_PER_YIELD: usize = 16;
 
@@ -36,7 +38,8 @@ impl Execution<'_> {
             write_empty_result(&mut self.output, request);
             return Ok(());
         }
-        if self.stream.is_autocommit() && kind != StatementKind::Rollback {
+        if self.stream.is_autocommit() && kind != StatementKind::Rollback && sql != AUTOCOMMIT_PROBE
+        {
             let code = ErrorCode::RateLimited.get_name();
             self.volume.admit_statement().map_err(|message| Error::new(code, message))?;
         }
