@@ -1,0 +1,15 @@
+# What the fixes of 0.4.0 cost at the standard load
+
+`DURATION=30s bench/run-case standard`, on an otherwise idle virtual machine with 32 cores (AMD EPYC). Release builds of 0.3.0 and of `6ddd754` alternated three times.
+Cells are the median and the range. No run had a failed request or a violation, and all had 4,519 commits a second and 0.239 store writes for each.
+
+| | 0.3.0 | `6ddd754` |
+|---|---|---|
+| Commit p50 (ms) | 10.9 (10.9-11.0) | 11.0 (10.8-11.2) |
+| Commit p99 (ms) | 17.4 (16.8-17.8) | 16.5 (16.5-17.7) |
+| Commit p99 / floor p99 | 1.47 (1.45-1.51) | 1.52 (1.49-1.53) |
+| Read p99 / floor p99 | 1.25 (1.19-1.25) | 1.26 (1.26-1.29) |
+| Node CPU per commit (µs) | 570 (569-586) | 589 (542-632) |
+| Peak node memory (MB) | 888 (878-915) | 872 (866-873) |
+
+Relative to the floor, commits are 3% slower and reads 1%. The ranges overlap, except for those of reads and memory. The peak throughput and the time of a takeover were not compared.
