@@ -388,6 +388,45 @@ async fn transfers_through_a_paused_node_fail() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an import aborts at the connection limit")]
+async fn import_continues_while_its_node_accepts_no_connection() {
+    let harness = Harness::start(1).await;
+    let node_address = harness
+        .cluster
+        .get_client(0)
+        .get_url()
+        .trim_start_matches("http://")
+        .trim_end_matches('/')
+        .to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut process = harness.spawn_command(&format!("db import app - --url http://{address}"));
+    let mut stdin = process.stdin.take().unwrap();
+    let insert = format!("INSERT INTO items VALUES (length('{}'));\n", "a".repeat(50_000));
+    let upload = tokio::spawn(async move {
+        stdin.write_all(b"BEGIN; CREATE TABLE items (value);\n").await?;
+        // 50 s exceed `PROBE_INTERVAL` plus `PROBE_TIMEOUT`.
+        for _ in 0..250 {
+            stdin.write_all(insert.as_bytes()).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        stdin.write_all(b"COMMIT;\n").await
+    });
+    // As at a node's connection limit, later connections stay in the accept queue.
+    let mut accepted = Ok(listener.accept().await);
+    while let Ok(Ok((mut client, _))) = accepted {
+        let mut node = TcpStream::connect(&node_address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut node).await });
+        accepted = tokio::time::timeout(Duration::from_secs(3), listener.accept()).await;
+    }
+    let outcome = Outcome::wait_for_process(process).await;
+    upload.abort();
+    let has_succeeded = outcome.exit_code == Some(0);
+    assert!(has_succeeded || outcome.stderr.contains("has not answered a probe"), "{outcome:?}");
+    assert!(has_succeeded, "known issue: an import aborts at the connection limit");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn export_from_a_node_with_a_full_accept_queue_fails() {
     let harness = Harness::start(1).await;
     let socket = tokio::net::TcpSocket::new_v4().unwrap();

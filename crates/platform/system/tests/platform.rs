@@ -349,6 +349,34 @@ fn jobs_above_the_limit_on_threads_wait_for_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a burst of transactions is evicted")]
+fn burst_of_700_stateful_jobs_completes() {
+    let mut evicted_count = 0;
+    run_test(async |runtime| {
+        let (semaphore, mut results) = (Arc::new(Semaphore::new(0)), Vec::new());
+        for _ in 0..700 {
+            let (inner, semaphore) = (runtime.clone(), semaphore.clone());
+            let (start_sender, has_started) = oneshot::channel();
+            let (result_sender, result) = oneshot::channel();
+            runtime.spawn_blocking(Box::new(move || {
+                let token = CancellationToken::new();
+                let eviction_class = Some(EvictionClass::Stateful);
+                inner.set_job_interruption(Some(JobInterruption { token, eviction_class }));
+                start_sender.send(()).unwrap();
+                result_sender.send(inner.block_on(semaphore.acquire()).is_none()).unwrap();
+            }));
+            has_started.await.unwrap();
+            results.push(result);
+        }
+        semaphore.add_permits(results.len());
+        for is_evicted in join_all(results).await {
+            evicted_count += usize::from(is_evicted.unwrap());
+        }
+    });
+    assert_eq!(evicted_count, 0, "known issue: a burst of transactions is evicted");
+}
+
+#[test]
 fn job_that_has_computed_longest_is_evicted_first_and_other_jobs_continue() {
     run_test(async |runtime| {
         let start_job = |eviction_class, run: fn(&Runtime)| {

@@ -147,6 +147,7 @@ static int flotillaOmitsKey(Parse *parse, FKey *key, Table *parent){
 /*
 ** During a recount, replaces `fkid` in a row of `PRAGMA foreign_key_check` by a record of the child table, the rowid,
 ** the parent table, the names of the key's columns, and their values, whose registers follow the four of the row.
+** In a table WITHOUT ROWID, a record of the primary key replaces the rowid.
 */
 static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegister){
   Vdbe *vdbe = parse->pVdbe;
@@ -155,6 +156,16 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
   if( !parse->db->flotilla.isRecountingViolations ) return;
   for(int index = 0; index<key->nCol; index++){
     names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
+  }
+  if( !HasRowid(key->pFrom) ){
+    Index *primaryKey = sqlite3PrimaryKeyIndex(key->pFrom);
+    int firstRegister = parse->nMem + 1;
+    parse->nMem += primaryKey->nKeyCol;
+    for(int index = 0; index<primaryKey->nKeyCol; index++){
+      /* Cursor 0 is on the child row. */
+      sqlite3ExprCodeGetColumnOfTable(vdbe, key->pFrom, 0, primaryKey->aiColumn[index], firstRegister + index);
+    }
+    sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, firstRegister, primaryKey->nKeyCol, resultRegister + 1);
   }
   recordRegister = ++parse->nMem;
   sqlite3VdbeAddOp4(vdbe, OP_String8, 0, resultRegister + 3, 0, names, P4_DYNAMIC);

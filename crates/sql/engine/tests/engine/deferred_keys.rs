@@ -206,6 +206,18 @@ fn older_orphans_are_identified_by_their_columns_and_values() {
 }
 
 #[test]
+fn older_orphans_without_rowid_are_identified_by_their_primary_keys() {
+    let create =
+        format!("CREATE TABLE child(parent_id {KEY}, a, b, PRIMARY KEY (b, a)) WITHOUT ROWID");
+    let setup = [&create, "INSERT INTO child VALUES (9, 1, 'x')"];
+    for (values, is_success_expected) in [("1, 'x'", true), ("2, 'x'", false), ("1, 'y'", false)] {
+        let insert = format!("INSERT INTO child VALUES (9, {values})");
+        let has_committed = commit_after_drop(&setup, &["DELETE FROM child", &insert]);
+        assert_eq!(has_committed, is_success_expected, "{values}");
+    }
+}
+
+#[test]
 fn key_without_a_unique_index_hides_no_orphan_of_another_key() {
     let setup = [
         &format!("CREATE TABLE child(parent_id {KEY})"),

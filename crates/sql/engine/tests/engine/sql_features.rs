@@ -275,6 +275,36 @@ fn alter_column_converts_values_that_no_full_text_index_reads() {
     assert_eq!(client.execute("SELECT quote(x) FROM items"), "5.0");
 }
 
+/// Each scan of the full-text table returns another text, so an alteration that compares two scans fails.
+fn create_client_with_random_content() -> Client {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE settings(value TEXT)",
+        "CREATE VIEW random_view AS SELECT 1 AS id, random() AS text",
+        "CREATE VIRTUAL TABLE search USING fts5(text, content = random_view, content_rowid = id)",
+    ]);
+    client
+}
+
+#[test]
+fn alter_column_of_an_empty_table_scans_no_full_text_table() {
+    create_client_with_random_content()
+        .execute("ALTER TABLE settings ALTER value TO value TEXT NOT NULL");
+}
+
+#[test]
+#[should_panic(expected = "known issue: ALTER COLUMN scans an unrelated full-text table")]
+fn alter_column_scans_no_unrelated_full_text_table() {
+    let mut client = create_client_with_random_content();
+    client.execute("INSERT INTO settings VALUES ('a')");
+    let response =
+        client.send_statements(&["ALTER TABLE settings ALTER value TO value TEXT NOT NULL"]);
+    assert_eq!(
+        response.results[0]["type"], "ok",
+        "known issue: ALTER COLUMN scans an unrelated full-text table"
+    );
+}
+
 #[test]
 fn alter_column_resets_no_reference_to_a_converted_key() {
     const ALTERATION: &str = "ALTER TABLE parent ALTER id TO id INT UNIQUE";

@@ -29,12 +29,13 @@ pub(super) struct FullTextGuard<'a> {
 }
 
 impl<'a> FullTextGuard<'a> {
-    /// Returns `None` if the database has no full-text table.
+    /// Returns `None` if the database has no full-text table, or `table` has no row to convert.
     pub fn create(connection: &'a Connection, table: &'a str) -> Result<Option<Self>, Error> {
         let mut definitions = read_definitions(connection, "type = 'table' AND rootpage = 0")?;
         definitions
             .retain(|table| FULL_TEXT_MODULES.iter().any(|module| table.contains_name(module)));
-        if definitions.is_empty() {
+        let find_row = format!("SELECT 1 FROM main.{} LIMIT 1", quote_identifier(table));
+        if definitions.is_empty() || connection.query(&find_row, &[])?.is_empty() {
             return Ok(None);
         }
         let (hasher, table_digests, full_text_tables) = Default::default();
