@@ -21,5 +21,5 @@ A third effect makes both worse: after an import, the budget takes a database's 
 
 ## Tests and cost
 
-`upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue`, and the seeds in `testing/simulator/tests/limited_links.rs`. `six_nodes_on_nearly_full_links_recover_in_time` and
+`upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue`, and the seeds in `testing/simulator/tests/scenarios/limited_links.rs`. `six_nodes_on_nearly_full_links_recover_in_time` and
 `databases_with_large_commits_spread_over_the_nodes` are expected to fail. An upload that is really lost on a full link is repeated after up to 30 s. That limit was [lowered later](lost-pack-on-a-slow-store.md).

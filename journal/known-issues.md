@@ -15,6 +15,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
 | The sum of the memory limits; the burst pool | [sum-of-memory-limits.md](sum-of-memory-limits.md), [renewed-memory-penalty.md](renewed-memory-penalty.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
+| `ALTER COLUMN` beside full-text tables; an import at the limit on connections; bursts of transactions | [alter-column-scans-full-text.md](alter-column-scans-full-text.md), [import-at-connection-limit.md](import-at-connection-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
 | An issuer's clock; timing | [revocation-and-issuer-clock.md](revocation-and-issuer-clock.md), [statement-cache-timing.md](statement-cache-timing.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
@@ -23,10 +24,13 @@ If the first upgraded node has a wrong admin token, it encrypts the secret under
 
 ## Leads
 
-Independent model testers noted these, mostly from the code. None has been reproduced with a control.
+Independent model testers noted these, mostly from the code. None has been shown to break a promise in a repeated run with a control.
 
 **Storage and cluster**
 
+- **Likeliest:** on links that stand for 35 MB/s and a saturated machine, a node gave away all its shards and took none back for 150 s, through a restart and throttling, and thousands of commits were refused.
+- Once, an even partition directly after a stall of the store's reads fenced all four nodes. Requests do resume 1-2 s late after a stall that ends with closed connections, also in 0.3.0,
+  probably because `run_hedged` sleeps after each stale error.
 - A drain discards an idle shard whose manifest is damaged, although it has the shard in memory. A live node could also rewrite its own damaged node record.
 - An owner overwrites any manifest with a lower version, which matters after a restore in place beside a forgotten node. The sealer trusts one GET of each slot.
 - A node that has given away its shards may need over 5 s to take over from its only peer. One that restarts while it is cut from a peer got no shard for 2 minutes in 3 of 64 runs.

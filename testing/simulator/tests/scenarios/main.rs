@@ -1,5 +1,7 @@
 //! A quick fixed set of seeds of every scenario.
 
+mod limited_links;
+
 use std::num::NonZeroUsize;
 
 use flotilla_simulator::{Experiment, Failure, Scenario, Summary};

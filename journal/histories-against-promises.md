@@ -1,0 +1,36 @@
+# Clients' records against the promises
+
+An independent model tester recorded six histories on real processes with the test store: 297,000 operations and 178 rounds of up to three concurrent faults, on three or four nodes.
+Four ran at `6ddd754` and two at `7d38ee9`. One of each was a rolling upgrade from 0.3.0. The faults were kills, drains, pauses, old and empty disks, cuts from peers and the store, outages,
+throttling, slow links and late writes. One history also had a read lease, damaged objects and caches, and a node on a copy of the bucket. No acknowledged commit was lost or applied twice.
+
+| Promise | Result |
+|---|---|
+| An acknowledged commit survives failures of nodes and the loss of all disks | Held |
+| Commits have one order in real time, and reads through any node are fresh, also with a lease | Held. An export from the bucket once had durable, unacknowledged commits that a later read did not yet show |
+| A request commits wholly, in order and at most once; a definite failure has no effect | Held |
+| A replaced owner has no effect; nothing that is not durable is shown, or acknowledged in an outage | Held |
+| A lost transaction or a failed `COMMIT` never autocommits the rest; a used baton runs nothing | Held, over HTTP, and for lost transactions over WebSocket too |
+| A keyed write takes effect once | Held |
+| Its repetition gets the first response | **Broke** in an upgrade, in a separate script: a node of 0.3.0 that was fenced and rejoined answered `IDEMPOTENCY_KEY_REUSED` |
+| A keyed request in a transaction can be repeated | **Broke**: `BATON_REUSED` when the owner changed its kind of hash, after an upgrade, a restart or a partition. Owners of 0.3.0 also still give it |
+| Snapshots of readers, counters of streams and `foreign_keys = OFF` are stable across moves | Held |
+| Creation, deletion, import, fork, settings, listings and counters behave as commits | Held |
+| Revocations, blocks, read-only tokens, other databases' tokens, size limits and the removal of a rate limit | Held |
+| A cancelled statement stops those behind it on its WebSocket | Held |
+| Exports, dumps and forks are complete and consistent; a failed dump keeps the earlier file | Held |
+| Concurrent migrations apply each file once and in order | Held |
+| A damaged object gives an error that names it; a damaged cache and a node on a copy change nothing; `verify` and `repair` report no false damage | Held, in one history |
+| A takeover takes under 5 s; a drain exits with 0 | Held. The longest takeover after a single fault took 1.1 s with about 55 databases, and 1.7 s under the load below |
+| A rolling upgrade keeps all data | Held |
+| An outage or throttling replaces no node | Held |
+| One side of an even partition stays | **Broke** once, directly after a stall of the store's reads: all four nodes were fenced and rejoined. Three attempts did not repeat it |
+| No commit fails on limited links after a kill or in a rolling restart | Held, at 4/15 of the standard rate and of 60 MB/s or 35 MB/s |
+| Commits wait through throttling and a stall of 8 s | At the share of 60 MB/s, nodes failed one commit in five stalls and none under throttling; with a timeout of 10 s, clients gave up on up to 29 (0.3.0: 31). **Broke** at the share of 35 MB/s on a saturated machine: two runs failed 28,463 and 39 commits, and 0.3.0 failed one |
+| A lost upload is repeated in time | **Broke** in a separate script: with 250 ms of store latency, a full backlog and one shard, large writes failed after 30 s. On 0.3.0 they waited 9 s |
+| Scale, commit latency, memory bounds, overload, slow nodes, garbage collection | Not checked |
+| SQL features, stock clients, the shell, routing to the owner, proxies and deployment files | Not checked |
+| Expiry of keys and tokens, clock steps, rotation of secrets, the audit log, repair of real losses, TLS to clients, other stores | Not checked |
+
+The two rows on keyed requests ([page-hash-collision.md](page-hash-collision.md)) and the one on a lost upload were fixed afterwards, and their scripts pass. No history has been recorded since.
+The partition and the stall are [leads](known-issues.md#leads).
