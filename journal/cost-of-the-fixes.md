@@ -1,4 +1,6 @@
-# What the fixes of 0.4.0 cost at the standard load
+# What the fixes of 0.4.0 cost
+
+## At the standard load
 
 `DURATION=30s bench/run-case standard`, on an otherwise idle virtual machine with 32 cores (AMD EPYC). Release builds of 0.3.0 and of `6ddd754` alternated three times.
 Cells are the median and the range. No run had a failed request or a violation, and all had 4,519 commits a second and 0.239 store writes for each.
@@ -12,4 +14,17 @@ Cells are the median and the range. No run had a failed request or a violation, 
 | Node CPU per commit (µs) | 570 (569-586) | 589 (542-632) |
 | Peak node memory (MB) | 888 (878-915) | 872 (866-873) |
 
-Relative to the floor, commits are 3% slower and reads 1%. The ranges overlap, except for those of reads and memory. The peak throughput and the time of a takeover were not compared.
+Relative to the floor, commits are 3% slower and reads 1%. The ranges overlap, except for those of reads and memory. The peak throughput was not compared.
+
+## Under faults on limited links
+
+`LINK_RATE=60MB DURATION=20s bench/run-case faults --databases 4000 --interval 10s --throttle-duration 15s --events kill,return,rolling-restart,throttle,store-outage`,
+on the same kind of machine, in three alternating runs. Cells are the longest commit of each run, in milliseconds. On both builds, every event reported no failed commit and no fenced node,
+and no run had a violation. The runs' totals had 37-42 failed requests on 0.3.0 and 41-42 afterwards, presumably those in flight on the killed node.
+
+| Event | 0.3.0 | `b3f189e` |
+|---|---|---|
+| Kill | 1,461, 1,438, 1,293 | 1,729, 1,392, 1,439 |
+| Rolling restart | 250, 376, 581 | 333, 289, 259 |
+| Throttled store | 665, 632, 4,449 | 3,272, 3,687, 2,079 |
+| Outage of 5 s | 7,002, 6,720, 6,572 | 6,391, 6,395, 6,604 |
