@@ -3,6 +3,7 @@
 //! `Transfers` runs imports, exports and forks on a node. The rest works on local files, and the
 //! command line uses it too.
 
+mod checksums;
 mod completeness;
 mod dump;
 mod error;
@@ -15,6 +16,7 @@ mod sandbox;
 mod service;
 mod statement;
 mod vector;
+mod vfs;
 
 pub use completeness::{DumpCheck, FileCheck};
 pub use dump::{Splitter, Statement, read_text, restore_dump, write_dump};

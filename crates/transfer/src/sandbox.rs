@@ -11,7 +11,7 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::TransferError;
-use crate::quota::get_vfs_name;
+use crate::vfs::get_vfs_name;
 
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
 /// Fits in `BASE_HEAP_BYTES`. The integrity check probes indexes at random, so it gains from a large one.

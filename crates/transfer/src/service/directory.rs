@@ -1,14 +1,23 @@
 //! The temporary files of transfers, in a directory that may also hold other files.
 
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::io;
 use std::path::Path;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use rusqlite::Connection;
 use tempfile::NamedTempFile;
 
 use crate::TransferError;
+use crate::checksums::Checksums;
 
 /// Starts the names of the files that a killed process may leave in its directory.
 pub const TEMPORARY_FILE_PREFIX: &str = "flotilla-transfer-";
+
+/// The VFS gets only a path, in which SQLite has resolved symbolic links. So the key is the random file name.
+static CHECKSUMS: Mutex<BTreeMap<OsString, Weak<Checksums>>> = Mutex::new(BTreeMap::new());
 
 /// Makes `directory` the location of SQLite's own temporary files. Call it at start, before any other
 /// thread uses SQLite.
@@ -18,6 +27,42 @@ pub fn set_temporary_directory(directory: &Path) -> Result<(), TransferError> {
     Ok(connection.pragma_update(None, "temp_store_directory", directory.to_string_lossy())?)
 }
 
-pub(super) fn create_temporary_file(directory: &Path) -> Result<NamedTempFile, TransferError> {
-    Ok(NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?)
+pub(super) fn create_temporary_file(directory: &Path) -> Result<TemporaryFile, TransferError> {
+    let file = NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?;
+    let (checksums, mut files) = (Arc::default(), CHECKSUMS.lock());
+    files.retain(|_, checksums| checksums.strong_count() > 0);
+    files.extend(file.path().file_name().map(|name| (name.into(), Arc::downgrade(&checksums))));
+    Ok(TemporaryFile { file, checksums })
+}
+
+/// Returns `None` unless `path` is that of a `TemporaryFile`.
+pub(crate) fn find_checksums(path: &Path) -> Option<Arc<Checksums>> {
+    CHECKSUMS.lock().get(path.file_name()?)?.upgrade()
+}
+
+/// A read returns what was written, or fails. That includes those of the sandbox's connections.
+pub(super) struct TemporaryFile {
+    file: NamedTempFile,
+    checksums: Arc<Checksums>,
+}
+
+impl TemporaryFile {
+    pub fn get_path(&self) -> &Path {
+        self.file.path()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.checksums.get_size_bytes()
+    }
+
+    /// Returns fewer than `length` bytes only at the end of the file.
+    pub fn read_bytes(&self, length: usize, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length.min(self.get_size_bytes().saturating_sub(offset) as usize)];
+        self.checksums.read_bytes(self.file.as_file(), &mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    pub fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.checksums.write_bytes(self.file.as_file(), bytes, offset)
+    }
 }

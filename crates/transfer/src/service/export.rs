@@ -1,7 +1,6 @@
 //! Exports of one pinned state of a database.
 
 use std::io::{self, BufWriter, Write};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,11 +9,10 @@ use flotilla_node::{Credential, NodeError};
 use flotilla_runtime::Pool;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tempfile::NamedTempFile;
 use tokio::sync::mpsc;
 
 use super::admission::TransferKind;
-use super::directory::create_temporary_file;
+use super::directory::{TemporaryFile, create_temporary_file};
 use super::import::read_dimensions;
 use super::job::{Job, JobGuard};
 use super::regions::{
@@ -78,9 +76,9 @@ async fn open_file(
         return Ok(Box::new(source));
     }
     let file = download_file(job, source).await?;
-    let supervisor = job.create_supervisor(file.path().to_owned(), u64::MAX);
+    let supervisor = job.create_supervisor(file.get_path().to_owned(), u64::MAX);
     let convert = move || {
-        export_vector_indexes(file.path(), &supervisor)?;
+        export_vector_indexes(file.get_path(), &supervisor)?;
         Ok::<_, TransferError>(FileSource {
             dimensions: read_dimensions(&file)?,
             file: Arc::new(file),
@@ -116,11 +114,11 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
     let file = guard.run_in_background(download).await?;
     let job = guard.job.clone();
     let mut chunks = spawn_producer(guard, |sender| async move {
-        let supervisor = job.create_supervisor(file.path().to_owned(), u64::MAX);
+        let supervisor = job.create_supervisor(file.get_path().to_owned(), u64::MAX);
         let writer = ChunkWriter { job: job.clone(), sender };
         let write = move || {
             let mut output = BufWriter::with_capacity(DUMP_CHUNK_BYTES, writer);
-            let result = write_dump(file.path(), &mut output, &supervisor);
+            let result = write_dump(file.get_path(), &mut output, &supervisor);
             // Dropping `output` whole would wait for a stalled client a second time.
             drop(output.into_parts());
             result
@@ -132,17 +130,17 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
     Ok(Export { size_bytes: None, chunks: stream::iter(first_chunk).map(Ok).chain(chunks).boxed() })
 }
 
-async fn download_file(job: &Job, source: ExportSource) -> Result<NamedTempFile, NodeError> {
+async fn download_file(job: &Job, source: ExportSource) -> Result<TemporaryFile, NodeError> {
     let source = &source;
     job.check_free_space(source.get_dimensions().get_size_bytes())?;
     let file = create_temporary_file(&job.config.directory)?;
-    let output = file.as_file();
+    let output = &file;
     stream::iter((0..source.get_dimensions().get_region_count()).map(Ok::<_, NodeError>))
         .try_for_each_concurrent(CONCURRENT_REGION_COUNT, |region| async move {
             let bytes = source.read_region(region).await?;
             job.check_free_space(0)?;
             Ok(output
-                .write_all_at(&bytes, get_region_offset(region))
+                .write_bytes(&bytes, get_region_offset(region))
                 .map_err(TransferError::from)?)
         })
         .await?;

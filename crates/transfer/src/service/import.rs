@@ -1,7 +1,6 @@
 //! Imports and forks. The database exists only once its last step has succeeded.
 
-use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -9,10 +8,9 @@ use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, NodeError, Operation};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, future};
-use tempfile::NamedTempFile;
 
 use super::admission::TransferKind;
-use super::directory::create_temporary_file;
+use super::directory::{TemporaryFile, create_temporary_file};
 use super::job::{Job, check_size};
 use super::regions::{
     Dimensions, ExportSource, FileSource, RegionSource, extract_info, import_regions, probe_import,
@@ -39,7 +37,7 @@ pub struct ImportOptions {
 
 /// A complete SQLite file in the directory for temporary files.
 struct ReceivedFile {
-    file: NamedTempFile,
+    file: TemporaryFile,
     dimensions: Dimensions,
     needs_integrity_check: bool,
 }
@@ -100,7 +98,7 @@ async fn run_import(
 ) -> Result<DatabaseInfo, NodeError> {
     let max_bytes = options.max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES);
     let file = create_temporary_file(&job.config.directory)?;
-    let supervisor = job.create_supervisor(file.path().to_owned(), max_bytes);
+    let supervisor = job.create_supervisor(file.get_path().to_owned(), max_bytes);
     let reception = job.runtime.run_blocking({
         let reader =
             InputReader { job: job.clone(), input: input.fuse().boxed(), chunk: Bytes::new() };
@@ -114,7 +112,7 @@ async fn run_import(
     let validation = job.runtime.run_blocking({
         let (file, supervisor) = (file.clone(), supervisor.clone());
         move || match needs_integrity_check {
-            true => Ok(check_integrity(file.path(), &supervisor)?),
+            true => Ok(check_integrity(file.get_path(), &supervisor)?),
             false => Ok(()),
         }
     });
@@ -141,17 +139,19 @@ fn get_sorter_quota(max_bytes: u64) -> u64 {
 }
 
 fn repair_file(
-    file: &NamedTempFile,
+    file: &TemporaryFile,
     max_bytes: u64,
     supervisor: &Supervisor,
 ) -> Result<Dimensions, TransferError> {
-    run_with_quota(get_sorter_quota(max_bytes), || rebuild_stale_indexes(file.path(), supervisor))?;
+    run_with_quota(get_sorter_quota(max_bytes), || {
+        rebuild_stale_indexes(file.get_path(), supervisor)
+    })?;
     read_dimensions(file)
 }
 
 fn receive_input(
     mut reader: InputReader,
-    mut file: NamedTempFile,
+    file: TemporaryFile,
     is_checkpointed: bool,
     max_bytes: u64,
     supervisor: &Supervisor,
@@ -171,16 +171,16 @@ fn receive_input(
         }
         check_size(header.get_declared_bytes(), max_bytes)?;
         job.check_free_space(header.get_declared_bytes())?;
-        copy_input(input, &mut file, supervisor)?;
-        file.as_file().write_all_at(&ROLLBACK_JOURNAL_VERSIONS, JOURNAL_VERSIONS_OFFSET as u64)?;
+        copy_input(input, &file, supervisor)?;
+        file.write_bytes(&ROLLBACK_JOURNAL_VERSIONS, JOURNAL_VERSIONS_OFFSET as u64)?;
     } else {
         run_with_quota(get_sorter_quota(max_bytes), || {
-            restore_dump(input, file.path(), supervisor)
+            restore_dump(input, file.get_path(), supervisor)
         })?;
     }
     check_size(read_dimensions(&file)?.get_size_bytes(), max_bytes)?;
     // The integrity check reports a damaged file.
-    match import_vector_indexes(file.path(), supervisor) {
+    match import_vector_indexes(file.get_path(), supervisor) {
         Err(TransferError::Invalid(_)) if input_header.is_some() => {}
         result => result?,
     }
@@ -190,7 +190,7 @@ fn receive_input(
 
 fn copy_input(
     mut input: impl Read,
-    output: &mut impl Write,
+    output: &TemporaryFile,
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
     let mut buffer = vec![0; COPY_BUFFER_BYTES];
@@ -198,19 +198,19 @@ fn copy_input(
         supervisor.check_job()?;
         match input.read(&mut buffer)? {
             0 => return Ok(()),
-            length => output.write_all(&buffer[..length])?,
+            length => output.write_bytes(&buffer[..length], output.get_size_bytes())?,
         }
     }
 }
 
-pub(super) fn read_dimensions(mut file: &NamedTempFile) -> Result<Dimensions, TransferError> {
+pub(super) fn read_dimensions(file: &TemporaryFile) -> Result<Dimensions, TransferError> {
     // A dump without tables writes no page.
-    if file.as_file().metadata()?.len() == 0 {
-        file.write_all(&create_empty_file(4096))?;
+    if file.get_size_bytes() == 0 {
+        file.write_bytes(&create_empty_file(4096), 0)?;
     }
-    let header = FileHeader::parse(&read_prefix(&mut file.reopen()?, HEADER_BYTES)?)?
+    let header = FileHeader::parse(&file.read_bytes(HEADER_BYTES, 0)?)?
         .ok_or_else(|| TransferError::Invalid("the dump produced no SQLite file".into()))?;
-    let page_count = header.get_page_count(file.as_file().metadata()?.len())?;
+    let page_count = header.get_page_count(file.get_size_bytes())?;
     Ok(Dimensions { page_size: header.page_size, page_count })
 }
 

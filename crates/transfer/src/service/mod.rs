@@ -18,6 +18,7 @@ use flotilla_sqlite::MemoryBudget;
 
 use crate::sandbox::create_heap_budget;
 use admission::Admission;
+pub(crate) use directory::find_checksums;
 pub use directory::{TEMPORARY_FILE_PREFIX, set_temporary_directory};
 pub use export::{Export, ExportFormat};
 pub use import::ImportOptions;

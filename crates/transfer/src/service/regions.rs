@@ -1,6 +1,5 @@
 //! Copies a SQLite file between its owner and this node, several regions at a time.
 
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -9,8 +8,8 @@ use flotilla_format::{DatabaseName, REGION_BYTES};
 use flotilla_node::{DatabaseInfo, ErrorCode, NodeError, Operation, Reply, TransferId};
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
-use tempfile::NamedTempFile;
 
+use super::directory::TemporaryFile;
 use super::job::Job;
 use crate::{TransferError, create_empty_file};
 
@@ -50,7 +49,7 @@ pub(super) trait RegionSource: Sync {
 }
 
 pub(super) struct FileSource {
-    pub file: Arc<NamedTempFile>,
+    pub file: Arc<TemporaryFile>,
     pub dimensions: Dimensions,
 }
 
@@ -61,12 +60,9 @@ impl RegionSource for FileSource {
     }
 
     async fn read_region(&self, region: u32) -> Result<Bytes, NodeError> {
-        let mut bytes = vec![0; self.dimensions.get_region_length(region)];
-        self.file
-            .as_file()
-            .read_exact_at(&mut bytes, get_region_offset(region))
-            .map_err(TransferError::from)?;
-        Ok(bytes.into())
+        let length = self.dimensions.get_region_length(region);
+        let bytes = self.file.read_bytes(length, get_region_offset(region));
+        Ok(bytes.map_err(TransferError::from)?.into())
     }
 }
 

@@ -1,4 +1,6 @@
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -555,4 +557,46 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
         },
     );
     result.unwrap().expect("known issue: an index on a float default of an older SQLite");
+}
+
+/// Zeroes part of an overflow page in the only temporary file, which leaves its structure valid.
+fn damage_temporary_file(directory: &Path) {
+    let entries = directory.read_dir().unwrap().map(Result::unwrap);
+    let path = entries.max_by_key(|entry| entry.metadata().unwrap().len()).unwrap().path();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    let offset = (8 << 20) + 100;
+    assert!(file.metadata().unwrap().len() > offset);
+    file.write_all_at(&[0; 100], offset).unwrap();
+}
+
+#[test]
+fn damage_to_a_temporary_file_fails_its_transfer() {
+    run_test(
+        |_| {},
+        async |fixture| {
+            let rows = format!("{ENDLESS_QUERY} SELECT randomblob(1000000) FROM n LIMIT 26");
+            let dump = format!("CREATE TABLE large AS {rows};{}", "\n".repeat(1 << 20));
+            let file_bytes = create_file_bytes(&dump);
+            for bytes in [dump.into_bytes(), file_bytes.clone()] {
+                let directory = fixture.directory.path().to_owned();
+                let input = stream::iter([Ok(bytes.into())]).chain(stream::once(async move {
+                    damage_temporary_file(&directory);
+                    Ok(Bytes::new())
+                }));
+                let (owner, options) = (fixture.owner.clone(), ImportOptions::default());
+                let import = fixture.transfers.import_database(
+                    owner,
+                    parse_name("a"),
+                    options,
+                    input.boxed(),
+                );
+                assert_eq!(import.await.unwrap_err().code, ErrorCode::TransferFailed);
+            }
+            fixture.import_bytes("a", file_bytes, ImportOptions::default()).await.unwrap();
+            let export = fixture.begin_export("a", ExportFormat::Sql).await.unwrap();
+            damage_temporary_file(fixture.directory.path());
+            let result = export.chunks.try_for_each(|_| future::ok(())).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::TransferFailed);
+        },
+    );
 }

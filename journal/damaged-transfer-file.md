@@ -1,0 +1,16 @@
+# A damaged temporary file gave a wrong dump or a corrupt import
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** The temporary file of an import was truncated, as when someone frees a full cache disk. The import succeeded, and the database had zeroed pages. One zeroed block during a SQL export gave a complete dump with another value.
+
+**Cause.** The page cache checks each read against a hash, but transfers trusted the same disk.
+
+**Fix.** A temporary file has a hash for each block of 4 KiB, and its size, in memory. Each read is checked, those of SQLite in the transfers' VFS. An integrity check would not have seen the changed value.
+
+**Twins.** SQLite's sorter runs and temporary tables have the same check. Its rollback journal, which it reads only after a failed statement or a `ROLLBACK`, has only SQLite's own checksums.
+The command line still trusts the disk of its own machine, where the input or the backup is too.
+
+**Tests.** `damage_to_a_temporary_file_fails_its_transfer` failed before. `read_returns_the_written_bytes_or_fails` is a property test.
+
+**Cost.** 1 MiB of memory for each GiB, and one XXH3 of each block that is written or read.
