@@ -24,3 +24,6 @@ another number not with their versions, they are refused while a database lacks 
 is comparable with others. The message names a way out that needs no new version: flat files, which run in the order of their versions.
 
 **A fourth tester** found that a date with a counter, `2024010112`, then preceded every time. It now counts as that date, followed by its counter.
+
+**Two more testers** found that `20240101_120000`, `2024010112` and `2024-01-01-12-30` ran before a full time of that morning, that `2024-01-01T120000` ran before every time, and that
+`2012311200` beside `2101011200` was refused. Two names with dates must now also agree with the order of their digits, and a `T` counts as a hyphen. Distinct numbers of one width are ordered without any guess.

@@ -205,6 +205,11 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
             ["1700000000_a", "2024-01-01-090000_b", "2024-01-01-12-30-00_c"],
             [1700000000, 20240101090000, 20240101123000],
         ),
+        (["1912311200_a", "2012311200_b", "2101011200_c"], [1912311200, 2012311200, 2101011200]),
+        (
+            ["2023-12-31-090000_a", "2024-01-01T120000_b", "2024-01-02T110000_c"],
+            [20231231090000, 20240101, 20240102],
+        ),
     ] {
         let name = create_database(&harness).await;
         let paths = names.map(|name| format!("{name}/up.sql"));
@@ -222,6 +227,10 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
     check_cases(&[
         (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("is ambiguous")),
         (&[("20240102-2024-a/up.sql", UP), ("20240102120000_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("20240101090000_a/up.sql", UP), ("20240101_120000_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("20240101090000_a/up.sql", UP), ("2024010112_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("2024-01-01-090000/up.sql", UP), ("2024-01-01-12-30/up.sql", UP)], Err("is ambiguous")),
+        (&[("2023-12-31-090000/up.sql", UP), ("2024-01-01init/up.sql", UP)], Err("is ambiguous")),
         (&[("240101120000_a/up.sql", UP), ("24-01-02-120000_b/up.sql", UP)], Err("is ambiguous")),
         (
             &[("0000_a.sql", UP), ("0001_b.sql", UP), ("meta/_journal.json", journal)],

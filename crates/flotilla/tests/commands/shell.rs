@@ -2,7 +2,7 @@ use flotilla_testkit::wait_until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 
-use crate::harness::Harness;
+use crate::harness::{Harness, Outcome};
 
 /// Types `input`, and returns the output up to the next prompt.
 async fn send_input(shell: &mut Child, input: &str) -> String {
@@ -130,4 +130,19 @@ async fn pragmas_outlast_a_refusal_and_an_interruption() {
     let interruption = send_input(&mut shell, "\x03").await;
     assert!(interruption.contains("last_insert_rowid()"), "{interruption}");
     check_replacement(&mut shell).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn string_keeps_its_crlf_unless_the_script_has_such_line_ends() {
+    let harness = Harness::start(1).await;
+    harness.run_command("db create app").await.expect_success();
+    for (line_end, expected) in [("\n", "610D0A62"), ("\r\n", "610A62")] {
+        let script = format!("SELECT{line_end}hex('a\r\nb') AS bytes;{line_end}");
+        let output = harness.run_with_input("shell app", script).await.expect_success();
+        assert!(output.contains(expected), "{output}");
+    }
+    let mut command = harness.build_command(env!("CARGO_BIN_EXE_flotilla"));
+    let process = command.args(["shell", "app", "SELECT hex('a\r\nb') AS bytes"]).spawn().unwrap();
+    let output = Outcome::wait_for_process(process).await.expect_success();
+    assert!(output.contains("610D0A62"), "{output}");
 }

@@ -13,7 +13,7 @@ use super::checksum::compute_checksums;
 use super::directives::extract_up_statements;
 use super::down_sections::DOWN_WORDS;
 use super::steps::{Step, build_steps};
-use super::versions::{has_certain_order, parse_order_key, parse_version};
+use super::versions::{has_certain_order, has_uniform_numbers, parse_order_key, parse_version};
 
 const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
 /// Notes, metadata and editors' backups. Any other file with a version may be a program that migrates.
@@ -75,7 +75,8 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     }
     ensure!(!migrations.is_empty(), "{} is not a directory with a .sql file", directory.display());
     let mut migrations: Vec<_> = migrations.into_values().collect();
-    if migrations.iter().any(|migration| migration.path.contains('/')) {
+    let paths = migrations.iter().map(|migration| &*migration.path);
+    if paths.clone().any(|path| path.contains('/')) && !has_uniform_numbers(paths) {
         sort_subdirectories(&mut migrations);
     }
     if has_journal {

@@ -33,7 +33,8 @@ pub fn parse_version(path: &str) -> Result<i64> {
 /// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields 14
 /// digits, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
 pub fn parse_order_key(path: &str) -> OrderKey {
-    let mut numbers = split_numbers(path.trim_start_matches(['V', 'v', '-']));
+    let mut numbers =
+        split_numbers(&path.trim_start_matches(['V', 'v', '-']).replacen('T', "-", 1));
     let has_year = numbers.first().is_some_and(|first| first.starts_with("20"));
     let lengths: Vec<_> = numbers.iter().map(String::len).collect();
     if has_year && let [4, 2, 2, ..] = lengths[..] {
@@ -61,11 +62,28 @@ pub fn parse_order_key(path: &str) -> OrderKey {
     OrderKey { numbers, is_time }
 }
 
+/// Returns whether the first numbers of `paths` ascend and have one width, so that no guess at times is needed.
+pub fn has_uniform_numbers<'a>(paths: impl Iterator<Item = &'a str>) -> bool {
+    let numbers: Vec<_> =
+        paths.map(|path| split_numbers(path).into_iter().next().unwrap_or_default()).collect();
+    numbers.is_sorted_by(|first, second| first.len() == second.len() && first < second)
+}
+
 /// Returns whether `first`, whose key is not greater, certainly precedes `second`. Each is a path and its version.
-/// A guess at a time must agree with the order of the versions or with that of the texts.
+/// A guess at a time must agree with the order of the digits, and with that of the versions or of the texts.
 pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
     let [first_key, second_key] = [first.0, second.0].map(parse_order_key);
+    let texts =
+        [first.0, second.0].map(|path| path.trim_start_matches(['V', 'v']).replace(['-', 'T'], ""));
+    let has_date = |text: &String| {
+        text.starts_with("20")
+            && text.bytes().take_while(u8::is_ascii_digit).count() >= DATE_DIGIT_COUNT
+    };
+    // Counters after equal times have no fixed width.
+    let has_equal_times =
+        first_key.is_time && first_key.numbers.first() == second_key.numbers.first();
     first_key != second_key
+        && (has_equal_times || !texts.iter().all(has_date) || texts[0] < texts[1])
         && match (first_key.is_time, second_key.is_time) {
             (false, false) => first.1 < second.1 || !may_differ_only_in_hyphens(first, second),
             (true, true) => first.1 < second.1 || first.0 < second.0,

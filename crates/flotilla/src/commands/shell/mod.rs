@@ -100,8 +100,16 @@ fn has_carriage_return_in_comment(pending: Option<Statement>, line: &str) -> boo
 impl Shell {
     /// Piped input may be truncated, so only an argument may omit its last semicolon.
     async fn run_script(&mut self, input: impl BufRead, is_argument: bool) -> Result<()> {
-        for (index, line) in input.lines().enumerate() {
-            let line = line.with_context(|| format!("cannot read line {}", index + 1))?;
+        let mut has_crlf_line_ends = false;
+        for (index, line) in input.split(b'\n').enumerate() {
+            let mut line = line
+                .and_then(|bytes| io::read_to_string(&bytes[..]))
+                .with_context(|| format!("cannot read line {}", index + 1))?;
+            // As in a dump, the first line decides. Otherwise a CR may belong to a string.
+            has_crlf_line_ends |= !is_argument && index == 0 && line.ends_with('\r');
+            if has_crlf_line_ends && line.ends_with('\r') {
+                line.pop();
+            }
             ensure!(
                 !line.contains('\r')
                     || !has_carriage_return_in_comment(
