@@ -37,6 +37,11 @@ After a compaction, a cached page is decoded again from the block cache.
 ## A regression in rolling upgrades
 
 An independent model tester of upgrades showed that an owner of 0.3.0 answered the repetition of a committed write with `IDEMPOTENCY_KEY_REUSED`, 1,630 times in 70 s, if a newer
-owner had stored its receipt. A node now stores the old hash until all members have announced a later version, and for 10 minutes after it has last seen an earlier one. A second tester showed that a fenced
+owner had stored its receipt. A node then stored the old hash until all members had announced a later version, and for 10 minutes after it had last seen an earlier one. A second tester showed that a fenced
 process of 0.3.0 rejoins by itself, and that a change of the kind made the repetition of a keyed read miss its kept outcome, whose key now always has the cryptographic hash.
 `receipts_suit_a_member_of_an_earlier_release_while_it_may_return` tests the choice, and `repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_peer` the key. A longer absence is open, with an expected failure: closing it needs both hashes in a receipt, which 0.3.0 could not read. CI has no earlier binary, so the mixed cluster was checked with the tester's script.
+
+A third tester broke that choice twice. A node that started while the last old node was paused had never seen it, and stored the new hash at once. And a new node that reached no peer had no version,
+so a cluster that never ran 0.3.0 went back to the old hash. The node's own memory of versions is gone: `cluster` records the time of the upgrade, and the old hash is stored for a day after it,
+or while a member announces an earlier version. `member_without_a_version_does_not_weaken_the_hash` and the last assertion on receipts in `upgrade_keeps_the_secret_and_removes_it_from_the_bucket` failed before.
+The cost is that an upgraded cluster keeps the weakness of 0.3.0 for that day.

@@ -3,6 +3,7 @@
 //! Each passphrase of the node that started last has its own encrypted copy, so the admin token can be rotated.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use aws_lc_rs::{pbkdf2, rand};
@@ -41,14 +42,22 @@ struct ClusterKeys {
     encrypted_secrets: Vec<Vec<u8>>,
     history: KeyHistory,
     peer_key: KeyFingerprint,
+    upgrade_unix_time: Option<Duration>,
 }
 
-/// Returns the cluster's record with its decrypted secret, after it has checked and recorded `node_keys`.
+pub struct UnlockedCluster {
+    /// Has the decrypted secret.
+    pub record: ClusterRecord,
+    /// When a node encrypted the plain secret of an earlier release, if one did.
+    pub upgrade_unix_time: Option<Duration>,
+}
+
+/// Decrypts the cluster's secret, after it has checked and recorded `node_keys`.
 pub async fn unlock_cluster<F>(
     runtime: &Runtime,
     backends: &StoreBackends,
     node_keys: NodeKeys<F>,
-) -> Result<ClusterRecord, StartError>
+) -> Result<UnlockedCluster, StartError>
 where
     F: Fn(&ClusterRecord) -> (Vec<KeyFingerprint>, KeyFingerprint) + Send + Sync + 'static,
 {
@@ -67,7 +76,7 @@ where
 async fn try_unlock_cluster(
     store: &Store,
     node_keys: &NodeKeys<impl Fn(&ClusterRecord) -> (Vec<KeyFingerprint>, KeyFingerprint)>,
-) -> Result<Option<ClusterRecord>, StartError> {
+) -> Result<Option<UnlockedCluster>, StartError> {
     let object = store.get(CLUSTER_KEY, None).await;
     let object = object.ok_or_else(|| ObjectError::Missing(CLUSTER_KEY.to_owned()))?;
     let convert_error = |error| ObjectError::Unreadable(CLUSTER_KEY.to_owned(), error);
@@ -102,10 +111,16 @@ async fn try_unlock_cluster(
     };
     let cluster = ClusterRecord { secret, ..record };
     let (token_keys, peer_key) = (node_keys.compute_fingerprints)(&cluster);
+    let upgrade_unix_time = match &old_keys {
+        Some(keys) => keys.upgrade_unix_time,
+        None => plain_secret.map(|_| store.get_runtime().get_unix_time()),
+    };
+    let cluster = UnlockedCluster { record: cluster, upgrade_unix_time };
     let new_keys = ClusterKeys {
         encrypted_secrets: wrapping_keys.iter().map(|key| encrypt_secret(key, &secret)).collect(),
         history: history.register_keys(&token_keys, node_keys.replaces_keys)?,
         peer_key,
+        upgrade_unix_time,
     };
     if old_keys.as_ref() == Some(&new_keys) {
         return Ok(Some(cluster));

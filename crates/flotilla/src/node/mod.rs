@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeServices, open_cluster, unlock_cluster};
+use flotilla_node::{NodeConfig, NodeServices, UnlockedCluster, open_cluster, unlock_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -115,8 +115,9 @@ async fn serve_node(
         unlock_cluster(runtime, &store, secrets.build_node_keys()).await
     };
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
-    let cluster = cluster
+    let UnlockedCluster { record: cluster, upgrade_unix_time } = cluster
         .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
+    let node_config = NodeConfig { upgrade_unix_time, ..node_config };
 
     let url = format!("{scheme}://{client_address}");
     tracing::info!(

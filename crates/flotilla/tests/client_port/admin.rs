@@ -1,4 +1,5 @@
 use flotilla_format::{DatabaseName, ShardId};
+use flotilla_teststore::{Fault, FaultEffect};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -91,4 +92,15 @@ async fn invalid_requests_name_their_cause_and_change_nothing() {
         assert!(message.contains(cause), "{path}: {message}");
     }
     assert_eq!(client.get_json("/v1/namespaces").await.unwrap(), list);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_is_in_the_audit_log_before_it_takes_effect() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    cluster.get_store().add_fault(Fault::new(FaultEffect::Hold)).await.unwrap();
+    let node = cluster.get_node(0);
+    tokio::select! {
+        result = client.delete_database("app") => panic!("the request ended first: {result:?}"),
+        log = node.wait_for_log("DELETE /v1/namespaces/app") => log.unwrap(),
+    };
 }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use flotilla_format::hash_page;
-use flotilla_testkit::{CacheState, Client, Metrics, build_pipeline, wait_until};
+use flotilla_testkit::{CacheState, Client, Metrics, Response, build_pipeline, wait_until};
 use serde_json::json;
 
 use crate::{check_error, configure_cluster, count_items, send_keyed_request, start_cluster};
@@ -63,8 +63,8 @@ async fn update_that_keeps_the_hash_of_its_page_survives_a_snapshot() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn key_is_refused_for_another_body_with_an_equal_hash() {
+/// Sends one key with two bodies of equal XXH3, and returns the second response.
+pub async fn send_colliding_bodies(client: &Client) -> Response {
     let insert = format!("INSERT INTO items VALUES ('{}')", "a".repeat(400));
     let template = build_pipeline(&[&insert]).to_string();
     // The two words differ as XXH3's secret does at these offsets, so their digits can change places.
@@ -76,10 +76,31 @@ async fn key_is_refused_for_another_body_with_an_equal_hash() {
     });
     assert_eq!(hash_page(bodies[0].as_bytes()), hash_page(bodies[1].as_bytes()));
 
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let [first_body, second_body] = &bodies;
-    send_keyed_request(&client, "key", first_body).await.unwrap().require_success().unwrap();
-    let response = send_keyed_request(&client, "key", second_body).await.unwrap();
-    check_error(&response, 422, "IDEMPOTENCY_KEY_REUSED");
+    send_keyed_request(client, "key", first_body).await.unwrap().require_success().unwrap();
+    send_keyed_request(client, "key", second_body).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_is_refused_for_another_body_with_an_equal_hash() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    check_error(&send_colliding_bodies(&client).await, 422, "IDEMPOTENCY_KEY_REUSED");
     assert_eq!(count_items(&client).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn member_without_a_version_does_not_weaken_the_hash() {
+    let (cluster, _) = start_cluster(configure_cluster(2).with_peer_proxies()).await;
+    cluster.get_network().partition_node(2, [0, 1]);
+    cluster.add_node().await.unwrap();
+    let check_members = || async {
+        for index in 0..2 {
+            let status = cluster.get_client(index).get_status().await?;
+            ensure!(status["members"].as_array().unwrap().len() == 3);
+        }
+        Ok(())
+    };
+    wait_until("both nodes know the new member", check_members).await.unwrap();
+    let response = send_colliding_bodies(&cluster.get_client(0)).await;
+    check_error(&response, 422, "IDEMPOTENCY_KEY_REUSED");
 }

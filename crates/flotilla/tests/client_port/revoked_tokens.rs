@@ -1,4 +1,4 @@
-//! A revoked token holds none of its database's buffers.
+//! Requests that wait while their token is revoked or expires.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::{configure_cluster, create_token, start_cluster};
+use crate::{check_error, configure_cluster, create_token, start_cluster};
 
 const DECLARED_BYTES: u64 = 24 << 20;
 
@@ -77,4 +77,31 @@ async fn incomplete_requests_of_a_revoked_token_are_refused() {
         let new_token = create_token(&client, "app", json!({"access": "rw"})).await;
         node.client.with_token(Some(&new_token)).execute_sql("app", &["SELECT 1"]).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn export_is_refused_if_its_token_expires_in_the_queue() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let insert = "INSERT INTO items VALUES (zeroblob(20000000))";
+    client.execute_sql("app", &[insert; 3]).await.unwrap();
+    let path = "/v1/namespaces/app/export";
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let head = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let mut stalled_downloads = Vec::new();
+    for _ in 0..2 {
+        let mut socket = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_u8().await.unwrap();
+        stalled_downloads.push(socket);
+    }
+    let token =
+        create_token(&client, "app", json!({"access": "ro", "expires_in_seconds": 2})).await;
+    let client = client.with_token(Some(&token));
+    let (response, ()) = tokio::join!(client.send_request("GET", path, &[], ""), async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        drop(stalled_downloads);
+    });
+    let response = response.unwrap();
+    assert_eq!(response.status, 401);
+    check_error(&response, 401, "AUTH_EXPIRED");
 }

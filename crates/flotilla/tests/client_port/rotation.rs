@@ -4,6 +4,7 @@ use flotilla_format::{ClusterRecord, StoredFormat};
 use flotilla_testkit::{ADMIN_TOKEN, Client, Cluster, ClusterConfig, STORE_PREFIX};
 use serde_json::json;
 
+use crate::hash_collisions::send_colliding_bodies;
 use crate::{configure_cluster, create_token};
 
 const NEW_SECRET: &str = "0123456789abcdef0123456789abcdef";
@@ -50,11 +51,11 @@ async fn old_and_new_tokens_overlap_until_the_old_secrets_are_removed() {
     let new_token = create_token(&client, "app", access).await;
     let tokens = [&old_token, &new_token, ADMIN_TOKEN, NEW_ADMIN_TOKEN];
     assert_eq!(find_accepted_tokens(&client, tokens).await, [true; 4]);
-    let log = cluster.get_node(0).wait_for_log("audit").await.unwrap();
+    let log = cluster.get_node(0).wait_for_log("status=200").await.unwrap();
     let entries: Vec<_> = log.lines().filter(|line| line.contains("audit")).collect();
     let expected =
         r#"method=POST path="/v1/namespaces/app/tokens" token_name="secondary" status=200"#;
-    assert!(matches!(entries[..], [entry] if entry.ends_with(expected)), "{entries:?}");
+    assert!(matches!(entries[..], [_, entry] if entry.ends_with(expected)), "{entries:?}");
     assert!(tokens.iter().chain([&NEW_SECRET]).all(|secret| !log.contains(secret)));
     drop(cluster);
 
@@ -189,6 +190,8 @@ async fn upgrade_keeps_the_secret_and_removes_it_from_the_bucket() {
 
     let cluster = start_node(&store, &[]).await;
     assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);
+    // A paused node of 0.3.0 may return, and knows only XXH3 in receipts.
+    assert_eq!(send_colliding_bodies(&cluster.get_client(0)).await.status, 200);
     drop(cluster);
     let cluster = start_with_plain_secret(&store, visible_bytes).await;
     assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);

@@ -70,7 +70,7 @@ async fn drain_waits_for_a_slow_reader_of_a_full_audit_log() {
         let mut lines = BufReader::new(&pipe).lines().map(Result::unwrap).inspect(|_| {
             std::thread::sleep(Duration::from_millis(8));
         });
-        sender.send(lines.any(|line| line.contains("/v1/drain")))
+        sender.send(lines.any(|line| line.contains(r#"path="/v1/drain""#)))
     });
     assert!(cluster.get_node(0).wait_for_exit().await.unwrap().success());
     let has_entry = tokio::time::timeout(Duration::from_secs(20), receiver).await;

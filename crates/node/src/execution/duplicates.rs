@@ -64,7 +64,7 @@ impl Execution {
             _ => executor.runtime.run_blocking(compute_hashes).await,
         };
         self.body_hash = hashes[HashKind::Cryptographic as usize];
-        let kind = executor.hash_selector.select_kind(executor.runtime.get_monotonic_time());
+        let kind = executor.hash_selector.select_kind(executor.runtime.get_unix_time());
         let request_hash = hashes[kind as usize];
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;

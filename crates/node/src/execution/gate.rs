@@ -54,7 +54,8 @@ impl Execution {
 
     pub(super) fn check_token_expiry(&self) -> Result<(), Failure> {
         if self.request.credential.is_expired(&self.executor.runtime) {
-            let message = "the token expired before the request's statements had started";
+            let message =
+                "the token expired before the request's statements or its export had started";
             return Err(NodeError::new(ErrorCode::AuthExpired, message).into());
         }
         Ok(())

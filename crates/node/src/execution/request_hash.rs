@@ -1,8 +1,6 @@
 //! The hash by which a receipt recognizes the body of its request.
 
 use std::sync::Weak;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_cluster::Cluster;
@@ -11,8 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The versions that releases report which know only `HashKind::Fast`.
 const EARLIER_VERSIONS: [&str; 2] = ["0.1.0", "0.3.0"];
-/// A fenced process of those releases rejoins by itself, although none can start.
-const RETURN_TIME: Duration = Duration::from_secs(600);
+/// A fenced process of those releases rejoins by itself, although none can start. It is expected for this
+/// time after the first node was upgraded.
+const RETURN_TIME: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum HashKind {
@@ -35,40 +34,28 @@ impl HashKind {
 
 /// Selects the kind of new receipts, whose shard may move to any member.
 pub(super) struct HashSelector {
-    cluster: Weak<Cluster>,
-    /// The monotonic time, in seconds, until which a member of an earlier release may return.
-    return_deadline_seconds: AtomicU64,
+    pub cluster: Weak<Cluster>,
+    /// That of `NodeConfig`.
+    pub upgrade_unix_time: Option<Duration>,
 }
 
 impl HashSelector {
-    pub fn new(cluster: Weak<Cluster>) -> Self {
-        Self { cluster, return_deadline_seconds: AtomicU64::new(0) }
-    }
-
-    /// Call it periodically too, so that it notices every member.
-    pub fn select_kind(&self, now: Duration) -> HashKind {
+    pub fn select_kind(&self, unix_time: Duration) -> HashKind {
         let Some(cluster) = self.cluster.upgrade() else { return HashKind::Fast };
         let view = cluster.get_view();
-        self.select_for_versions(
-            view.get_members().map(|member| Some(&*member.get_profile()?.version)),
-            now,
-        )
+        let versions =
+            view.get_members().filter_map(|member| Some(&*member.get_profile()?.version));
+        self.select_for_versions(versions, unix_time)
     }
 
-    /// A version is `None` until its member has announced it.
     fn select_for_versions<'a>(
         &self,
-        versions: impl Iterator<Item = Option<&'a str>>,
-        now: Duration,
+        mut versions: impl Iterator<Item = &'a str>,
+        unix_time: Duration,
     ) -> HashKind {
-        let mut has_unknown_version = false;
-        for version in versions {
-            has_unknown_version |= version.is_none();
-            if version.is_some_and(|text| EARLIER_VERSIONS.contains(&text)) {
-                self.return_deadline_seconds.store((now + RETURN_TIME).as_secs(), Relaxed);
-            }
-        }
-        match has_unknown_version || now.as_secs() < self.return_deadline_seconds.load(Relaxed) {
+        match self.upgrade_unix_time.is_some_and(|time| unix_time < time + RETURN_TIME)
+            || versions.any(|version| EARLIER_VERSIONS.contains(&version))
+        {
             true => HashKind::Fast,
             false => HashKind::Cryptographic,
         }
@@ -79,35 +66,25 @@ impl HashSelector {
 mod tests {
     use super::*;
 
-    const OWN_VERSION: Option<&str> = Some(env!("CARGO_PKG_VERSION"));
+    const OWN_VERSION: &str = env!("CARGO_PKG_VERSION");
 
-    fn select_kind(
-        selector: &HashSelector,
-        other_version: Option<&str>,
-        time_seconds: u64,
-    ) -> HashKind {
-        selector.select_for_versions(
-            [OWN_VERSION, other_version].into_iter(),
-            Duration::from_secs(time_seconds),
-        )
+    fn select_kind(other_version: &str, hours_since_upgrade: u64) -> HashKind {
+        let selector =
+            HashSelector { cluster: Weak::new(), upgrade_unix_time: Some(Duration::ZERO) };
+        let versions = [OWN_VERSION, other_version].into_iter();
+        selector.select_for_versions(versions, Duration::from_hours(hours_since_upgrade))
     }
 
     #[test]
     fn receipts_suit_a_member_of_an_earlier_release_while_it_may_return() {
-        let selector = HashSelector::new(Weak::new());
-        for (version, time_seconds, expected) in [
-            (None, 0, HashKind::Fast),
-            (OWN_VERSION, 0, HashKind::Cryptographic),
-            (Some("0.3.0"), 1, HashKind::Fast),
-            (OWN_VERSION, 600, HashKind::Fast),
-            (OWN_VERSION, 601, HashKind::Cryptographic),
-            (Some("0.1.0"), 602, HashKind::Fast),
+        for (version, hours, expected) in [
+            (OWN_VERSION, 0, HashKind::Fast),
+            (OWN_VERSION, 23, HashKind::Fast),
+            (OWN_VERSION, 24, HashKind::Cryptographic),
+            ("0.3.0", 100, HashKind::Fast),
+            ("0.1.0", 100, HashKind::Fast),
         ] {
-            assert_eq!(
-                select_kind(&selector, version, time_seconds),
-                expected,
-                "at {time_seconds} s"
-            );
+            assert_eq!(select_kind(version, hours), expected, "{version} after {hours} h");
         }
     }
 
@@ -116,11 +93,8 @@ mod tests {
         expected = "known issue: a returning node of 0.3.0 does not recognize the receipt"
     )]
     fn receipts_suit_a_member_of_an_earlier_release_after_a_long_absence() {
-        let selector = HashSelector::new(Weak::new());
-        select_kind(&selector, Some("0.3.0"), 0);
-        let kind = select_kind(&selector, OWN_VERSION, 3600);
         assert_eq!(
-            kind,
+            select_kind(OWN_VERSION, 100),
             HashKind::Fast,
             "known issue: a returning node of 0.3.0 does not recognize the receipt"
         );

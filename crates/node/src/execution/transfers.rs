@@ -52,7 +52,8 @@ impl Execution {
         let id = self.open_database().await?.metadata.id;
         let pin = self.shard.pin_version(&self.request.database, id, VersionChoice::Durable);
         let pin = self.check(pin).await?;
-        // The token is checked after the pin, so the version precedes its revocation.
+        // The token is checked after the pin, so the version precedes its expiry and its revocation.
+        self.check_token_expiry()?;
         let metadata = self.open_database().await?.metadata;
         if metadata.id != id {
             return Err(Failure::Moved);

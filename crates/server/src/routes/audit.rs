@@ -34,6 +34,9 @@ impl AuditEntry {
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         let token_name = if index == 0 { "primary" } else { "secondary" };
+        // The process may end between the request's effect and its response.
+        let request = format!("{method} {}", uri.path());
+        tracing::info!(target: "audit", request, token_name, "received");
         Ok(Some(Self { method: method.clone(), uri: uri.clone(), token_name, status: None }))
     }
 }
