@@ -491,9 +491,18 @@ impl Connection {
         if self.is_autocommit() {
             return Ok(());
         }
-        for sql in ["SAVEPOINT flotilla_flush", "RELEASE flotilla_flush"] {
-            Statement::new(self, RawStatement::prepare(self, sql)?, None).step()?;
+        let rowid = self.get_last_insert_rowid();
+        let (count, total) = (self.handle.changes() as i64, self.handle.total_changes() as i64);
+        let result =
+            ["SAVEPOINT flotilla_flush", "RELEASE flotilla_flush"].iter().try_for_each(|sql| {
+                Statement::new(self, RawStatement::prepare(self, sql)?, None).step().map(drop)
+            });
+        // The modules' statements are not the client's.
+        // SAFETY: The handle is open.
+        unsafe {
+            ffi::sqlite3_set_last_insert_rowid(self.get_handle(), rowid);
+            extension::flotilla_set_change_counts(self.get_handle(), count, total);
         }
-        Ok(())
+        result
     }
 }

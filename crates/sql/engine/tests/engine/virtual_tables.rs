@@ -92,6 +92,17 @@ fn schema_change_of_another_stream_hides_no_pending_row_of_a_temporary_table() {
 }
 
 #[test]
+fn schema_change_of_another_stream_changes_no_counter() {
+    let mut client = Client::with_table();
+    client.execute("CREATE VIRTUAL TABLE temp.documents USING fts4(body)");
+    client.execute_all(&["BEGIN", "INSERT INTO documents VALUES ('first'), ('second')"]);
+    let query = "SELECT last_insert_rowid(), changes(), total_changes()";
+    let expected_counters = client.execute(query);
+    client.open_stream().execute("CREATE TABLE other(value)");
+    assert_eq!(client.execute(query), expected_counters);
+}
+
+#[test]
 #[should_panic(expected = "known issue: query_only refuses to write the pending rows")]
 fn query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change() {
     let mut client = Client::with_table();
