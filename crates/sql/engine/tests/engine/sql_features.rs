@@ -275,6 +275,26 @@ fn alter_column_converts_values_that_no_full_text_index_reads() {
     assert_eq!(client.execute("SELECT quote(x) FROM items"), "5.0");
 }
 
+#[test]
+fn alter_column_distinguishes_columns_from_the_keywords_of_a_trigger() {
+    for (value, is_success_expected) in [
+        ("new.title", true),
+        ("new.rowid * 2", true),
+        ("new.end", false),
+        ("(SELECT end FROM items)", false),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE items(title TEXT, end INTEGER)",
+            "CREATE VIRTUAL TABLE search USING fts5(text)",
+            &format!("CREATE TRIGGER copy AFTER INSERT ON items BEGIN INSERT INTO search VALUES ({value}); END"),
+            "INSERT INTO items VALUES ('a', 5)",
+        ]);
+        let results = client.send_statements(&["ALTER TABLE items ALTER end TO end REAL"]).results;
+        assert_eq!(results[0]["type"] == "ok", is_success_expected, "{value}");
+    }
+}
+
 /// Each scan of the full-text table returns another text, so an alteration that compares two scans fails.
 fn create_client_with_random_content() -> Client {
     let mut client = Client::new();

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use flotilla_sqlite::lexer::Lexer;
+use flotilla_sqlite::lexer::{Lexer, Token};
 use flotilla_sqlite::{Connection, Error, Preparation, Value, ValueRef};
 
 use crate::sql::quote_identifier;
@@ -69,12 +69,11 @@ impl<'a> FullTextGuard<'a> {
         if changed_columns.is_empty() {
             return Ok(Vec::new());
         }
-        let column_names =
-            || changed_columns.iter().map(|(name, _)| &**name).chain(["*", "NATURAL"]);
         let is_dependent = |definition: &Definition, views: &[Definition]| {
             has_cascaded
-                || (definition.contains_name(self.table)
-                    && column_names().any(|name| definition.contains_name(name)))
+                || changed_columns
+                    .iter()
+                    .any(|(name, _)| definition.may_read_column(self.table, name))
                 || views.iter().any(|view| definition.contains_name(&view.name))
         };
         let mut other_views = read_definitions(self.connection, "type = 'view'")?;
@@ -137,6 +136,23 @@ impl<'a> FullTextGuard<'a> {
 }
 
 impl Definition {
+    fn may_read_column(&self, table: &str, column: &str) -> bool {
+        // A trigger that names its table only after ON reads it only through `new.` and `old.`.
+        if self.find_preceding_tokens(table).all(|token| token.is("ON")) {
+            return self.contains_name(table)
+                && self.find_preceding_tokens(column).any(|token| token.is("."));
+        }
+        [column, "*", "NATURAL"].iter().any(|name| self.contains_name(name))
+    }
+
+    /// Returns the token before each occurrence of `name`.
+    fn find_preceding_tokens(&self, name: &str) -> impl Iterator<Item = Token<'_>> {
+        let pairs = Lexer::new(&self.sql).zip(Lexer::new(&self.sql).skip(1));
+        pairs
+            .filter(move |(_, token)| token.get_name().eq_ignore_ascii_case(name))
+            .map(|(previous, _)| previous)
+    }
+
     fn contains_name(&self, name: &str) -> bool {
         Lexer::new(&self.sql).any(|token| token.get_name().eq_ignore_ascii_case(name))
     }
