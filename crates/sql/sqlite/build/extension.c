@@ -1,4 +1,4 @@
-/* SQLite, with the definitions that patches.rs uses and the functions that src/extension.rs declares. */
+/* SQLite, with the definitions that its patches use and the functions that src/extension.rs declares. */
 
 /* SQLite's source requires this before any system header. */
 #define _GNU_SOURCE
@@ -78,8 +78,13 @@ static int flotillaCheckDepth(struct sqlite3 *db, int depth);
 static void flotillaReduceDepth(struct sqlite3 *db, struct yyStackEntry *first, int count, int isExpression);
 static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr *expression, int flags);
 static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
+static int flotillaAddSourceTypes(struct Walker *walker, struct Select *select);
 
 #define FLOTILLA_HAS_VIOLATIONS(db) ((db)->nDeferredCons || (db)->nDeferredImmCons)
+
+/* A shadow table other than the content of a full-text table. */
+#define FLOTILLA_IS_MODULE_INDEX(table) \
+  (((table)->tabFlags & TF_Shadow) && sqlite3_strlike("%content", (table)->zName, 0)!=0)
 
 /* A bit of `Table.tabFlags` that SQLite does not use. */
 #define FLOTILLA_RANDOM_ROWID 0x40000000
@@ -108,6 +113,13 @@ static int flotillaHasOversizedArguments(sqlite3_context *call){
     if( call->argv[index]->flags & (MEM_Str|MEM_Blob) ) size += call->argv[index]->n;
   }
   return size > FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR * (i64)call->pOut->db->aLimit[SQLITE_LIMIT_LENGTH];
+}
+
+/* Sets the column types of the subqueries in the FROM clause of `select`, unless it has them. */
+static int flotillaAddSourceTypes(Walker *walker, Select *select){
+  int hasTypes = (select->selFlags & SF_HasTypeInfo)!=0;
+  selectAddSubqueryTypeInfo(walker, select);
+  return hasTypes ? WRC_Prune : WRC_Continue;
 }
 
 /* Records the use of any module but those whose rows depend only on their arguments. */
@@ -156,6 +168,8 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
   if( !parse->db->flotilla.isRecountingViolations ) return;
   for(int index = 0; index<key->nCol; index++){
     names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
+    /* The pragma has left the values in the order and with the affinities of the parent's index. */
+    sqlite3ExprCodeGetColumnOfTable(vdbe, key->pFrom, 0, key->aCol[index].iFrom, resultRegister + 4 + index);
   }
   if( !HasRowid(key->pFrom) ){
     Index *primaryKey = sqlite3PrimaryKeyIndex(key->pFrom);

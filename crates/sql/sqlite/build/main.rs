@@ -1,14 +1,18 @@
-//! Compiles SQLite with our options, `patches.rs` and `extension.c` (journal/sqlite-build.md).
+//! Compiles SQLite with our options, `patches.rs`, `corrections.rs` and `extension.c` (journal/sqlite-build.md).
 //!
 //! The source is the amalgamation of `libsqlite3-sys`. That crate compiles its own copy, which the linker
 //! never loads: this library precedes it and defines the same symbols.
 
+mod corrections;
+mod patch;
 mod patches;
 
 use std::path::PathBuf;
 use std::{env, fs};
 
-use patches::{PATCHES, Patch};
+use corrections::CORRECTIONS;
+use patch::apply_patch;
+use patches::PATCHES;
 
 const OPTIONS: &[&str] = &[
     "SQLITE_DEFAULT_FOREIGN_KEYS",
@@ -26,6 +30,8 @@ const OPTIONS: &[&str] = &[
     "SQLITE_USE_URI",
     "HAVE_ISNAN",
     "HAVE_USLEEP",
+    // With deferred tokens, FTS4's `matchinfo` and `snippet` use null and freed pointers.
+    "SQLITE_DISABLE_FTS4_DEFERRED",
     // Each of these removes a mutex from a frequent call.
     "HAVE_LOCALTIME_R",
     "SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS",
@@ -41,7 +47,10 @@ fn main() {
     println!("cargo::rerun-if-changed={}", source_path.display());
 
     let mut source = fs::read_to_string(&source_path).expect("cannot read sqlite3.c");
-    PATCHES.iter().for_each(|patch| apply_patch(&mut source, patch));
+    PATCHES
+        .iter()
+        .chain(CORRECTIONS.iter().copied().flatten())
+        .for_each(|patch| apply_patch(&mut source, patch));
     fs::write(output_directory.join("sqlite3.c"), source).expect("cannot write sqlite3.c");
 
     let mut build = cc::Build::new();
@@ -50,20 +59,4 @@ fn main() {
     }
     build.file("build/extension.c").include(output_directory);
     build.opt_level(2).debug(false).warnings(false).compile("flotilla_sqlite3");
-}
-
-/// Panics if the source differs from what `patch` expects, as it may after an upgrade of SQLite.
-fn apply_patch(source: &mut String, patch: &Patch) {
-    let Patch { anchor, target, replacement } = patch;
-    let anchors: Vec<_> = source.match_indices(anchor).map(|(offset, _)| offset).collect();
-    let [anchor_offset] = anchors[..] else {
-        panic!("anchor {anchor:?} occurs {} times in sqlite3.c, expected once", anchors.len());
-    };
-    // The definition that contains the anchor ends at the next brace in the first column.
-    let definition = source[anchor_offset..].split("\n}").next().unwrap_or_default();
-    let Some(offset) = definition.find(target) else {
-        panic!("target {target:?} does not follow anchor {anchor:?} in sqlite3.c");
-    };
-    let start = anchor_offset + offset;
-    source.replace_range(start..start + target.len(), &replacement.replace("$0", target));
 }

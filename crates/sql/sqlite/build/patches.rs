@@ -1,22 +1,6 @@
 //! Our changes to SQLite's source. `extension.c` defines the names that start with `flotilla`.
 
-/// Replaces the first `target` that follows `anchor` in the same definition.
-pub struct Patch {
-    /// Occurs once in the source.
-    pub anchor: &'static str,
-    pub target: &'static str,
-    /// `$0` stands for `target`.
-    pub replacement: &'static str,
-}
-
-const fn patch(anchor: &'static str, target: &'static str, replacement: &'static str) -> Patch {
-    Patch { anchor, target, replacement }
-}
-
-/// Replaces `target`, which occurs once in the source.
-const fn patch_unique(target: &'static str, replacement: &'static str) -> Patch {
-    patch(target, target, replacement)
-}
+use crate::patch::{Patch, patch, patch_unique};
 
 /// Each use changes the next of the three places where INSERT generates a rowid.
 const MARK_RANDOM_ROWID: Patch = patch(

@@ -218,6 +218,21 @@ fn older_orphans_without_rowid_are_identified_by_their_primary_keys() {
 }
 
 #[test]
+fn older_orphans_are_identified_independently_of_the_parent_key() {
+    let setup = [
+        "CREATE TABLE pairs(a INT, b INT, UNIQUE (a, b))",
+        "CREATE TABLE child(a, b, FOREIGN KEY (a, b) REFERENCES pairs(a, b) DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO child VALUES (8, 9)",
+    ];
+    for columns in ["a TEXT, b TEXT, UNIQUE (a, b)", "a INT, b INT, UNIQUE (b, a)"] {
+        let create = format!("CREATE TABLE pairs({columns})");
+        assert!(commit_after_drop(&setup, &["DROP TABLE pairs", &create]), "{columns}");
+        let swap = "UPDATE child SET a = b, b = a";
+        assert!(!commit_after_drop(&setup, &["DROP TABLE pairs", &create, swap]), "{columns}");
+    }
+}
+
+#[test]
 fn key_without_a_unique_index_hides_no_orphan_of_another_key() {
     let setup = [
         &format!("CREATE TABLE child(parent_id {KEY})"),

@@ -18,6 +18,7 @@ mod reachable_functions;
 mod regexp;
 mod schema_sharing;
 mod sql_features;
+mod sqlite_defects;
 mod streams;
 mod support;
 mod transaction_state;

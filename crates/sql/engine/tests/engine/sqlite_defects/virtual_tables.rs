@@ -1,0 +1,162 @@
+//! Wrong results and invalid memory accesses in SQLite 3.55.0's virtual tables.
+
+use crate::support::*;
+
+#[test]
+fn matchinfo_counts_near_in_rows_that_the_query_omits() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts4(body)",
+        "INSERT INTO notes VALUES ('red car sold'), ('red car'), ('sold'), ('red car sold')",
+    ]);
+    let sql = "SELECT DISTINCT hex(substr(matchinfo(notes, 'x'), 1, 12)) FROM notes
+         WHERE notes MATCH '(red NEAR car) AND sold'";
+    assert_eq!(client.execute(sql), "010000000300000003000000");
+}
+
+#[test]
+fn largest_page_size_keeps_the_full_text_index_intact() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "INSERT INTO notes(notes, rank) VALUES ('pgsz', 65536)",
+        "INSERT INTO notes VALUES (replace(printf('%.*c', 150000, 'x'), 'x', 'x '))",
+    ]);
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn matchinfo_accepts_not_and_near_beside_long_rows() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts4(title, body)",
+        "INSERT INTO notes VALUES (printf('%.*c', 3000, 'j'), printf('%.*c', 10500, 'j'))",
+        "INSERT INTO notes VALUES ('acme acme zz', 'march invoice one was paid two z')",
+    ]);
+    let sql = "SELECT docid, length(matchinfo(notes)) FROM notes
+         WHERE notes MATCH '(invoice NOT (acme NEAR invoice)) AND ((paid NEAR march) AND acme)'";
+    assert_eq!(client.execute(sql), "2,104");
+}
+
+#[test]
+fn foreign_key_to_a_shadow_table_does_not_reenter_the_module() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE TABLE links(block_id REFERENCES notes_data)",
+        "BEGIN",
+        "INSERT INTO notes(rowid, body) VALUES (9, 'word')",
+        "SAVEPOINT first",
+        "SAVEPOINT second",
+        "INSERT INTO notes(rowid, body) VALUES (8, 'word')",
+        "INSERT INTO notes(rowid, body) VALUES (7, 'word')",
+        "COMMIT",
+    ]);
+    assert_eq!(client.execute("SELECT count(*) FROM notes('word')"), "3");
+}
+
+#[test]
+fn trigger_on_a_shadow_table_does_not_run() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts3(body)",
+        "CREATE TABLE log(id)",
+        "CREATE TABLE other_stat(id INTEGER PRIMARY KEY, value BLOB)",
+        "CREATE TRIGGER record AFTER INSERT ON other_stat BEGIN INSERT INTO log VALUES (new.id); END",
+        "CREATE VIRTUAL TABLE other USING fts3(body)",
+        "INSERT INTO other(other) VALUES ('automerge=2')",
+    ]);
+    assert_eq!(client.execute("SELECT count(*) FROM log"), "0");
+}
+
+#[test]
+fn foreign_key_to_a_content_table_cascades() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE TABLE links(note_id REFERENCES notes_content ON DELETE CASCADE)",
+        "BEGIN",
+        "INSERT INTO notes VALUES ('one'), ('two')",
+        "INSERT INTO links VALUES (1), (2)",
+        "SAVEPOINT first",
+        "SAVEPOINT second",
+        "DELETE FROM notes WHERE rowid = 1",
+        "COMMIT",
+    ]);
+    assert_eq!(client.execute("SELECT note_id FROM links"), "2");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn auxiliary_function_refuses_a_finished_cursor() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE VIRTUAL TABLE cursors USING fts5(id)",
+        "INSERT INTO cursors VALUES (1)",
+        "INSERT INTO notes VALUES (replace(printf('%.*c', 5000, 'x'), 'x', 'one two '))",
+    ]);
+    let sql = "SELECT (SELECT total(rowid) FROM (SELECT rowid
+         FROM notes('one OR two') ORDER BY rank)), (SELECT length(highlight(id, 0, '<', '>'))
+         FROM cursors)";
+    assert_eq!(client.execute_error(sql), "SQLITE_ERROR: no such cursor: 1");
+}
+
+#[test]
+fn rtree_reads_no_value_for_a_column_in_a_comment() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high, +--\nfirst, +\"\nlabel --\", +\nlast)",
+        "INSERT INTO boxes VALUES (1, 2, 3, 'box')",
+    ]);
+    assert_eq!(client.execute("SELECT a0, a1 IS NULL, a2 IS NULL FROM boxes_rowid"), "box,1,1");
+}
+
+#[test]
+fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body, row_count UNINDEXED)",
+        "CREATE VIRTUAL TABLE terms USING fts5vocab(notes, row)",
+        "INSERT INTO notes VALUES ('a b c', 0)",
+        "CREATE TABLE repetitions(n)",
+        "INSERT INTO repetitions VALUES (1), (2)",
+        "INSERT INTO notes SELECT 'a b c', doc FROM repetitions CROSS JOIN terms",
+    ]);
+    assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,4,4,4");
+}
+
+#[test]
+fn insert_returns_the_generated_rowid() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+        "CREATE VIRTUAL TABLE pages USING fts4(body)",
+    ]);
+    let sql = "INSERT INTO notes VALUES ('one'), ('two') RETURNING rowid, body";
+    assert_eq!(client.execute(sql), "1,one;2,two");
+    let sql = "INSERT INTO notes(rowid, body) VALUES (9, 'nine') RETURNING rowid";
+    assert_eq!(client.execute(sql), "9");
+    assert_eq!(
+        client.execute("INSERT INTO boxes VALUES (NULL, 1, 2) RETURNING rowid, low"),
+        "1,1.0"
+    );
+    assert_eq!(client.execute("INSERT INTO pages VALUES ('one') RETURNING rowid"), "1");
+}
+
+#[test]
+fn json_each_outlives_its_argument() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE empty(n)",
+        "CREATE TABLE lists(body)",
+        "INSERT INTO lists VALUES ('[\"first\"]')",
+        "CREATE TABLE others(name, a, b, c, d, e)",
+        "INSERT INTO others(d) VALUES ('[\"other\"]')",
+    ]);
+    let sql =
+        "SELECT item.json FROM empty RIGHT JOIN json_each((SELECT body FROM lists)) AS item ON 0
+         LEFT JOIN others ON name = item.value AND concat(a, b, c, d, e) RIGHT JOIN lists ON 1";
+    assert_eq!(client.execute(sql), "[\"first\"]");
+}

@@ -1,0 +1,202 @@
+//! Corrections of SQLite's own defects. The engine's `sqlite_defects` tests show after an upgrade of SQLite
+//! which are still necessary.
+
+use crate::patch::{Patch, patch, patch_unique};
+
+pub const CORRECTIONS: &[&[Patch]] = &[QUERIES, WRITES, VIRTUAL_TABLES];
+
+const QUERIES: &[Patch] = &[
+    // A loop that steps between the values of IN, instead of seeking each, ignores NULLS LAST, which `min` needs.
+    patch_unique("pNew->wsFlags |= WHERE_IN_SEEKSCAN;", ""),
+    // Another use of a CTE may have materialized it without its ORDER BY. A coroutine has only one use.
+    patch_unique("pNew->u.btree.pOrderBy = pSrc->", "if( pSrc->fg.viaCoroutine ) $0"),
+    // Rows with the same argument of a DISTINCT aggregate can differ in its FILTER, so none can be skipped.
+    patch_unique(
+        "pAggInfo->nFunc==1\n       && pAggInfo->aFunc[0].iDistinct>=0",
+        REQUIRE_NO_FILTER,
+    ),
+    patch_unique("pAggInfo->nFunc==1 && pAggInfo->aFunc[0].iDistinct>=0", REQUIRE_NO_FILTER),
+    // The count of rows before the first frame decreases for each row, not for each call of a window function.
+    patch_unique("OP_IfPos, iSkip, 0, 1)", "OP_IfPos, iSkip, 0, 0)"),
+    patch(
+        "static void windowAggStep(",
+        "if( addrIf ) sqlite3VdbeJumpHere(v, addrIf);",
+        "$0 if( p->regSkipStep && !pWin->pNextWin ){
+           sqlite3VdbeAddOp2(v, OP_AddImm, bInverse ? p->regSkipInv : p->regSkipStep, -1);
+         }",
+    ),
+    // A subquery must not be copied into the branches of OR. EP_Subquery omits those of views and under COLLATE.
+    patch_unique(
+        "if( ExprHasProperty(pExpr, EP_Subquery) ) continue;  /* tag-20220303a */",
+        "Walker subquerySearch = {.xExprCallback = sqlite3ExprWalkNoop, .xSelectCallback = sqlite3SelectWalkFail};
+         if( sqlite3WalkExpr(&subquerySearch, pExpr)==WRC_Abort ) continue; $0",
+    ),
+    // The rows for one value of IN are equal only in the collation of the index.
+    patch_unique(
+        "if( j>=pLoop->nLTerm ) continue;",
+        "$0 if( (pLoop->wsFlags & WHERE_INDEXED) && sqlite3StrICmp(pLoop->u.btree.pIndex->azColl[j],
+                sqlite3ExprNNCollSeq(pWInfo->pParse, pOrderBy->a[i].pExpr)->zName) ) continue;",
+    ),
+    // If OR removes a row before a RIGHT JOIN, the rows that match it count as unmatched.
+    patch_unique(
+        "if( pItem->fg.jointype & JT_RIGHT ) return SQLITE_OK;",
+        "if( pItem->fg.jointype & (JT_RIGHT|JT_LTORJ) ) return SQLITE_OK;",
+    ),
+    // `(a, b) IN (subquery)` drops the columns that an index lacks, which changes the rows of EXCEPT and DISTINCT.
+    patch(
+        "(pExpr->x.pSelect->pPrior==0 || (pExpr->x.pSelect->selFlags",
+        "SF_Values",
+        "SF_MultiValue",
+    ),
+    patch_unique("if( nRhs<pOrigRhs->nExpr ){", "$0 pSelect->selFlags &= ~(u32)SF_Distinct;"),
+    // DISTINCT in any term of a compound writes the result register before OFFSET skips the row.
+    patch_unique(
+        "(pSel->selFlags&SF_Distinct) && pSel->pLimit &&",
+        "(pSel->pPrior || (pSel->selFlags&SF_Distinct)) && pSel->pLimit &&",
+    ),
+    // An aggregate's argument loses its affinity and collation if it is read from an index.
+    patch(
+        "if( pIEpr->bMaybeNullRow ) continue;",
+        "if( pIEpr==0 ) break;",
+        "$0 if( sqlite3ExprAffinity(pExpr)>SQLITE_AFF_NONE || sqlite3ExprCollSeq(pParse, pExpr) ) break;",
+    ),
+    // With a window function, GROUP BY is resolved twice, and an integer result would become a column number.
+    // Any other constant forms the same groups.
+    patch(
+        "int sqlite3WindowRewrite(Parse *pParse, Select *p){",
+        "p->pGroupBy = 0;",
+        "$0 for(int index = 0; pGroupBy && index < pGroupBy->nExpr; index++){
+           Expr **term = &pGroupBy->a[index].pExpr;
+           if( sqlite3ExprIsInteger(sqlite3ExprSkipCollateAndLikely(*term), &(int){0}, 0, 0) ){
+             Expr *constant = sqlite3PExpr(pParse, TK_NOTNULL, 0, 0);
+             if( constant ){ sqlite3ExprAttachSubtrees(db, constant, *term, 0); *term = constant; }
+           }
+         }",
+    ),
+    // A condition that is copied into the terms of EXCEPT, INTERSECT or UNION would use each term's affinity.
+    patch_unique("if( notUnionAll ){", "if( notUnionAll && compoundHasDifferentAffinities(pSubq) ) return 0; $0"),
+    // Only the parser sets this flag, and a trigger's statements were parsed with the schema.
+    patch_unique("OK_IF_ALWAYS_TRUE(pWalker->pParse->hasCompound)", "1"),
+    // The subqueries in FROM get their types before the correlated subqueries that read them.
+    patch(
+        "static void selectAddSubqueryTypeInfo(",
+        "sqlite3SubqueryColumnTypes(",
+        "sqlite3WalkSelect(pWalker, pSel); $0",
+    ),
+    patch("static void sqlite3SelectAddTypeInfo(", "sqlite3SelectWalkNoop", "flotillaAddSourceTypes"),
+    // A zone can move a time without a date to another day.
+    patch("static void computeYMD(", "if( !p->validJD ){", "if( p->tz ) computeJD(p); $0"),
+];
+
+const REQUIRE_NO_FILTER: &str = "$0 && (pAggInfo->aFunc[0].pFExpr->flags & EP_WinFunc)==0";
+
+const NEW_ROW_COLUMN: &str = "pCol->colFlags &= ~(COLFLAG_BUSY|COLFLAG_NOTAVAIL);";
+
+/// The first use is for stored generated columns, and the second for ordinary ones.
+const CLEAR_SUBTYPE: Patch = patch(
+    NEW_ROW_COLUMN,
+    "return iSrc;",
+    "sqlite3VdbeAddOp2(v, OP_SCopy, iSrc, target); sqlite3VdbeAddOp1(v, OP_ClrSubtype, target); return target;",
+);
+
+const WRITES: &[Patch] = &[
+    // An INTEGER or NUMERIC column converts -0.0 like any other float without a fraction.
+    patch(
+        "static void applyAffinity(",
+        "}else if( affinity==SQLITE_AFF_TEXT ){",
+        "if( affinity<SQLITE_AFF_REAL && (pRec->flags & MEM_Real) && pRec->u.r==0 ){
+           pRec->u.i = 0; MemSetTypeFlag(pRec, MEM_Int);
+         } $0",
+    ),
+    // UPDATE keeps an unchanged index entry while its row is deleted, and a key to the same table would find it.
+    patch_unique(
+        "if( pIdx->bHasExpr && aRegIdx",
+        "$0 && !(pTab->u.tab.pFKey && sqlite3FkReferences(pTab))",
+    ),
+    // The check of uniqueness is copied to run again after REPLACE's triggers. A jump to its end is a conflict.
+    patch_unique(
+        "p2 = lblRecheckOk;",
+        "$0 if( x.p2==addrConflictCk + nConflictCk ) p2 = sqlite3VdbeCurrentAddr(v) + nConflictCk;",
+    ),
+    // INSERT ... SELECT * copies records between equal indexes, but those of a table can lack added columns.
+    patch_unique(
+        "if( pDest->onError!=pSrc->onError",
+        "$0 || (!HasRowid(pSrc->pTable) && IsPrimaryKeyIndex(pSrc) + IsPrimaryKeyIndex(pDest)==1)",
+    ),
+    // An expression in the schema must have the same value for a new row as for the stored one. But the cached
+    // JSONB of an edit differs from a parse of its text, and only a new value has a subtype.
+    patch_unique("pParse && pParse->bJsonIsRCStr==0 && pParse->nBlobAlloc>0", "0"),
+    patch_unique(NEW_ROW_COLUMN, "$0 if( pCol->colFlags & COLFLAG_VIRTUAL ) return (iSrc);"),
+    CLEAR_SUBTYPE,
+    CLEAR_SUBTYPE,
+    // No declared type has this affinity, so CREATE TABLE AS would store values that the next UPDATE converts.
+    patch_unique("pCol->affinity = SQLITE_AFF_FLEXNUM;", "if( aff!=SQLITE_AFF_BLOB ) $0"),
+    // The condition of a partial index does not imply a column's value once a trigger may have changed it.
+    patch(
+        "static void wherePartIdxExpr(",
+        "if( pPart->op==TK_AND ){",
+        "if( DbMaskNonZero(sqlite3ParseToplevel(pParse)->writeMask) ) return; $0",
+    ),
+];
+
+const VIRTUAL_TABLES: &[Patch] = &[
+    // A module is not reentrant, so no foreign key or trigger runs when it writes its index. Applications do
+    // refer to the rows of a full-text table through its content table.
+    patch_unique(
+        "FKey *sqlite3FkReferences(Table *pTab){",
+        "$0 if( FLOTILLA_IS_MODULE_INDEX(pTab) ) return 0;",
+    ),
+    patch_unique(
+        "if( (pTab->pTrigger==0 && !tempTriggersExist(pParse->db))",
+        "$0 || FLOTILLA_IS_MODULE_INDEX(pTab)",
+    ),
+    // While `matchinfo` counts the matches of NEAR, the rest of the query is on another row.
+    patch(
+        "static int fts3EvalGatherStats(",
+        "sqlite3Fts3EvalTestDeferred(pCsr, &rc)",
+        "!fts3EvalTestExpr(pCsr, pRoot, &rc) && rc==SQLITE_OK",
+    ),
+    // A repeated scan of `fts5vocab` would point into pending terms, which the statement's next write frees.
+    patch(
+        "static int fts5VocabFilterMethod(",
+        "pCsr->colUsed = ",
+        "rc = sqlite3Fts5FlushToDisk(pCsr->pFts5); $0",
+    ),
+    // A leaf can exceed `pgsz` by a few bytes, and its size is stored in 16 bits.
+    patch_unique("pConfig->pgsz = pgsz;", "pConfig->pgsz = MIN(pgsz, FTS5_MAX_PAGE_SIZE/2);"),
+    // Any integer can name a cursor, also one that has freed its last row.
+    patch_unique(
+        "pCsr = fts5CursorFromCsrid(pAux->pGlobal, iCsrId);",
+        "$0 if( pCsr && (pCsr->csrflags & FTS5CSR_EOF) ) pCsr = 0;",
+    ),
+    // A comment in an R-Tree's arguments can hide declared columns, for which a write then has no values.
+    patch_unique("jj<pRtree->nAux", "$0 && pRtree->nDim2 + 3 + jj < nData"),
+    // RETURNING runs after the module has chosen the rowid.
+    patch_unique("p->tr_tm = TRIGGER_BEFORE;", "p->tr_tm = TRIGGER_AFTER;"),
+    patch(
+        "\ncase OP_VUpdate:",
+        "db->lastRowid = rowid;",
+        "$0 sqlite3VdbeMemSetInt64(&aMem[pOp->p3 + 1], rowid);",
+    ),
+    patch(
+        "OP_VUpdate, 1, pTab->nCol+2, regIns,",
+        "sqlite3MayAbort(pParse);",
+        "$0 if( pParse->bReturning ) sqlite3TableAffinity(v, pTab, regData);",
+    ),
+    // A RIGHT JOIN reuses the register of the argument of `json_each` while the cursor still reads it.
+    patch_unique(
+        "JsonParse sParse;          /* Parse of the input JSON */",
+        "$0 sqlite3_value *input;",
+    ),
+    patch(
+        "static void jsonEachCursorReset(",
+        "p->iRowid = 0;",
+        "$0 sqlite3_value_free(p->input); p->input = 0;",
+    ),
+    patch(
+        "static int jsonEachFilter(",
+        "p->sParse.db = p->db;",
+        "$0 if( (p->input = sqlite3_value_dup(argv[0]))==0 ) return SQLITE_NOMEM;
+         argv = (sqlite3_value*[]){p->input, argc>1 ? argv[1] : 0};",
+    ),
+];

@@ -1,0 +1,13 @@
+# An older orphan failed the rebuild of its parent
+
+**Found by** an independent model tester of the engine. No release had it.
+
+**How it showed.** A transaction rebuilt a parent with a `TEXT` key in place of an `INTEGER` one. Its `COMMIT` failed on an older orphan that it had not touched.
+
+**Cause.** The [identity of a violation](deferred-key-identity.md) had the key's values after the affinity of the parent's index: 9 before, and `'9'` after.
+
+**Twin.** The values also had the order of that index's columns.
+
+**Fix.** `flotillaIdentifyViolation` reads the values from the child row again, in the key's own order. That costs one read for each column of an orphan's key.
+
+**Test.** `older_orphans_are_identified_independently_of_the_parent_key` failed before.
