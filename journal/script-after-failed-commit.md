@@ -20,8 +20,8 @@ deferred key, remains part of its transaction.
 
 The record is a fixed nonce, because it must survive expiry and moves, and older nodes refuse a baton with a new field.
 
-Twins: a `COMMIT` that the engine refuses sets the record too. A script that fails between its own `BEGIN` and `COMMIT` leaves the
-transaction aborted, since its client still assumes one and would otherwise autocommit.
+Twins: a `COMMIT` that the engine refuses sets the record too. A script with `close` that fails between its own `BEGIN` and `COMMIT` leaves the
+transaction aborted, since its client still assumes one and would otherwise autocommit. This fix caused [two more bugs](detached-script-regressions.md).
 
 ## Cost
 

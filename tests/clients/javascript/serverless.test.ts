@@ -184,6 +184,22 @@ for (const [name, causeRefusal] of Object.entries(SESSION_REFUSALS)) {
   });
 }
 
+test("a batch is atomic after a refused check of autocommit", async (context) => {
+  const { database, connection, observer } = await createMigratedDatabase();
+  const blockAfterResponse = async (url: string, options: object) => {
+    const body = await (await ORIGINAL_FETCH(url, options)).arrayBuffer();
+    await configureDatabase(database, { block_reads: true });
+    return new Response(body);
+  };
+  await connection.exec("BEGIN");
+  context.mock.method(globalThis, "fetch", blockAfterResponse, { times: 1 });
+  await assert.rejects(connection.run("INSERT OR ROLLBACK INTO authors VALUES (1, 'a')"), /UNIQUE/);
+  await configureDatabase(database, { block_reads: false });
+  const batch = ["INSERT INTO authors VALUES (2, 'b')", "INSERT INTO authors VALUES (3, 'a')"];
+  await assert.rejects(connection.batch(batch, "write"), /UNIQUE/);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
+});
+
 test("a refused COMMIT keeps pragmas and reports its own error", async () => {
   const { database, connection } = await createMigratedDatabase();
   await connection.exec("PRAGMA foreign_keys = OFF");

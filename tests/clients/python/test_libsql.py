@@ -108,6 +108,26 @@ def test_large_integer_keeps_its_value(database: Database) -> None:
     assert connect(database).execute("SELECT ?", (2**53 + 1,)).fetchone() == (2**53 + 1,)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client closes its stream")
+def test_pragma_applies_to_the_next_statement(database: Database) -> None:
+    connection = connect(database)
+    connection.executescript(";".join(PARENT_AND_CHILD))
+    connection.execute("PRAGMA foreign_keys = OFF")
+    connection.execute("DELETE FROM parent")
+    connection.commit()
+    assert connection.execute("SELECT parent_id FROM child").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends it without BEGIN")
+@pytest.mark.parametrize("prefix", ["REPLACE", "WITH unused AS (SELECT 1) INSERT", "/**/ INSERT"])
+def test_rollback_undoes_the_first_write(database: Database, prefix: str) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value)")
+    connection.execute(f"{prefix} INTO items VALUES (1)")
+    connection.rollback()
+    assert connection.execute("SELECT value FROM items").fetchall() == []
+
+
 def test_connection_is_usable_after_errors(database: Database) -> None:
     connection = connect(database)
     connection.executescript(MIGRATION)
@@ -143,7 +163,10 @@ def test_script_in_an_aborted_transaction_runs_or_fails(database: Database) -> N
     assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
 
 
-def test_script_runs_after_the_commit_of_an_aborted_transaction(database: Database) -> None:
+@pytest.mark.parametrize("suffix", ["", "BEGIN; DELETE FROM items; DELETE FROM missing; COMMIT;"])
+def test_script_runs_after_the_commit_of_an_aborted_transaction(
+    database: Database, suffix: str
+) -> None:
     connection = connect(database)
     connection.execute("CREATE TABLE items (value NOT NULL)")
     connection.execute("INSERT INTO items VALUES (0)")
@@ -151,5 +174,7 @@ def test_script_runs_after_the_commit_of_an_aborted_transaction(database: Databa
         connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
     with pytest.raises(ValueError, match="ROLLBACK"):
         connection.commit()
-    connection.executescript("INSERT INTO items VALUES (1);")
+    connection.executescript(f"INSERT INTO items VALUES (1);{suffix}")
+    assert not connection.in_transaction
+    connection.commit()
     assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]

@@ -1,5 +1,6 @@
 """Clients of /v1/execute and /v1/batch, and of the protocols that are not served."""
 
+import urllib.request
 from pathlib import Path
 from unittest import mock
 
@@ -109,6 +110,29 @@ def test_django_sends_writes_after_a_broken_commit() -> None:
     Group.objects.filter(name__in=["before", "unknown"]).update(name="after")
     connection.close()
     assert Group.objects.filter(name="after").exists()
+
+
+@pytest.mark.usefixtures("migrated_django")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends no INSERT")
+def test_django_saves_a_new_model_with_a_primary_key() -> None:
+    from django.contrib.auth.models import Group
+
+    with transaction.atomic():
+        Group(pk=700, name="saved").save()
+    assert Group.objects.filter(pk=700).exists()
+
+
+@pytest.mark.usefixtures("migrated_django")
+def test_django_sends_the_same_request_for_a_save_and_an_update() -> None:
+    from django.contrib.auth.models import Group
+
+    with mock.patch("urllib.request.urlopen", wraps=urllib.request.urlopen) as urlopen:
+        with transaction.atomic():
+            Group(pk=800, name="same").save()
+        with transaction.atomic():
+            Group.objects.filter(pk=800).update(name="same")
+    save_body, update_body = (call.args[0].data for call in urlopen.call_args_list)
+    assert save_body == update_body
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

@@ -3,6 +3,7 @@
 mod admin;
 mod authorization;
 mod dev;
+mod go_scripts;
 mod hash_collisions;
 mod health;
 mod http;

@@ -73,6 +73,46 @@ async fn go_client_gets_errors_that_leave_its_connection_usable() {
     assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "1");
 }
 
+/// `database/sql` returns the connection to its pool after either statement, and replaces it only if it is closed.
+#[tokio::test(flavor = "multi_thread")]
+async fn go_client_loses_its_socket_if_the_end_of_its_transaction_fails() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let schema = [
+        "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+    ];
+    client.execute_sql("app", &schema).await.unwrap();
+    for (end, expected_code) in
+        [("COMMIT", "SQLITE_CONSTRAINT"), ("COMMIT", "BLOCKED"), ("ROLLBACK", "BLOCKED")]
+    {
+        let mut socket = open_go_socket(&client).await;
+        socket.execute_sql(1, "BEGIN").await.unwrap();
+        socket.execute_sql(1, "DELETE FROM missing").await.unwrap_err();
+        socket.execute_sql(1, "INSERT INTO child VALUES (7)").await.unwrap();
+        configure_database(&client, json!({"block_reads": expected_code == "BLOCKED"})).await;
+        assert_eq!(socket.execute_sql(1, end).await.unwrap_err()["code"], expected_code);
+        configure_database(&client, json!({"block_reads": false})).await;
+        socket.send_request(build_execute(1, "INSERT INTO items VALUES (1)")).await;
+        assert_eq!(socket.receive_close_code().await, 1001);
+        client.execute_sql("app", &["DELETE FROM parent"]).await.unwrap();
+        assert_eq!(count_items(&client).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn go_client_keeps_its_stream_after_a_refusal_outside_a_transaction() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = open_go_socket(&client).await;
+    socket.execute_sql(1, "PRAGMA foreign_keys = OFF").await.unwrap();
+    for restriction in ["block_reads", "block_writes"] {
+        configure_database(&client, json!({restriction: true})).await;
+        let error = socket.execute_sql(1, "INSERT INTO items VALUES (1)").await.unwrap_err();
+        assert_eq!(error["code"], "BLOCKED");
+        configure_database(&client, json!({restriction: false})).await;
+        assert_eq!(socket.execute_sql(1, "PRAGMA foreign_keys").await.unwrap(), "0");
+    }
+}
+
 /// Replays the client: it reports a failed read as a bad connection, and `database/sql` then retries on a new one.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the repeated write runs again")]

@@ -19,7 +19,7 @@ use flotilla_node::{ErrorCode, NodeError, Operation, Request};
 
 use super::stateless::StatelessEndpoint::{self, Batch, Execute};
 use super::stateless::decode_response;
-use super::{cors, django};
+use super::{cors, django, go_client};
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
 use crate::budget::attach_reservation;
@@ -167,6 +167,9 @@ async fn execute_request(
     let idempotency_key = get_idempotency_key(&parts.headers)?;
     let needs_blob_values =
         matches!(route, SqlRoute::Stateless(_)) && django::needs_blob_values(&parts.headers);
+    // A receipt has the hash of the adapted body, which must not depend on the version. No stock client sends a key.
+    let adapts_body = idempotency_key.is_none();
+    let is_go_client = adapts_body && go_client::is_go_client(&parts.headers);
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
     let refusal = state.wait_until_refused(&database, &credential);
@@ -177,8 +180,13 @@ async fn execute_request(
             Box::pin(read_stream_close(body)).await.ok_or(error)?
         }
         (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
-            *endpoint = endpoint.detect_transaction(&bytes);
+            if adapts_body {
+                *endpoint = endpoint.detect_transaction(&bytes);
+            }
             Box::pin(translate_request(state, &database, *endpoint, bytes)).await?
+        }
+        (Ok(bytes), _) if is_go_client && go_client::is_script_on_stream(&bytes) => {
+            Box::pin(mark_go_script(state, &database, bytes)).await?
         }
         (result, _) => result?,
     };
@@ -213,6 +221,16 @@ async fn add_blob_values(
         Some(extended_response) => state.budget.hold_response(database, extended_response.into()),
         None => Ok(response),
     }
+}
+
+async fn mark_go_script(
+    state: &ServerState,
+    database: &DatabaseName,
+    body: Bytes,
+) -> Result<Bytes, ApiError> {
+    let reservation = state.budget.reserve_request(database, body.len()).await?;
+    let pipeline = state.process_bytes(body.len(), move || go_client::mark_script(&body));
+    Ok(attach_reservation(pipeline.await, reservation))
 }
 
 async fn translate_request(

@@ -5,6 +5,7 @@ mod audit;
 mod cors;
 pub mod django;
 mod extract;
+mod go_client;
 mod hrana;
 mod monitoring;
 mod stateless;

@@ -29,6 +29,12 @@ impl SqlWork {
         self.stored_sql.iter().map(|(_, sql)| sql.len()).sum()
     }
 
+    /// Returns whether this is the COMMIT or ROLLBACK of the Go client. A string has its quotes escaped, so none matches.
+    pub fn is_transaction_end(&self) -> bool {
+        let fields = [r#""sql":"COMMIT""#, r#""sql":"ROLLBACK""#];
+        fields.iter().any(|field| memmem::find(&self.message, field.as_bytes()).is_some())
+    }
+
     /// Returns the body of a cursor request if `is_cursor`, and otherwise of a pipeline.
     pub fn encode_body(&self, baton: Option<&RawValue>, closes_stream: bool) -> Vec<u8> {
         let capacity = self.message.len() + self.get_stored_bytes() + 100 * self.stored_sql.len();

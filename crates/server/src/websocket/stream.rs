@@ -109,7 +109,7 @@ impl Stream {
         &self,
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Option<Command> {
-        if !self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton)) {
+        if !self.has_transaction() {
             return commands.recv().await;
         }
         self.context.idle_transaction_count.send_modify(|count| *count += 1);
@@ -131,11 +131,20 @@ impl Stream {
         let is_cursor = work.is_cursor;
         // A cursor request cannot close its stream.
         let closes_stream = closes_stream && !is_cursor;
+        let ends_go_transaction = self.context.is_go_client && work.is_transaction_end();
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
         let result = match outcome {
             Ok(result) => result,
+            // No later request depends on this one, and a new socket would lack the stream's pragmas.
+            Err(error)
+                if self.context.is_go_client
+                    && !self.has_transaction()
+                    && error.0.code != ErrorCode::BatonInvalid =>
+            {
+                return Err(error.into());
+            }
             Err(error) => {
                 self.record_failure(&error.0.message);
                 if let Some((baton, _)) = &self.baton {
@@ -147,11 +156,15 @@ impl Stream {
         if self.baton.is_none() && !closes_stream {
             self.record_failure("the database's owner closed it and rolled back its transaction");
         }
+        // `database/sql` returns the connection to its pool, whose next user would continue the transaction.
+        if ends_go_transaction && self.has_transaction() {
+            self.record_failure("the end of its transaction failed");
+        }
         // Any later request may have been sent before its client saw the interruption. An aborted transaction
         // refuses them by itself, and lets its ROLLBACK succeed.
         if let Some(cause) = self.interruption
             && !self.context.is_go_client
-            && !self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton))
+            && !self.has_transaction()
         {
             self.record_failure(cause);
             Box::pin(self.close_on_owner()).await;
@@ -172,7 +185,15 @@ impl Stream {
         Ok(JsonText::from_type("open_cursor"))
     }
 
+    fn has_transaction(&self) -> bool {
+        self.baton.as_ref().is_some_and(|(baton, _)| is_in_transaction(baton))
+    }
+
     fn record_failure(&mut self, cause: &str) {
+        // That client opens no other stream. It repeats its next request, which is not read, on a new socket.
+        if self.context.is_go_client {
+            self.context.stop_reading.cancel();
+        }
         let message = format!("the stream is closed, so this request was not executed: {cause}");
         self.failure = Some(ApiError::new(ErrorCode::StreamExpired, message).into());
     }

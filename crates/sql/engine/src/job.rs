@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_hrana::Error;
+use flotilla_hrana::{Error, StreamRequest};
 use flotilla_sqlite::Connection;
 
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
@@ -72,6 +72,15 @@ impl Job {
     ) -> Result<SqlOutcome, SqlError> {
         let requests = &self.plan.pipeline.requests;
         let mut writer = self.endpoint.create_writer();
+        // The serverless client ignores an error of this request, so the next one must report the lost stream.
+        if let Some(baton) = self.baton.filter(|baton| !baton.has_transaction)
+            && matches!(requests[..], [StreamRequest::GetAutocommit])
+            && error.code == ErrorCode::StreamExpired.get_name()
+        {
+            writer.write_autocommit(true);
+            let baton = baton.encode(self.volume.get_id().database_id, self.access);
+            return Ok(self.create_outcome(Ok(writer.finish(Some(&baton)).into())));
+        }
         for _ in requests {
             writer.write_error(error);
             if writer.get_size() > engine.config.max_response_bytes {

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flotilla_hrana::{BatchStep, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest};
+use flotilla_hrana::{
+    BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
+};
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
@@ -99,6 +101,28 @@ impl Plan {
                 && !matches!(classify_first_step(steps), None | Some(Commit | Rollback)))
     }
 
+    /// Returns whether this is a script without `close` that ends as many transactions as it begins.
+    pub fn is_balanced_script(&self) -> bool {
+        use StatementKind::{BeginDeferred, BeginReadOnly, BeginWrite, Commit, Rollback};
+        let get_depth_change = |step| match classify_step(step) {
+            Some(BeginDeferred | BeginWrite | BeginReadOnly) => 1,
+            Some(Commit | Rollback) => -1,
+            _ => 0,
+        };
+        self.is_script()
+            && matches!(&self.pipeline.requests[..], [StreamRequest::Batch(steps), _]
+                if steps.iter().map(get_depth_change).sum::<i64>() == 0)
+    }
+
+    /// See [`Pipeline::aborts_on_step_error`]. It also applies to Rust's `execute_transactional_batch`, whose ROLLBACK
+    /// would end the transaction in which its BEGIN has failed (journal/hidden-rollback-in-scripts.md).
+    pub fn aborts_on_step_error(&self) -> bool {
+        use StreamRequest::{Batch, Close, GetAutocommit};
+        self.pipeline.aborts_on_step_error == Some(true)
+            || matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit, Close]
+                if is_transactional_batch(steps))
+    }
+
     /// Returns whether the same request could write on any stream.
     pub fn may_write(&self) -> bool {
         self.has_write || !self.earlier_sql_ids.is_empty()
@@ -118,8 +142,19 @@ fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
         && statement.named_arguments.is_empty()
 }
 
+fn is_transactional_batch(steps: &[BatchStep]) -> bool {
+    let [first_step, .., last_step] = steps else { return false };
+    matches!(&first_step.statement.sql, SqlSource::Text(text) if &**text == "BEGIN TRANSACTION")
+        && matches!(&last_step.statement.sql, SqlSource::Text(text) if &**text == "ROLLBACK")
+        && matches!(last_step.condition, Some(Condition::Not(_)))
+}
+
 fn classify_first_step(steps: &[BatchStep]) -> Option<StatementKind> {
-    match &steps.first()?.statement.sql {
+    classify_step(steps.first()?)
+}
+
+fn classify_step(step: &BatchStep) -> Option<StatementKind> {
+    match &step.statement.sql {
         SqlSource::Text(text) => Some(StatementKind::classify(text)),
         SqlSource::Stored(_) => None,
     }

@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use flotilla_hrana::{SqlSource, StreamRequest};
+use flotilla_hrana::{ResponseWriter, SqlSource, StreamRequest};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use memchr::memmem::Finder;
 use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
@@ -54,24 +54,23 @@ pub fn force_aborting_response(
     {
         return None;
     }
-    Some(write_errors(endpoint, &summary, code, message, &baton))
+    Some(write_errors(endpoint, summary.request_count, code, message).finish(Some(&baton)))
 }
 
-/// Returns a response that has the error as the result of each request.
+/// Starts a response with the error as the result of `request_count` requests.
 pub(crate) fn write_errors(
     endpoint: Endpoint,
-    summary: &BodySummary,
+    request_count: usize,
     code: &str,
     message: &str,
-    baton: &str,
-) -> Vec<u8> {
+) -> ResponseWriter {
     #[derive(Serialize)]
     struct Error<'a> {
         message: &'a str,
         code: &'a str,
     }
 
-    let result_count = if endpoint == Endpoint::Cursor { 1 } else { summary.request_count };
+    let result_count = if endpoint == Endpoint::Cursor { 1 } else { request_count };
     let mut writer = endpoint.create_writer();
     for _ in 0..result_count {
         writer.write_error(&Error { message, code });
@@ -79,7 +78,7 @@ pub(crate) fn write_errors(
             break;
         }
     }
-    writer.finish(Some(baton))
+    writer
 }
 
 /// Returns whether the baton of the request `body` is inside a transaction.
@@ -157,7 +156,7 @@ pub(crate) struct BodySummary {
     pub baton: Option<String>,
     pub is_truncated: bool,
     /// Includes a request that is incomplete.
-    request_count: usize,
+    pub request_count: usize,
 }
 
 impl BodySummary {

@@ -42,8 +42,19 @@ pub fn build_session_response(
         return None;
     }
     let text = summary.baton.as_deref()?.trim_start_matches(ABORT_PREFIX);
+    let build_response = |baton: &str, is_autocommit: bool| {
+        // After an error of `get_autocommit` the client keeps its previous answer, and may omit the BEGIN of a batch.
+        let reports_autocommit =
+            is_autocommit && endpoint == Endpoint::Pipeline && body.ends_with(PIPELINE_SUFFIX);
+        let error_count = summary.request_count.saturating_sub(reports_autocommit.into());
+        let mut writer = write_errors(endpoint, error_count, code.get_name(), message);
+        if reports_autocommit {
+            writer.write_autocommit(true);
+        }
+        writer.finish(Some(baton))
+    };
     if text.starts_with(ROLLBACK_PREFIX) {
-        return Some(write_errors(endpoint, &summary, code.get_name(), message, text));
+        return Some(build_response(text, true));
     }
     let baton = Baton::decode_unchecked(text)?;
     let has_counters = !baton.has_transaction && baton.session != Session::default();
@@ -55,7 +66,7 @@ pub fn build_session_response(
         true => text.to_owned(),
         false => format!("{ABORT_PREFIX}{text}"),
     };
-    Some(write_errors(endpoint, &summary, code.get_name(), message, &next_baton))
+    Some(build_response(&next_baton, !baton.has_transaction))
 }
 
 /// Returns whether `body` is the ROLLBACK with which `transaction()` follows a failure. An error of it would replace

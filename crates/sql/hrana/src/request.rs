@@ -13,6 +13,8 @@ const MAX_STORED_TEXT_COUNT: usize = 256;
 pub struct Pipeline {
     pub baton: Option<String>,
     pub requests: Vec<StreamRequest>,
+    /// Not part of Hrana: a step that fails in the transaction of an earlier pipeline aborts it, and ends its batch.
+    pub aborts_on_step_error: Option<bool>,
 }
 
 impl Pipeline {
@@ -31,7 +33,7 @@ impl Pipeline {
         }
         requests.push(StreamRequest::Batch(batch.steps));
         requests.append(&mut close_requests);
-        Ok(Self { baton, requests })
+        Ok(Self { baton, requests, aborts_on_step_error: None })
     }
 }
 

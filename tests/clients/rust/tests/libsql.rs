@@ -67,6 +67,20 @@ async fn transactions_commit_and_roll_back() {
 }
 
 #[tokio::test]
+async fn transactional_batch_aborts_the_transaction_around_it() {
+    const DELETE: &str = "DELETE FROM authors";
+    let connection = create_migrated_database().await.connect().await;
+    let transaction = connection.transaction().await.unwrap();
+    // The second batch starts in the aborted transaction.
+    for _ in 0..2 {
+        assert_error(transaction.execute_transactional_batch(DELETE).await, "within a transaction");
+        assert_error(transaction.execute(DELETE, ()).await, "end it with ROLLBACK");
+    }
+    assert_error(transaction.commit().await, "end it with ROLLBACK");
+    assert_eq!(query_strings(&connection, SELECT_NAMES).await, ["a"]);
+}
+
+#[tokio::test]
 async fn read_only_transaction_refuses_writes() {
     let connection = create_migrated_database().await.connect().await;
     let behavior = TransactionBehavior::ReadOnly;

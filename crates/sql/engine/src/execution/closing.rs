@@ -5,10 +5,8 @@
 //! statements. After an error of either request, they keep their previous answer and the returned baton.
 
 use flotilla_hrana::{Error, StreamRequest};
-use flotilla_sqlite::Connection;
 
 use super::Execution;
-use super::failure::convert_to_request_error;
 use crate::SqlError;
 use crate::plan::Plan;
 use crate::sql::StatementKind;
@@ -39,8 +37,7 @@ impl Execution<'_> {
         if !self.is_closed && (error.is_none() || self.begin_kind.is_some()) {
             let reason = "a request closed its stream; prepare a statement inside the transaction that runs it";
             self.stream.abort_transaction("STREAM_EXPIRED", reason);
-            let rollback = self.stream.connection.as_ref().map_or(Ok(()), Connection::roll_back);
-            rollback.map_err(convert_to_request_error)?;
+            self.roll_back_connection()?;
             if let Transaction::Aborted(abort_error) = &self.stream.transaction {
                 error.get_or_insert_with(|| abort_error.clone());
             }

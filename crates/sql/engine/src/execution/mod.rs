@@ -48,6 +48,10 @@ struct Execution<'a> {
     hides_autocommit: bool,
     /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
     follows_failed_commit: bool,
+    /// Whether this is a script that would close its stream if its client did not assume a transaction.
+    omits_close: bool,
+    /// See `Plan::aborts_on_step_error`.
+    aborts_on_step_error: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -145,6 +149,7 @@ impl<'a> Execution<'a> {
     ) -> Self {
         let Job { ref volume, endpoint, access, .. } = *job;
         let tracks_reads = stream.write_lock.is_some() && job.begins_write_transaction(&stream);
+        let follows_failed_commit = job.baton.is_some_and(|baton| baton.follows_failed_commit());
         Self {
             engine,
             database,
@@ -157,7 +162,9 @@ impl<'a> Execution<'a> {
             begin_kind: None,
             hides_autocommit: endpoint == Endpoint::Cursor
                 && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
-            follows_failed_commit: job.baton.is_some_and(|baton| baton.follows_failed_commit()),
+            follows_failed_commit,
+            omits_close: follows_failed_commit && job.plan.is_balanced_script(),
+            aborts_on_step_error: job.plan.aborts_on_step_error(),
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,
@@ -238,16 +245,26 @@ impl<'a> Execution<'a> {
     fn run_batch(&mut self, steps: &[BatchStep]) -> Result<(), SqlError> {
         self.output.writer.begin_batch();
         let mut step_outcomes = Vec::with_capacity(steps.len());
+        let mut has_aborted = false;
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             let is_autocommit = self.stream.is_autocommit();
-            if condition
-                .as_ref()
-                .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
+            let continues_transaction = !is_autocommit && self.begin_kind.is_none();
+            if !has_aborted
+                && condition
+                    .as_ref()
+                    .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
             {
                 self.output.writer.begin_step(index);
                 let error = separate_failure(self.execute(statement))?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
+                if let Some(error) = &error
+                    && self.aborts_on_step_error
+                    && continues_transaction
+                {
+                    self.abort_after_step_error(error)?;
+                    has_aborted = true;
+                }
                 self.last_error = error.or(self.last_error.take());
             } else {
                 self.output.writer.skip_step();
@@ -256,7 +273,23 @@ impl<'a> Execution<'a> {
             self.output.check_total_size()?;
         }
         self.output.writer.end_batch();
+        if self.omits_close && self.last_error.is_some() {
+            self.stream.transaction = Transaction::None;
+            self.roll_back_connection()?;
+        }
         Ok(())
+    }
+
+    fn abort_after_step_error(&mut self, error: &Error) -> Result<(), SqlError> {
+        if !matches!(self.stream.transaction, Transaction::Aborted(_)) {
+            self.stream.abort_transaction(error.code, &error.message);
+        }
+        self.roll_back_connection()
+    }
+
+    fn roll_back_connection(&self) -> Result<(), SqlError> {
+        let rollback = self.stream.connection.as_ref().map_or(Ok(()), Connection::roll_back);
+        rollback.map_err(failure::convert_to_request_error)
     }
 
     fn execute(&mut self, statement: &Statement) -> Result<(), Failure> {
@@ -373,11 +406,13 @@ impl<'a> Execution<'a> {
 
     fn create_baton(&self, job: &Job) -> Baton {
         let runtime = &self.database.runtime;
+        let is_abort_reported = self.is_abort_reported(&job.plan);
         Baton {
             stream_id: job
                 .baton
+                .filter(|_| !is_abort_reported)
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
-            nonce: match self.is_abort_reported(&job.plan) {
+            nonce: match is_abort_reported {
                 true => FAILED_COMMIT_NONCE,
                 false => runtime.generate_random_u64().to_le_bytes(),
             },

@@ -12,7 +12,7 @@ fn send_with_close(client: &mut Client, statements: &[&str]) -> Response {
     client.send(json!([batch, {"type": "get_autocommit"}, {"type": "close"}]))
 }
 
-/// Sends `statements` as Python's `executescript` does, which closes the stream if they end in COMMIT.
+/// Sends `statements` as Python's `executescript` does, which closes the stream if they have more COMMITs than BEGINs.
 fn send_script(client: &mut Client, statements: &[&str]) -> Response {
     let build_step = |(index, sql): (usize, _)| {
         let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
@@ -23,7 +23,9 @@ fn send_script(client: &mut Client, statements: &[&str]) -> Response {
         json!({"type": "batch", "batch": {"steps": steps}}),
         json!({"type": "get_autocommit"}),
     ];
-    requests.extend((statements.last() == Some(&"COMMIT")).then(|| json!({"type": "close"})));
+    let count_statements = |text| statements.iter().filter(|sql| **sql == text).count();
+    let closes_stream = count_statements("COMMIT") > count_statements("BEGIN");
+    requests.extend(closes_stream.then(|| json!({"type": "close"})));
     client.send(requests.into())
 }
 
@@ -156,7 +158,8 @@ fn failed_script_after_a_failed_commit_leaves_the_transaction_aborted() {
     client.execute_all(&["BEGIN", INSERT]);
     client.simulate_takeover();
     send_script(&mut client, &["COMMIT"]);
-    let response = send_script(&mut client, &["BEGIN", INSERT, "DELETE FROM missing", "COMMIT"]);
+    let response =
+        send_script(&mut client, &["BEGIN", INSERT, "DELETE FROM missing", "COMMIT", "COMMIT"]);
     assert_starts_with(format_error(&response.results[2]), "SQLITE_ERROR: no such table");
     assert_starts_with(
         format_error(&send_with_close(&mut client, &[INSERT]).results[2]),
@@ -164,4 +167,40 @@ fn failed_script_after_a_failed_commit_leaves_the_transaction_aborted() {
     );
     send_script(&mut client, &[INSERT]);
     assert_eq!(client.open_stream().execute(COUNT), "1");
+}
+
+fn fail_commit_of_aborted_transaction() -> Client {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    send_script(&mut client, &["COMMIT"]);
+    client
+}
+
+#[test]
+fn failed_script_after_a_failed_commit_rolls_back_unless_it_only_begins() {
+    for (script, expected_autocommit) in [
+        (&["BEGIN", INSERT, "DELETE FROM missing", "COMMIT"][..], true),
+        (&["SAVEPOINT point", INSERT, "DELETE FROM missing", "RELEASE point"], true),
+        (&["BEGIN", INSERT, "DELETE FROM missing"], false),
+    ] {
+        let mut client = fail_commit_of_aborted_transaction();
+        let results = send_script(&mut client, script).results;
+        assert_eq!(results[1]["response"]["is_autocommit"], expected_autocommit);
+        assert_eq!(client.execute(COUNT), if expected_autocommit { "0" } else { "1" });
+    }
+}
+
+#[test]
+fn baton_of_a_failed_commit_runs_one_script() {
+    for script in [&[INSERT][..], &[INSERT, "BEGIN", "DELETE FROM missing", "COMMIT", "COMMIT"]] {
+        let mut client = fail_commit_of_aborted_transaction();
+        let baton = client.baton.clone();
+        send_script(&mut client, script);
+        client.baton = baton;
+        let results = send_script(&mut client, script).results;
+        assert_eq!(client.open_stream().execute(COUNT), "1");
+        assert_starts_with(format_error(&results[0]), "BATON_REUSED");
+        assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    }
 }

@@ -192,3 +192,16 @@ fn refused_request_does_not_consume_its_baton() {
     let response = client.send(json!([{"type": "execute", "stmt": {"sql_id": 1}}]));
     assert_eq!(format_rows(&response.results[0]), "0");
 }
+
+/// The serverless client sends this after a failed statement, and ignores its error.
+#[test]
+fn check_of_autocommit_does_not_hide_the_loss_of_temporary_objects() {
+    let mut client = Client::with_table();
+    client.execute("CREATE TEMP TABLE scratch(value)");
+    client.simulate_takeover();
+    let results = client.send(json!([{"type": "get_autocommit"}])).results;
+    assert_eq!(results[0]["response"]["is_autocommit"], true);
+    let response = client.send(json!([{"type": "execute", "stmt": {"sql": COUNT}}]));
+    assert_starts_with(format_error(&response.results[0]), "STREAM_EXPIRED");
+    assert!(response.baton.is_null());
+}

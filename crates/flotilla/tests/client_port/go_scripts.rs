@@ -1,0 +1,74 @@
+//! Replays the batches in which `libsql-client-go` sends a text of several statements over HTTP.
+
+use flotilla_testkit::Client;
+use serde_json::{Value, json};
+
+use crate::{
+    configure_cluster, continue_stream, count_items, get_baton_after_success, send_statement,
+    start_cluster,
+};
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const INVALID_STATEMENT: &str = "DELETE FROM missing";
+const GO_VERSION: &str = "libsql-remote-go-unknown";
+
+/// Returns the steps of a text of up to 20 MiB.
+fn build_script(statements: &[&str]) -> Value {
+    let build_condition = |step: usize| json!({"type": "ok", "step": step});
+    let build_step = |(index, sql): (usize, _)| {
+        let condition = index.checked_sub(1).map(build_condition);
+        json!({"stmt": {"sql": sql}, "condition": condition})
+    };
+    let condition = json!({"type": "not", "cond": build_condition(statements.len() - 1)});
+    let rollback = json!({"stmt": {"sql": "ROLLBACK"}, "condition": condition});
+    statements.iter().enumerate().map(build_step).chain([rollback]).collect()
+}
+
+/// Returns the next baton.
+async fn send_batch(client: &Client, version: &str, baton: &Value, steps: &Value) -> Value {
+    let body = format!(
+        r#"{{"baton":{baton},"requests":[{{"type":"batch","batch":{{"steps":{steps}}}}}]}}"#
+    );
+    let headers = [("x-libsql-client-version", version)];
+    let response = client.send_request("POST", "/db/app/v2/pipeline", &headers, body).await;
+    get_baton_after_success(&response.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_aborts_the_transaction_around_it() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let build_chunk = |sql| json!([{"stmt": {"sql": sql}}, {"stmt": {"sql": INSERT}}]);
+    for (steps, expected_cause) in [
+        (build_chunk(INVALID_STATEMENT), "no such table"),
+        (build_chunk("INSERT OR ROLLBACK INTO items (rowid) VALUES (1)"), "UNIQUE"),
+        (build_script(&[INSERT, INVALID_STATEMENT]), "no such table"),
+    ] {
+        let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+        let mut baton = continue_stream(&client, &baton, INSERT).await;
+        // The second batch starts in the aborted transaction.
+        for sql in [INSERT, "COMMIT"] {
+            baton = send_batch(&client, GO_VERSION, &baton, &steps).await;
+            let body = send_statement(&client, &baton, sql).await.parse_json().unwrap();
+            let message = body["results"][0]["error"]["message"].as_str();
+            assert!(message.is_some_and(|message| message.contains(expected_cause)), "{body}");
+            baton = body["baton"].clone();
+        }
+        client.execute_sql("app", &["DELETE FROM items WHERE 0"]).await.unwrap();
+        continue_stream(&client, &baton, "ROLLBACK").await;
+        assert_eq!(count_items(&client).await, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conditional_rollback_ends_the_transaction_of_its_script_or_of_another_client() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for (version, [earlier_sql, first_sql]) in
+        [(GO_VERSION, ["SELECT 1", "BEGIN"]), ("other", ["BEGIN", "SELECT 1"])]
+    {
+        let initial_count = count_items(&client).await;
+        let baton = continue_stream(&client, &Value::Null, earlier_sql).await;
+        let steps = build_script(&[first_sql, INSERT, INVALID_STATEMENT, "COMMIT"]);
+        continue_stream(&client, &send_batch(&client, version, &baton, &steps).await, INSERT).await;
+        assert_eq!(count_items(&client).await, initial_count + 1);
+    }
+}

@@ -1,0 +1,13 @@
+# A script after a failed COMMIT stayed half done, or ran twice
+
+**Found by** an independent model tester of the clients. [The fix that lets such a script run](script-after-failed-commit.md) caused both bugs.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A script failed between `BEGIN` and `COMMIT`. Python's next `commit()` committed its first half, and Rust's later writes were never committed | The client normally sends `close` with it, which rolls back. Here it assumed a transaction, and sent none | A failed script with as many ends as `BEGIN`s is rolled back, and `get_autocommit` is true. That covers `SAVEPOINT` too |
+| The same script with the same baton ran three times | It moved to a new stream without consuming the baton | It consumes the baton first. A baton with the fixed nonce gets a new stream id, so that no two are equal |
+
+**Tests.** `failed_script_after_a_failed_commit_rolls_back_unless_it_only_begins` and `baton_of_a_failed_commit_runs_one_script`, which failed before.
+The earlier test had sent a `close` that the client omits. `test_script_runs_after_the_commit_of_an_aborted_transaction` now has a failing script, with the real client.
+
+**Cost.** If the response to such a script is lost, the next request gets `BATON_REUSED`, as on any stream. Python hides that error if the request is a script.

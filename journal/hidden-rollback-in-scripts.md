@@ -1,0 +1,21 @@
+# A failed Go or Rust script let a part of its transaction commit
+
+**Found by** an independent model tester of the clients. 0.3.0 had these bugs.
+
+| How it showed | Cause |
+|---|---|
+| Go's `tx.Exec` of several statements failed, and the next statement autocommitted | The client appends a conditional `ROLLBACK`, which also ends an aborted transaction |
+| The same after Rust's `execute_transactional_batch` in a transaction, whose `commit()` then succeeded | The batch's `BEGIN` fails, and its `ROLLBACK` ends the outer transaction |
+| A Go script of over 20 MiB committed a `DELETE` after its copy had failed, without an error | The client sends `BEGIN`, unconditional batches of 4,096 statements and `COMMIT`, and reads the errors of only the first batch |
+
+**Fix.** If a step of such a batch fails in the transaction of an earlier request, that transaction is aborted, and the other steps are skipped.
+Later statements and the `COMMIT` report the first error.
+
+Other programs may send Go's bodies on purpose, so the rule cannot apply to all. The entry node recognizes Go by its header, and adds the field `aborts_on_step_error`.
+The owner recognizes Rust's batch by its form. Go's fix needs both nodes to be upgraded.
+
+**Tests.** `failed_script_aborts_the_transaction_around_it` replays Go's requests, and `transactional_batch_aborts_the_transaction_around_it` runs the Rust client. Both failed before.
+
+**Cost.** The entry node copies these Go bodies once. A program that relied on the hidden rollback must send its own.
+
+**Not fixable.** By its source, Go removes each `ROLLBACK` and `ROLLBACK TO` from a script of over 20 MiB, so the server never sees them.
