@@ -8,3 +8,6 @@ second in the recorded runs, which harms all tenants. Nothing new was tried. `re
 
 **Drains.** A request can cross the close frame, after which a WebSocket may carry no response. Hrana has no message that asks a client to stop sending, so no server can
 prevent this for a client that never pauses. `drain_answers_a_websocket_request_that_is_in_transit` is expected to fail.
+
+The `drain` suite of `tests/clients` can show this on an overloaded machine: a debug build failed it in 3 of 16 runs at a load average of about 100 on 32 cores.
+Its clients pause for 300 ms, so probably a stall of that length lets their requests cross the close.
