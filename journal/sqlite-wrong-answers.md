@@ -28,7 +28,7 @@
 | An `UPDATE` through a partial index ignored a trigger's change | A write reads the column |
 | `INSERT ... RETURNING rowid` on a virtual table returned -1 | It runs after the insert |
 | `start of day` ignored the zone of a time without a date | The zone applies first |
-| Invalid memory accesses: an R-Tree with a comment in its arguments, `fts5vocab` in a join that writes its table, an auxiliary function on a finished cursor, and `json_each` in a `RIGHT JOIN` | One patch each |
+| Invalid memory accesses: an R-Tree with a comment in its arguments, `fts5vocab` in a join that writes its table, `fts5vocab` or an auxiliary function with a forged cursor id, FTS5 tables that are each other's content, and `json_each` in a `RIGHT JOIN` | One patch each |
 
 **Tests.** The engine's `sqlite_defects`. Each test of a correction failed without the patches.
 
@@ -40,13 +40,13 @@ expression of the schema reads from a new row. An index that is already wrong ne
 
 ## Open
 
-`sqlite_defects/known_issues.rs` has the expected failures. No patch was built for these.
+`sqlite_defects/known_issues.rs` has the expected failures.
 
 | Defect | Why it stays |
 |---|---|
-| A virtual generated column is JSON inside `json_object`, but a string if an index supplies it | Clearing the subtype would change today's usual answer. Keeping it takes changes in the planner, the flattener and aggregates |
-| `USING` reads the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The fix changes how `*` expands in every parenthesized join |
-| `RETURNING id` is NULL for a generated id of an R-Tree, like `docid` of FTS4 | Only the module knows that the column is the rowid. `RETURNING rowid` works |
+| A virtual generated column is JSON inside `json_object`, but a string if an index supplies it | Clearing the subtype would change today's usual answer. A patch that computed the column fixed a plain query, but not one with `GROUP BY`, and cost a row lookup. It was dropped |
+| `USING` reads the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The fix changes how `*` expands in every parenthesized join. No patch was built |
+| `RETURNING id` is NULL for a generated id of an R-Tree, like `docid` of FTS4 | A patch that stored the id in the column's register broke inserts of several rows, which share that register's NULL. `RETURNING rowid` works |
 
-SQLite's history has further fixes that were not tried here: for deliberately corrupt files, FTS5 content tables that refer to each other, a failed allocation in a window query, and sorts of over 120 indexed expressions.
+SQLite's history has further fixes that were not tried here: for deliberately corrupt files, and for sorts of over 120 indexed expressions, which did not reproduce.
 An upgrade to the next release of SQLite should bring them.

@@ -199,4 +199,19 @@ const VIRTUAL_TABLES: &[Patch] = &[
         "$0 if( (p->input = sqlite3_value_dup(argv[0]))==0 ) return SQLITE_NOMEM;
          argv = (sqlite3_value*[]){p->input, argc>1 ? argv[1] : 0};",
     ),
+    // FTS5 detects a content query that reads its own table only when it is compiled, and it caches those queries.
+    patch(
+        "static int fts5OpenMethod(",
+        "rc = fts5NewTransaction(pTab);",
+        r#"if( pConfig->bLock ){
+             pVTab->zErrMsg = sqlite3_mprintf("the content query of %s reads that table", pConfig->zName);
+             return SQLITE_ERROR;
+           } $0"#,
+    ),
+    // `fts5vocab` asks its table for the id of an idle cursor. A view could name a running one, which it would flush.
+    patch(
+        "Fts5Table *sqlite3Fts5TableFromCsrid(\n",
+        "if( pCsr",
+        "$0 && pCsr->ePlan==FTS5_PLAN_SPECIAL",
+    ),
 ];

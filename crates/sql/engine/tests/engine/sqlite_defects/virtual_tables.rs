@@ -160,3 +160,47 @@ fn json_each_outlives_its_argument() {
          LEFT JOIN others ON name = item.value AND concat(a, b, c, d, e) RIGHT JOIN lists ON 1";
     assert_eq!(client.execute(sql), "[\"first\"]");
 }
+
+#[test]
+fn content_query_cannot_read_its_own_table_through_another() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE texts(id INTEGER PRIMARY KEY, is_linked)",
+        "INSERT INTO texts VALUES (1, 0), (2, 0), (3, 0)",
+        "CREATE VIEW note_texts AS SELECT id AS rowid, iif(is_linked, (SELECT body
+         FROM pages('word')), 'word') AS body FROM texts",
+        "CREATE VIEW page_texts AS SELECT id AS rowid, iif(is_linked, (SELECT count(rank)
+         FROM notes), 'word') AS body FROM texts",
+        "CREATE VIRTUAL TABLE notes USING fts5(body, content = note_texts, columnsize = 0)",
+        "CREATE VIRTUAL TABLE pages USING fts5(body, content = page_texts)",
+        "INSERT INTO notes(rowid, body) SELECT id, 'word' FROM texts",
+        "INSERT INTO pages(rowid, body) VALUES (1, 'word')",
+    ]);
+    assert_eq!(client.execute("SELECT body FROM pages('word')"), "word");
+    client.execute("UPDATE texts SET is_linked = id = 1");
+    assert_eq!(
+        client.execute_error("SELECT rowid FROM notes('word') ORDER BY rank"),
+        "SQLITE_ERROR: SQL logic error"
+    );
+}
+
+#[test]
+fn vocabulary_refuses_the_id_of_a_running_cursor() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE ids USING fts4(body)",
+        "CREATE VIEW forged AS SELECT body AS forged FROM ids",
+        "CREATE VIRTUAL TABLE terms USING fts5vocab(forged, row)",
+        "CREATE TABLE texts AS WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1
+         FROM numbers LIMIT 30) SELECT n FROM numbers",
+        "CREATE VIEW content AS SELECT n AS rowid, 'word' AS body FROM texts WHERE (SELECT count(*)
+         FROM terms) >= 0",
+        "CREATE VIRTUAL TABLE notes USING fts5(body, content = content)",
+        "INSERT INTO notes(rowid, body) SELECT n, 'word' FROM texts",
+        "INSERT INTO ids SELECT (notes + 1) || ' id' FROM notes('*id')",
+        "BEGIN",
+        "INSERT INTO notes(rowid, body) VALUES (99, 'word')",
+    ]);
+    let sql = "SELECT rowid FROM notes('word', 'highlight(0, 1, 2)') ORDER BY rank LIMIT 1";
+    assert_eq!(client.execute_error(sql), "SQLITE_ERROR: SQL logic error");
+}
