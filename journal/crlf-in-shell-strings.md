@@ -11,3 +11,6 @@
 **Twins.** Those two readers already had that rule.
 
 **Test.** `string_keeps_its_crlf_unless_the_script_has_such_line_ends` failed before.
+
+**A regression, found by a second tester.** Each kept CR started a scan of the whole statement for comments. Only a CR inside a line does now: `long_statement_with_mixed_line_ends_is_read_in_linear_time`.
+That test showed a twin: the splitter scanned an unfinished string again for each line. It now waits for a quote.

@@ -42,6 +42,7 @@ process of 0.3.0 rejoins by itself, and that a change of the kind made the repet
 `receipts_suit_a_member_of_an_earlier_release_while_it_may_return` tests the choice, and `repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_peer` the key. A longer absence is open, with an expected failure: closing it needs both hashes in a receipt, which 0.3.0 could not read. CI has no earlier binary, so the mixed cluster was checked with the tester's script.
 
 A third tester broke that choice twice. A node that started while the last old node was paused had never seen it, and stored the new hash at once. And a new node that reached no peer had no version,
-so a cluster that never ran 0.3.0 went back to the old hash. The node's own memory of versions is gone: `cluster` records the time of the upgrade, and the old hash is stored for a day after it,
-or while a member announces an earlier version. `member_without_a_version_does_not_weaken_the_hash` and the last assertion on receipts in `upgrade_keeps_the_secret_and_removes_it_from_the_bucket` failed before.
-The cost is that an upgraded cluster keeps the weakness of 0.3.0 for that day.
+so a cluster that never ran 0.3.0 went back to the old hash. An unknown version no longer counts: `cluster` records the time of the upgrade, and the old hash is stored for a day after it,
+and after a member has last announced an earlier version. `member_without_a_version_does_not_weaken_the_hash` and the last assertion on receipts in `upgrade_keeps_the_secret_and_removes_it_from_the_bucket` failed before.
+The cost is that an upgraded cluster keeps the weakness of 0.3.0 for that day, which `key_is_refused_for_a_colliding_body_directly_after_an_upgrade` shows as an expected failure.
+The new field changed format version 3 before its release, so its fixture was written again.

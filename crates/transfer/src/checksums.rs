@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,11 +18,17 @@ pub(crate) struct Checksums(RwLock<State>);
 struct State {
     size_bytes: u64,
     block_hashes: Vec<u32>,
+    damaged_offset: OnceLock<usize>,
 }
 
 impl Checksums {
     pub fn get_size_bytes(&self) -> u64 {
         self.0.read().size_bytes
+    }
+
+    /// Returns an error if any read has found damage.
+    pub fn check_earlier_reads(&self) -> io::Result<()> {
+        self.0.read().check_earlier_reads()
     }
 
     pub fn read_bytes(
@@ -101,15 +108,16 @@ impl State {
             match self.block_hashes.get(index) {
                 None => block.fill(0),
                 Some(hash) if *hash == hash_block(block) => {}
-                Some(_) => {
-                    let offset = index * BLOCK_BYTES;
-                    return Err(io::Error::other(format!(
-                        "a temporary file is damaged at offset {offset}"
-                    )));
-                }
+                Some(_) => drop(self.damaged_offset.set(index * BLOCK_BYTES)),
             }
         }
-        Ok(())
+        self.check_earlier_reads()
+    }
+
+    fn check_earlier_reads(&self) -> io::Result<()> {
+        self.damaged_offset.get().map_or(Ok(()), |offset| {
+            Err(io::Error::other(format!("a temporary file is damaged at offset {offset}")))
+        })
     }
 }
 

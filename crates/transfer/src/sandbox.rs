@@ -11,6 +11,7 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::TransferError;
+use crate::service::find_checksums;
 use crate::vfs::get_vfs_name;
 
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
@@ -97,6 +98,8 @@ fn run_on_connection<T>(
 
     let result = configure_connection(&connection).and_then(|()| job(&mut connection));
     drop(connection);
+    // An integrity check reports a failed read as a defect of the database.
+    find_checksums(path).map_or(Ok(()), |checksums| checksums.check_earlier_reads())?;
     match Arc::into_inner(interruption).and_then(OnceLock::into_inner) {
         Some(error) => Err(error),
         None => result,

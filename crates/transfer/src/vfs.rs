@@ -105,7 +105,9 @@ unsafe extern "C" fn open_file(
         let default_vfs: *mut ffi::sqlite3_vfs = (*vfs).pAppData.cast();
         let open = (*default_vfs).xOpen.expect("every VFS has xOpen");
         let code = open(default_vfs, name, file, flags, output_flags);
-        let checksums = match name.is_null() {
+        let journal_flags = ffi::SQLITE_OPEN_MAIN_JOURNAL | ffi::SQLITE_OPEN_CREATE;
+        let is_new_journal = flags & journal_flags == journal_flags;
+        let checksums = match name.is_null() || is_new_journal {
             true => Some(Arc::default()),
             false => find_checksums(OsStr::from_bytes(CStr::from_ptr(name).to_bytes()).as_ref()),
         };
@@ -125,6 +127,10 @@ unsafe extern "C" fn open_file(
             let extension = file.byte_add(get_extension_offset(default_vfs)).cast::<Extension>();
             extension.write(Extension { methods, file: default_file, checksums, quota_charge });
             (*file).pMethods = extension.cast();
+            // Under an exclusive lock, an earlier transaction leaves its obsolete journal.
+            if is_new_journal {
+                return truncate_file(file, 0);
+            }
         }
         code
     }

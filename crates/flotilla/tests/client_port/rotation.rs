@@ -55,7 +55,10 @@ async fn old_and_new_tokens_overlap_until_the_old_secrets_are_removed() {
     let entries: Vec<_> = log.lines().filter(|line| line.contains("audit")).collect();
     let expected =
         r#"method=POST path="/v1/namespaces/app/tokens" token_name="secondary" status=200"#;
-    assert!(matches!(entries[..], [_, entry] if entry.ends_with(expected)), "{entries:?}");
+    assert!(
+        matches!(entries[..], [first, entry] if first.contains("received") && entry.ends_with(expected)),
+        "{entries:?}"
+    );
     assert!(tokens.iter().chain([&NEW_SECRET]).all(|secret| !log.contains(secret)));
     drop(cluster);
 
@@ -156,27 +159,38 @@ async fn create_database_token(cluster: &Cluster) -> String {
     create_token(&cluster.get_client(0), "app", json!({"access": "rw"})).await
 }
 
+async fn start_with_plain_secret(store: &Cluster, secret: [u8; 32]) -> Cluster {
+    let mut record = ClusterRecord::decode(&read_cluster_object(store).await).unwrap();
+    record.secret = secret;
+    let mut bytes = record.encode().to_vec();
+    bytes[8..10].copy_from_slice(&2u16.to_le_bytes());
+    let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
+    *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client
+        .put(get_cluster_object_url(store))
+        .body(bytes)
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap();
+    start_node(store, &[]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a key accepts a colliding body after an upgrade")]
+async fn key_is_refused_for_a_colliding_body_directly_after_an_upgrade() {
+    let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
+    create_database_token(&start_node(&store, &[]).await).await;
+    let cluster = start_with_plain_secret(&store, [7; 32]).await;
+    let status = send_colliding_bodies(&cluster.get_client(0)).await.status;
+    assert_eq!(status, 422, "known issue: a key accepts a colliding body after an upgrade");
+}
+
 /// A `cluster` object of format version 2 has its secret in plain text. Tokens follow from that secret alone.
 #[tokio::test(flavor = "multi_thread")]
 async fn upgrade_keeps_the_secret_and_removes_it_from_the_bucket() {
-    let start_with_plain_secret = async |store: &Cluster, secret| {
-        let mut record = ClusterRecord::decode(&read_cluster_object(store).await).unwrap();
-        record.secret = secret;
-        let mut bytes = record.encode().to_vec();
-        bytes[8..10].copy_from_slice(&2u16.to_le_bytes());
-        let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
-        *checksum = xxhash_rust::xxh3::xxh3_64(content).to_le_bytes();
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        client
-            .put(get_cluster_object_url(store))
-            .body(bytes)
-            .send()
-            .await
-            .unwrap()
-            .error_for_status()
-            .unwrap();
-        start_node(store, &[]).await
-    };
     let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
     let first_token = create_database_token(&start_node(&store, &[]).await).await;
 

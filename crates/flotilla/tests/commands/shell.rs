@@ -146,3 +146,13 @@ async fn string_keeps_its_crlf_unless_the_script_has_such_line_ends() {
     let output = Outcome::wait_for_process(process).await.expect_success();
     assert!(output.contains("610D0A62"), "{output}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_statement_with_mixed_line_ends_is_read_in_linear_time() {
+    let harness = Harness::start(1).await;
+    harness.run_command("db create app").await.expect_success();
+    let script = format!("SELECT\nlength('{}') AS length;\n", "a\r\n".repeat(2_000_000));
+    let run = harness.run_with_input("shell app", script);
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(60), run).await.unwrap();
+    assert!(outcome.expect_success().contains("6000000"));
+}

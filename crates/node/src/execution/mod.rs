@@ -113,10 +113,7 @@ impl Executor {
             peer_address: config.peer_address.clone(),
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
-            hash_selector: HashSelector {
-                cluster: Arc::downgrade(cluster),
-                upgrade_unix_time: config.upgrade_unix_time,
-            },
+            hash_selector: HashSelector::new(Arc::downgrade(cluster), config.upgrade_unix_time),
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
@@ -161,6 +158,7 @@ impl Executor {
 
     /// Frees what idle transfers and finished or sealed senders have left.
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
+        self.hash_selector.select_kind(self.runtime.get_unix_time());
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {

@@ -21,6 +21,8 @@ pub struct Splitter {
     /// The offset in `text` of the first element that `scanner` has not seen.
     scan_offset: usize,
     scanner: StatementScanner,
+    /// The quote without which the element at `scan_offset` cannot end, until it is appended.
+    missing_quote: Option<u8>,
     /// The number of lines before `start_offset`.
     newline_count: u64,
 }
@@ -30,14 +32,17 @@ impl Splitter {
         self.text.drain(..self.start_offset);
         self.scan_offset -= std::mem::take(&mut self.start_offset);
         self.text.extend_from_slice(text);
+        self.missing_quote.take_if(|quote| text.contains(quote));
     }
 
     /// Returns the next statement that ends in the appended text.
     pub fn split_statement(&mut self) -> Option<Statement<'_>> {
-        loop {
+        while self.missing_quote.is_none() {
             let input = &self.text[self.scan_offset..];
             let (length, is_token) = scan_element(input)?;
             if may_continue(input, length) {
+                self.missing_quote = Some(input[0])
+                    .filter(|first| b"'\"`".contains(first) && input.last() != Some(first));
                 return None;
             }
             let is_final = is_token && self.scanner.accept_token(&input[..length]);
@@ -54,6 +59,7 @@ impl Splitter {
                 return Some(Statement { sql: &self.text[range], line_number, remainder });
             }
         }
+        None
     }
 
     /// Returns the line on which the text after the last complete statement or comment starts.

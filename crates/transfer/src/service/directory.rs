@@ -66,3 +66,22 @@ impl TemporaryFile {
         self.checksums.write_bytes(self.file.as_file(), bytes, offset)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+    use crate::integrity::check_integrity;
+    use crate::{Supervisor, restore_dump};
+
+    #[test]
+    fn damage_is_not_attributed_to_the_input() {
+        let (file, supervisor) =
+            (create_temporary_file(&std::env::temp_dir()).unwrap(), Supervisor::default());
+        restore_dump(&b"CREATE TABLE t (a);"[..], file.get_path(), &supervisor).unwrap();
+        file.file.as_file().write_all_at(&[1], 5000).unwrap();
+        let error = check_integrity(file.get_path(), &supervisor).unwrap_err();
+        assert!(matches!(error, TransferError::Io(_)), "{error}");
+    }
+}

@@ -559,7 +559,7 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
     result.unwrap().expect("known issue: an index on a float default of an older SQLite");
 }
 
-/// Zeroes part of an overflow page in the only temporary file, which leaves its structure valid.
+/// Zeroes part of an overflow page in the largest temporary file, which leaves its structure valid.
 fn damage_temporary_file(directory: &Path) {
     let entries = directory.read_dir().unwrap().map(Result::unwrap);
     let path = entries.max_by_key(|entry| entry.metadata().unwrap().len()).unwrap().path();
@@ -574,14 +574,23 @@ fn damage_to_a_temporary_file_fails_its_transfer() {
     run_test(
         |_| {},
         async |fixture| {
-            let rows = format!("{ENDLESS_QUERY} SELECT randomblob(1000000) FROM n LIMIT 26");
-            let dump = format!("CREATE TABLE large AS {rows};{}", "\n".repeat(1 << 20));
+            let rows =
+                format!("{ENDLESS_QUERY} SELECT randomblob(1000000) AS content FROM n LIMIT 26");
+            let padding = "\n".repeat(1 << 20);
+            let dump = format!("CREATE TABLE large AS {rows};{padding}");
             let file_bytes = create_file_bytes(&dump);
-            for bytes in [dump.into_bytes(), file_bytes.clone()] {
+            // The journal of this update is larger than the database.
+            let update =
+                format!("{dump} BEGIN; UPDATE large SET content = zeroblob(1000000);{padding}");
+            for (bytes, rest) in [
+                (dump.into_bytes(), ""),
+                (file_bytes.clone(), ""),
+                (update.into_bytes(), "ROLLBACK;"),
+            ] {
                 let directory = fixture.directory.path().to_owned();
                 let input = stream::iter([Ok(bytes.into())]).chain(stream::once(async move {
                     damage_temporary_file(&directory);
-                    Ok(Bytes::new())
+                    Ok(rest.into())
                 }));
                 let (owner, options) = (fixture.owner.clone(), ImportOptions::default());
                 let import = fixture.transfers.import_database(

@@ -33,15 +33,10 @@ pub fn parse_version(path: &str) -> Result<i64> {
 /// Returns the numbers with which `path` starts, for a directory that has subdirectories. A time yields 14
 /// digits, whatever its hyphens and its precision, since Diesel and Prisma compare such names as text.
 pub fn parse_order_key(path: &str) -> OrderKey {
-    let mut numbers =
-        split_numbers(&path.trim_start_matches(['V', 'v', '-']).replacen('T', "-", 1));
-    let has_year = numbers.first().is_some_and(|first| first.starts_with("20"));
-    let lengths: Vec<_> = numbers.iter().map(String::len).collect();
-    if has_year && let [4, 2, 2, ..] = lengths[..] {
-        let date = numbers.drain(..3).collect();
-        numbers.insert(0, date);
-    }
-    let is_time = has_year && numbers[0].len() >= DATE_DIGIT_COUNT;
+    let mut numbers = split_date_and_numbers(path);
+    let is_time = numbers
+        .first()
+        .is_some_and(|first| first.starts_with("20") && first.len() >= DATE_DIGIT_COUNT);
     if is_time {
         let mut time = numbers[0].split_off(DATE_DIGIT_COUNT);
         // Digits that are not minutes, seconds or their fractions are a counter.
@@ -73,17 +68,17 @@ pub fn has_uniform_numbers<'a>(paths: impl Iterator<Item = &'a str>) -> bool {
 /// A guess at a time must agree with the order of the digits, and with that of the versions or of the texts.
 pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
     let [first_key, second_key] = [first.0, second.0].map(parse_order_key);
-    let texts =
-        [first.0, second.0].map(|path| path.trim_start_matches(['V', 'v']).replace(['-', 'T'], ""));
-    let has_date = |text: &String| {
-        text.starts_with("20")
-            && text.bytes().take_while(u8::is_ascii_digit).count() >= DATE_DIGIT_COUNT
-    };
-    // Counters after equal times have no fixed width.
-    let has_equal_times =
-        first_key.is_time && first_key.numbers.first() == second_key.numbers.first();
+    let digits =
+        [first.0, second.0].map(|path| split_date_and_numbers(&path.replace('_', "-")).concat());
+    let has_dates = (first_key.is_time || second_key.is_time)
+        && digits.iter().all(|text| text.starts_with("20"));
+    // Counters have no fixed width.
+    let differs_in_counters = matches!(
+        (&first_key.numbers[..], &second_key.numbers[..]),
+        ([first_time, _, ..], [second_time, _, ..]) if first_time == second_time
+    );
     first_key != second_key
-        && (has_equal_times || !texts.iter().all(has_date) || texts[0] < texts[1])
+        && (!has_dates || differs_in_counters || digits[0] < digits[1])
         && match (first_key.is_time, second_key.is_time) {
             (false, false) => first.1 < second.1 || !may_differ_only_in_hyphens(first, second),
             (true, true) => first.1 < second.1 || first.0 < second.0,
@@ -96,6 +91,20 @@ fn may_differ_only_in_hyphens(first: (&str, i64), second: (&str, i64)) -> bool {
     let get_first_length = |path| split_numbers(path).first().map(String::len);
     first.1.checked_ilog10() == second.1.checked_ilog10()
         && get_first_length(first.0) != get_first_length(second.0)
+}
+
+/// Like `split_numbers`, but a year, a month and a day become one number of 8 digits.
+fn split_date_and_numbers(path: &str) -> Vec<String> {
+    let mut numbers =
+        split_numbers(&path.trim_start_matches(['V', 'v', '-']).replacen('T', "-", 1));
+    if let [year, month, day, ..] = &numbers[..]
+        && year.starts_with("20")
+        && let [4, 1..=2, 1..=2] = [year, month, day].map(String::len)
+    {
+        let date = format!("{year}{month:0>2}{day:0>2}");
+        numbers.splice(..3, [date]);
+    }
+    numbers
 }
 
 /// Returns the leading digits of `path`, and the numbers that follow after hyphens. `2fa` is not a number.

@@ -111,7 +111,7 @@ impl Shell {
                 line.pop();
             }
             ensure!(
-                !line.contains('\r')
+                !line.trim_ascii_end().contains('\r')
                     || !has_carriage_return_in_comment(
                         self.splitter.get_pending_statement(),
                         &line
