@@ -1,12 +1,14 @@
 //! Pings the next members of the ring, and runs the checks that `FailureDetector` asks for.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
@@ -141,7 +143,13 @@ impl Watcher {
         match symptom {
             Symptom::Gone => return Some("another incarnation answers".to_owned()),
             Symptom::Impaired(_) if !is_needed => return None,
-            Symptom::Impaired(impairment) => return self.check_impairment(watch, impairment).await,
+            Symptom::Impaired(impairment) => {
+                let check = pin!(self.check_impairment(watch, impairment));
+                return match select(check, pin!(self.wait_until_unresponsive(watch))).await {
+                    Either::Left((confirmation, _)) => confirmation,
+                    Either::Right(_) => None,
+                };
+            }
             Symptom::Refused | Symptom::Unreachable => {}
         }
         if is_needed && self.directory.own.get_phase() != Phase::Joining {
@@ -155,7 +163,8 @@ impl Watcher {
             if votes.reachable_count > 0 {
                 return None;
             }
-            if watch.detector.lock().wins_tie(votes, now) {
+            let stable_since = self.health_monitor.health.lock().get_stable_since(now);
+            if watch.detector.lock().wins_tie(votes, stable_since, now) {
                 let own_record = self.directory.read_member(self.directory.own.incarnation);
                 let status = self.runtime.run_with_timeout(CHECK_TIME, own_record).await;
                 if status.flatten() == Some(NodeStatus::Live) {
@@ -171,6 +180,14 @@ impl Watcher {
         let has_failed =
             watch.detector.lock().record_heartbeat(heartbeat, send_time, stable_since, now);
         has_failed.then(|| "its heartbeat stands still".to_owned())
+    }
+
+    /// The check of an impairment takes seconds, and must not delay the vote on a member that stops answering.
+    async fn wait_until_unresponsive(&self, watch: &Watch) {
+        let get_symptom = || watch.detector.lock().get_symptom(self.runtime.get_monotonic_time());
+        while matches!(get_symptom(), None | Some(Symptom::Impaired(_))) {
+            self.runtime.sleep(PING_INTERVAL).await;
+        }
     }
 
     /// A takeover helps only if this node can do what the member cannot.

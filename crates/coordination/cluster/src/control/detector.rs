@@ -126,10 +126,13 @@ impl FailureDetector {
 
     /// Returns whether the member, which is the only other voter and has the tie-breaker, has refused connections
     /// for so long that it would have fenced the watcher if it were running.
-    pub fn wins_tie(&self, votes: Votes, now: Duration) -> bool {
+    pub fn wins_tie(&self, votes: Votes, stable_since: Duration, now: Duration) -> bool {
+        // A stall of the store delays the member too, so the time starts with a read that has succeeded.
+        let timeout = self.get_timeout() + 2 * PING_INTERVAL;
         votes.voter_count == 2
             && self.last_result.0 == PingResult::Refused
-            && self.get_silent_time(now) >= self.get_timeout() + CHECK_TIME
+            && self.heartbeat.as_ref().is_some_and(|(_, first_time)| now >= *first_time + timeout)
+            && has_recovery_ended(stable_since, now)
     }
 
     /// Returns whether the member has failed, after a read of its heartbeat that was sent at
@@ -148,7 +151,7 @@ impl FailureDetector {
         };
         match &self.heartbeat {
             Some((previous, first_time)) if *previous == heartbeat => {
-                send_time >= stable_since.max(*first_time) + timeout
+                send_time >= *first_time + timeout && has_recovery_ended(stable_since, send_time)
             }
             _ => {
                 self.heartbeat = Some((heartbeat, now));
@@ -157,12 +160,17 @@ impl FailureDetector {
         }
     }
 
-    /// Returns whether a ping that was sent from `start_time` on has found the member impaired. After an
-    /// outage nodes recover at different times, so the watcher must have been stable for `MAX_TIMEOUT`.
+    /// Returns whether a ping that was sent from `start_time` on has found the member impaired.
     pub fn confirm_impairment(&self, start_time: Duration, stable_since: Duration) -> bool {
         matches!(self.last_result, (PingResult::Reply(Some(_)), time) if time >= start_time)
-            && start_time >= stable_since + MAX_TIMEOUT
+            && has_recovery_ended(stable_since, start_time)
     }
+}
+
+/// After an outage nodes recover at different times, so a watcher without a majority must have been stable for
+/// `MAX_TIMEOUT`.
+fn has_recovery_ended(stable_since: Duration, now: Duration) -> bool {
+    now >= stable_since + MAX_TIMEOUT
 }
 
 #[cfg(test)]

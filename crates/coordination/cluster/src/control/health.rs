@@ -61,7 +61,8 @@ pub(crate) struct Health {
     last_write_time: Duration,
     log: Activity,
     update_time: Option<Duration>,
-    /// When this node's store requests were last impaired, or its process was paused.
+    /// When this node's store requests were last impaired, or its process was paused. An incarnation may start
+    /// just after an outage, so its start counts too.
     stable_since: Duration,
 }
 
@@ -80,7 +81,7 @@ impl Health {
     }
 
     pub fn get_stable_since(&self, now: Duration) -> Duration {
-        let is_paused = self.update_time.is_some_and(|time| now > time + CHECK_TIME);
+        let is_paused = self.update_time.is_none_or(|time| now > time + CHECK_TIME);
         if is_paused { now } else { self.stable_since }
     }
 
@@ -159,7 +160,10 @@ impl Health {
         self.stable_since = if self.is_store_impaired() { now } else { self.get_stable_since(now) };
         self.update_time = Some(now);
         self.is_heartbeat_due(now).then(|| {
-            self.begin_operation(Impairment::Writes, now);
+            // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
+            if self.begin_operation(Impairment::Writes, now) && !self.is_store_impaired() {
+                self.heartbeat_counter += 1;
+            }
             self.last_attempt_time = now;
             self.heartbeat_counter
         })
@@ -194,10 +198,6 @@ impl Health {
         self.last_heartbeat_time = Some(now);
         if std::mem::take(&mut self.has_refused_attempt) {
             self.throttling_end_time = now + THROTTLING_TIMEOUT;
-        }
-        // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
-        if !self.is_store_impaired() {
-            self.heartbeat_counter += 1;
         }
         let latency = now.saturating_sub(start_time);
         self.heartbeat_delays.record_delay(latency, now);

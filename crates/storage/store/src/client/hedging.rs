@@ -68,7 +68,7 @@ impl Store {
                 hedge_delay = (hedge_delay * (1 << hedge_count.min(8))).min(4 * STALL_TIMEOUT);
             }
             attempt_count += 1;
-            let result = {
+            let mut result = {
                 let first_result = pin!(take_first_result(&mut attempts));
                 let hedge = pin!(async {
                     let outage_end = self.shared.outage_end_signal.notified();
@@ -89,6 +89,19 @@ impl Store {
                     Either::Right(_) => None,
                 }
             };
+            if let Some((_, Err(error))) = &result
+                && attempt_count > 1
+            {
+                if attempt_count % 64 == 8 {
+                    tracing::warn!(?method, key, attempt_count, %error, "retrying a store request");
+                }
+                // Attempts that fail together, as at the end of a stall, share one delay.
+                let delay = pin!(self.runtime.sleep_with_jitter(backoff.max(MIN_RETRY_DELAY)));
+                let first_success = pin!(take_first_success(&mut attempts));
+                if let Either::Left(((index, output), _)) = select(first_success, delay).await {
+                    result = Some((index, Ok(output)));
+                }
+            }
             match result {
                 Some((index, Ok(output))) => {
                     if index > 0 {
@@ -99,12 +112,6 @@ impl Store {
                             start_time..self.runtime.get_monotonic_time();
                     }
                     return output;
-                }
-                Some((_, Err(error))) if attempt_count > 1 => {
-                    if attempt_count % 64 == 8 {
-                        tracing::warn!(?method, key, attempt_count, %error, "retrying a store request");
-                    }
-                    self.runtime.sleep_with_jitter(backoff.max(MIN_RETRY_DELAY)).await;
                 }
                 Some((_, Err(_))) => {}
                 None => {
@@ -177,6 +184,17 @@ impl Store {
             self.record_latency(method, attempt).await
         } else {
             self.record_response(attempt).await
+        }
+    }
+}
+
+/// Removes the attempts that fail. It never returns if all do.
+async fn take_first_success<T>(
+    attempts: &mut VecDeque<BoxFuture<'_, Result<T, StoreError>>>,
+) -> (usize, T) {
+    loop {
+        if let (index, Ok(output)) = take_first_result(attempts).await {
+            return (index, output);
         }
     }
 }

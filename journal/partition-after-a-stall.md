@@ -1,0 +1,28 @@
+# A partition directly after a stall of the store fenced both sides
+
+An independent model tester of client histories saw it once: all four nodes were fenced. In the simulator, 133 of 400 seeds with a stall of 4-8 s then fenced a node of the side that must stay.
+
+## Cause
+
+The side with the lowest address fenced the other, as it should. But the next incarnations of the fenced nodes found its heartbeats standing still for 1.6 s, and fenced it too.
+
+| Mistake | Fix |
+|---|---|
+| `run_hedged` slept once for each of up to three attempts that had failed together, so a node resumed up to 2.25 s late | They share one delay, which a success also ends |
+| The heartbeat's counter advanced after a write, so the first heartbeat after a recovery still had the old one | It advances before the write |
+| A new incarnation counted as stable since the start of its process | It is stable from its own start |
+| After a refusal, a watcher had to be stable for only 1.6 s, and not for the 3 s that the check of an impairment requires | All confirmations without a majority share that rule |
+
+## Twins
+
+- The tie of two nodes ignored stalls. It now has the same rule, and its time starts with a successful read.
+- A watcher that was checking an impairment did not vote for over 3 s after the member had stopped answering. That now ends the check.
+
+## Tests and cost
+
+The scenarios `partition-after-stall` and `reset-after-stall` failed 23 of 64 and 4 of 4 seeds before. The first passed 4,000 seeds with the fix.
+
+On four real nodes, GETs hung for 4-6 s, and connections between the halves were then reset. A node of the first half was fenced in 12 of 36 runs at `b3f189e`, and in none of 36 with the fix.
+It was in none of 10 without the stall, and in none of 10 with a stall of exactly 5 s, which may be why the tester could not repeat it. Release 0.3.0 failed 9 of 10, and has [another cause](rejecting-partition.md) too.
+
+A node without a majority that has just started, as the first one after all were killed, starts its takeover after 3 s instead of 1.7 s.
