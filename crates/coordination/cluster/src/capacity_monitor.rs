@@ -16,8 +16,8 @@ use tokio::sync::Notify;
 
 use crate::announcer::Announcer;
 use crate::control::{
-    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, PeerReport, Resource, SLOW_DURATION,
-    SUSPICION_DURATION, WINDOW_DURATION, compute_limit,
+    CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, MIN_TIMEOUT, PeerReport, Resource,
+    SLOW_DURATION, SUSPICION_DURATION, WINDOW_DURATION, compute_limit,
 };
 use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
 use crate::messenger::Messenger;
@@ -25,7 +25,8 @@ use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
-/// A takeover or a surge of commits loads a node for up to this long, which says nothing about their capacity.
+/// A takeover, a surge of commits, or the backlog of a stall or of throttling loads a node for up to this long, which
+/// says nothing about its capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
 const MAX_PROBE_CONCURRENCY: usize = 64;
@@ -106,7 +107,11 @@ impl CapacityMonitor {
             let previous_lsn = std::mem::replace(&mut durable_lsn, log.get_durable_lsn());
             let last_lsn = log.get_last_lsn();
             let log_latency = (last_lsn > previous_lsn).then(|| log.get_latency());
-            let heartbeat_latency = self.health_monitor.heartbeat_latency.lock().take();
+            // A node without commits must report a stall too, or its peers take theirs for slowness.
+            let stalled_time =
+                self.health_monitor.health.lock().get_stalled_time(Impairment::Writes, now);
+            let heartbeat_latency = (self.health_monitor.heartbeat_latency.lock().take())
+                .or((stalled_time >= MIN_TIMEOUT).then_some(stalled_time));
             // A new node fills its cache, and a successor replays while the log is being sealed.
             let is_recovering = now < self.first_report_time
                 || !self.directory.get_view().get_failed_members().is_empty();
@@ -122,7 +127,13 @@ impl CapacityMonitor {
                 if let Some(time) = self.directory.get_takeover_time() {
                     controller.ignore_delays(time + RECOVERY_DURATION);
                 }
-                if is_recovering || self.store.has_transfer_burst() || self.store.is_throttled() {
+                // All nodes then have a backlog, and the last one to upload its own is not slow.
+                let has_shared_stall = reference
+                    .is_some_and(|delays| delays.get_delay(Resource::Store) >= MIN_TIMEOUT);
+                if has_shared_stall || self.store.is_throttled() {
+                    controller.ignore_delays(now + RECOVERY_DURATION);
+                }
+                if is_recovering || self.store.has_transfer_burst() {
                     controller.ignore_delays(now);
                 }
                 controller.get_delays()
@@ -309,12 +320,16 @@ impl CapacityMonitor {
         Some(report)
     }
 
-    /// Returns whether this node has its peers' delays, and its link carries their upload rate.
+    /// Returns whether this node has its peers' delays, and its link carries its share of their uploads.
     async fn probe_capacity(&self) -> bool {
         let Some(report) = self.fetch_peer_report().await else { return false };
         let is_fast =
             self.controller.lock().is_fast(&report.delays, self.runtime.get_monotonic_time());
-        let (rate, latency) = report.compute_probe_target();
+        let (peer_rate, latency) = report.compute_probe_target();
+        // The peers also carry this node's share, which they give back. A link like theirs must pass.
+        let usages = self.directory.get_view().list_usages();
+        let peer_weight: f64 = usages.iter().map(|usage| usage.weight).sum();
+        let rate = peer_rate * peer_weight / (peer_weight + 1.0);
         // A node that the cluster cannot spare is tested by its client traffic, which a probe would delay.
         let has_traffic = self.directory.get_own_weight() > 0.0;
         let has_passed = is_fast && (has_traffic || self.probe_link(rate, latency).await);
