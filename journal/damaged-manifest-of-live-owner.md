@@ -16,7 +16,7 @@ Stopping the shard instead would have lost its only list of databases.
 ## Twins
 
 - An outdated copy of the manifest made the owner stop as fenced, although only it had the newer state. It is now replaced too.
-- A shard without changes writes no snapshot, so its damaged manifest stays, and stops the shard at its next change of owner.
+- A shard without changes writes no snapshot, so its damaged manifest stays, and stops the shard at its next change of owner. A drain [now replaces it](drain-with-damaged-manifest.md).
 
 ## Test and cost
 

@@ -60,7 +60,12 @@ impl Shard {
 
     /// Ends early if the shard stops. Call it on `Pool::Background`.
     pub async fn write_last_snapshot(self: &Arc<Self>) {
-        let snapshot = async { self.write_snapshot(&mut *self.stored.lock().await).await };
+        let snapshot = async {
+            let mut stored = self.stored.lock().await;
+            // If the manifest of an idle shard is damaged, only this owner still has its contents.
+            let is_forced = !self.has_stored_manifest(&stored).await;
+            self.write_snapshot(&mut stored, is_forced).await;
+        };
         self.stopped.run_until_cancelled(snapshot).await;
     }
 

@@ -81,7 +81,7 @@ impl Shard {
         for sender in stale_senders {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
-        self.write_snapshot(&mut stored).await;
+        self.write_snapshot(&mut stored, false).await;
         let keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
         self.context.store.enqueue_deletion(keys);
@@ -115,9 +115,22 @@ impl Shard {
         self.context.runtime.run_on(Pool::Foreground, async move { function(&shard) }).await
     }
 
-    pub(crate) async fn write_snapshot(self: &Arc<Self>, stored: &mut StoredSnapshot) {
+    /// Returns whether the store has the manifest that this owner loaded or last wrote.
+    pub(crate) async fn has_stored_manifest(&self, stored: &StoredSnapshot) -> bool {
+        let object = self.context.store.get(&format_manifest_key(self.id), None).await;
+        object.is_some_and(|object| {
+            object.version == stored.object_version && Manifest::decode(&object.bytes).is_ok()
+        })
+    }
+
+    /// With `is_forced`, it writes a manifest even if the shard has not changed.
+    pub(crate) async fn write_snapshot(
+        self: &Arc<Self>,
+        stored: &mut StoredSnapshot,
+        is_forced: bool,
+    ) {
         let (context, checkpoint) = (&self.context, stored.checkpoint);
-        let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint));
+        let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint, is_forced));
         let Some(mut cut) = cut.await else { return };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
@@ -183,12 +196,13 @@ impl Shard {
         }
     }
 
-    /// Returns `None` if nothing has changed since `checkpoint`, or the shard has stopped, and so may have
-    /// freed its contents.
-    fn take_cut(&self, checkpoint: Sequence) -> Option<Cut> {
+    /// Returns `None` if nothing has changed since `checkpoint`, unless `is_forced`, or if the shard has
+    /// stopped, and so may have freed its contents.
+    fn take_cut(&self, checkpoint: Sequence, is_forced: bool) -> Option<Cut> {
         let replacements = std::mem::take(&mut self.compaction.lock().replacements);
         let mut state = self.lock_if_serving().ok()?;
-        if state.contents.sequence == checkpoint
+        if !is_forced
+            && state.contents.sequence == checkpoint
             && replacements.is_empty()
             && !state.contents.receipts.needs_snapshot(&self.context)
         {
