@@ -158,8 +158,7 @@ pub async fn run_restart_on_variable_network() -> Result<(), Failure> {
             }
             cluster.measure_p99(HALF_CYCLE).await?;
         }
-        let count = get_statistics().get_count("flotilla_capacity_reductions_total");
-        require(count == 0, || format!("nodes were found slow {count} times"))
+        require_no_slow_node()
     })
     .await
 }
@@ -201,6 +200,53 @@ pub async fn run_throttled_node() -> Result<(), Failure> {
         require(count == 0, || format!("nodes were found slow {count} times"))
     })
     .await
+}
+
+/// After a stall or throttling of all nodes, one has a queue for 13 s longer. It must keep its shards.
+pub async fn run_backlog_after_shared_fault(is_stall: bool) -> Result<(), Failure> {
+    run_script(configure_cluster(3), async |cluster| {
+        cluster.measure_p99(PERIOD).await?;
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, move |_| is_stall);
+        cluster.store.profile.lock().refusal_probability = if is_stall { 0.0 } else { 0.3 };
+        for _ in 0..3 {
+            let writes = cluster.run_on_all_databases(Target::Any, OperationKind::Write);
+            cluster.add_pending_operations(writes);
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.store.profile.lock().refusal_probability = 0.0;
+        drop(stall);
+        cluster.store.get_link(0).profile.lock().added_delay = ADDED_DELAY;
+        let is_ready = || cluster.machines.iter().all(|machine| machine.is_ready());
+        wait_for_condition("the recovery", is_ready).await?;
+        cluster.measure_p99(PERIOD + RECOVERY_TIME).await?;
+        require_no_slow_node()
+    })
+    .await
+}
+
+/// The store stalls while only one node has commits. That node must not count as slower than the idle ones.
+pub async fn run_stall_beside_idle_peers() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let send_writes = async |duration: Duration| {
+            for _ in 0..duration.as_millis() / 5 {
+                let writes = cluster.run_on_all_databases(Target::Any, OperationKind::Write);
+                cluster.add_pending_operations(writes);
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        send_writes(PERIOD).await;
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+        send_writes(random::generate_duration(RECOVERY_TIME..Duration::from_secs(8))).await;
+        stall.discard_messages();
+        send_writes(RECOVERY_TIME).await;
+        require_no_slow_node()
+    })
+    .await
+}
+
+fn require_no_slow_node() -> Result<(), Failure> {
+    let count = get_statistics().get_count("flotilla_capacity_reductions_total");
+    require(count == 0, || format!("nodes were found slow {count} times"))
 }
 
 fn configure_cluster(machine_count: usize) -> ClusterConfig {

@@ -299,3 +299,48 @@ pub async fn run_rejecting_partition() -> Result<(), Failure> {
     })
     .await
 }
+
+/// Two equal sides are cut from each other as a stall of the store ends. That with the lowest address must stay.
+pub async fn run_partition_after_stall() -> Result<(), Failure> {
+    let side_size = random::choose_item(&[1, 2, 2, 3]);
+    run_script(ClusterConfig::new(2 * side_size, 12, 6), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let stalls_writes = random::generate_bool(0.25);
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            stalls_writes || request.method == Method::Get
+        });
+        let stall_time = random::generate_duration(Duration::ZERO..Duration::from_secs(8));
+        sleep(stall_time).await;
+        let effect = random::choose_item(&[Effect::Fail, Effect::Fail, Effect::Hold]);
+        let _cuts = cluster
+            .cut_links(effect, move |source, target| (source < side_size) != (target < side_size));
+        let overlap = Duration::from_millis(random::choose_item(&[0, 0, 300, 2000]));
+        sleep(overlap).await;
+        stall.discard_messages();
+        sleep(Duration::from_secs(10)).await;
+        let new_incarnations = cluster.list_incarnations();
+        require(new_incarnations[..side_size] == incarnations[..side_size], || {
+            let is_fenced = |index: &usize| new_incarnations[*index] != incarnations[*index];
+            let fenced_nodes: Vec<_> = (0..2 * side_size).filter(is_fenced).collect();
+            format!(
+                "nodes {fenced_nodes:?} were fenced with side_size={side_size}, effect={effect:?}, stall_time={stall_time:?}, overlap={overlap:?} and stalls_writes={stalls_writes}"
+            )
+        })?;
+        cluster.write_all_databases(Target::Only(0)).await
+    })
+    .await
+}
+
+/// A stall of the store's reads ends with closed connections. All nodes must resume within one retry delay.
+pub async fn run_reset_after_stall() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let stall = cluster
+            .intercept_store(Phase::Request, Effect::Hold, |request| request.method == Method::Get);
+        sleep(Duration::from_secs(5)).await;
+        stall.discard_messages();
+        let is_ready = || cluster.machines.iter().all(|machine| machine.is_ready());
+        let has_resumed = wait_until(Duration::from_secs(1), is_ready).await;
+        require(has_resumed, || "a node is not ready 1 s after the stall".to_owned())
+    })
+    .await
+}

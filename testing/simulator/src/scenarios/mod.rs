@@ -222,6 +222,20 @@ pub enum Scenario {
     SharedHangingCheckpoints,
     /// Two equal sides refuse each other's connections.
     RejectingPartition,
+    /// Two equal sides are cut from each other as a stall of the store ends.
+    PartitionAfterStall,
+    /// A stall of the store's reads ends with closed connections.
+    ResetAfterStall,
+    /// The store stalls while only one node has commits.
+    StallBesideIdlePeers,
+    /// One node has a queue for longer than the others after a stall.
+    BacklogAfterStall,
+    /// The same after throttling.
+    BacklogAfterThrottling,
+    /// One of three nodes is briefly slow, on links of 1.4 times the demand.
+    ReturnOnLimitedLinks,
+    /// The owner of an idle shard with a damaged manifest drains.
+    DrainWithDamagedManifest,
     /// A node with an unreadable record is killed.
     DamagedNodeRecord,
     /// Databases are listed while one manifest is unreadable.
@@ -349,6 +363,15 @@ impl Scenario {
             Self::HangingCheckpoints => impairments::run_hanging_checkpoints().await,
             Self::SharedHangingCheckpoints => impairments::run_shared_hanging_checkpoints().await,
             Self::RejectingPartition => impairments::run_rejecting_partition().await,
+            Self::PartitionAfterStall => impairments::run_partition_after_stall().await,
+            Self::ResetAfterStall => impairments::run_reset_after_stall().await,
+            Self::StallBesideIdlePeers => degradation::run_stall_beside_idle_peers().await,
+            Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
+            Self::BacklogAfterThrottling => {
+                degradation::run_backlog_after_shared_fault(false).await
+            }
+            Self::ReturnOnLimitedLinks => limited_links::run_return_of_slow_node().await,
+            Self::DrainWithDamagedManifest => write_budget::run_drain_with_damaged_manifest().await,
             Self::DamagedNodeRecord => named_damage::run_damaged_node_record().await,
             Self::ListingBesideDamage => named_damage::run_listing_beside_damage().await,
             Self::DeletedLogEnd => named_damage::run_deleted_log_end(Duration::from_secs(2)).await,

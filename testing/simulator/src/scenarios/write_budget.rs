@@ -86,6 +86,24 @@ pub async fn run_damaged_manifest_of_live_owner() -> Result<(), Failure> {
     .await
 }
 
+/// The manifest of an idle shard is damaged, and its owner drains. The shard must survive.
+pub async fn run_drain_with_damaged_manifest() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(random::choose_item(&[1, 3]), 6, 6);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let key = format_manifest_key(cluster.get_shard(0));
+        cluster.write_all_databases(Target::Any).await?;
+        sleep(Duration::from_secs(20)).await;
+        let owner = cluster.find_owner(0)?;
+        let content = random::choose_item(&[Some(Bytes::from_static(b"not a manifest")), None]);
+        cluster.store.replace_object(&key, content);
+        owner.machine.shut_down().await;
+        cluster.start_machines(cluster.machines.len()).await?;
+        cluster.write_all_databases(Target::Any).await
+    })
+    .await
+}
+
 /// No snapshot completes while one or both of two nodes fill their write budget, with random or repetitive
 /// rows. After a kill, the survivor must serve reads and small writes of all databases within 5 s.
 pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {

@@ -74,6 +74,22 @@ fn throttled_node_does_not_count_as_slow() {
 }
 
 #[test]
+fn shared_stall_does_not_count_as_slowness_beside_idle_peers() {
+    assert_seeds_pass(Scenario::StallBesideIdlePeers, 4);
+}
+
+#[test]
+fn backlog_of_a_shared_fault_does_not_count_as_slowness() {
+    assert_seeds_pass(Scenario::BacklogAfterStall, 2);
+    assert_seeds_pass(Scenario::BacklogAfterThrottling, 2);
+}
+
+#[test]
+fn slow_node_returns_on_a_link_like_its_peers() {
+    assert_seeds_pass(Scenario::ReturnOnLimitedLinks, 2);
+}
+
+#[test]
 fn node_gives_away_its_shards_without_a_checkpoint() {
     assert_seeds_pass(Scenario::GiverWithoutCheckpoints, 3);
 }
@@ -451,6 +467,11 @@ fn live_owner_replaces_its_damaged_manifest() {
 }
 
 #[test]
+fn drain_replaces_the_damaged_manifest_of_an_idle_shard() {
+    assert_seeds_pass(Scenario::DrainWithDamagedManifest, 8);
+}
+
+#[test]
 fn deleted_batches_before_the_last_heartbeat_are_an_error() {
     assert_seeds_pass(Scenario::DeletedLogEnd, 10);
 }
@@ -468,6 +489,16 @@ fn requests_name_the_damaged_record_of_a_failed_node() {
 #[test]
 fn rejecting_partition_keeps_the_side_with_the_lowest_address() {
     assert_seeds_pass(Scenario::RejectingPartition, 12);
+}
+
+#[test]
+fn partition_after_a_stall_keeps_the_side_with_the_lowest_address() {
+    assert_seeds_pass(Scenario::PartitionAfterStall, 64);
+}
+
+#[test]
+fn requests_resume_within_one_retry_delay_after_a_stall() {
+    assert_seeds_pass(Scenario::ResetAfterStall, 4);
 }
 
 #[test]

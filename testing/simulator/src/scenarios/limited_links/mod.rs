@@ -8,7 +8,7 @@ use std::time::Duration;
 
 pub use self::fault_sequence::run_fault_sequence;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, run_under_load};
-use super::script::require_duration;
+use super::script::{require_duration, wait_for_condition};
 use crate::cluster::Cluster;
 use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
@@ -69,6 +69,29 @@ pub async fn run_kill_and_return() -> Result<(), Failure> {
         require(get_statistics().get_count(LOWERED_WEIGHT_EVENT) == initial_count, || {
             "a node has lowered its weight, although all links are equal".to_owned()
         })
+    })
+    .await
+}
+
+/// One of three nodes is briefly slow. Its link equals its peers', so it must pass its probes, although they
+/// carry its load too.
+pub async fn run_return_of_slow_node() -> Result<(), Failure> {
+    let config = LoadConfig {
+        databases_per_node: 100,
+        database_bytes: 100_000,
+        scale_divisor: 10,
+        link_ratio: 1.4,
+        ..SCALED_LOAD
+    };
+    run_under_load(config, async |load| {
+        let (machine, link) = (&load.cluster.machines[0], load.cluster.store.get_link(0));
+        sleep(Duration::from_secs(10)).await;
+        let profile = *link.profile.lock();
+        link.profile.lock().added_delay = Duration::from_millis(300);
+        wait_for_condition("the shedding", || machine.get_shard_count() == 0).await?;
+        *link.profile.lock() = profile;
+        sleep(Duration::from_secs(25)).await;
+        wait_for_condition("the return of a shard", || machine.get_shard_count() > 0).await
     })
     .await
 }
