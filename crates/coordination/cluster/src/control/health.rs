@@ -318,7 +318,7 @@ mod tests {
     fn pause_ends_the_stable_time() {
         let mut node = Node::default();
         node.run(10, |_| true);
-        assert_eq!(node.health.get_stable_since(node.now), Duration::ZERO);
+        assert_eq!(node.health.get_stable_since(node.now), HEALTH_INTERVAL);
         let resume_time = node.now + Duration::from_secs(1);
         assert_eq!(node.health.get_stable_since(resume_time), resume_time);
     }
