@@ -9,7 +9,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](failed-commit-before-close.md), [script-after-failed-commit.md](script-after-failed-commit.md) |
 | `DROP TABLE` and older orphans | [foreign-key-default.md](foreign-key-default.md), [deferred-key-identity.md](deferred-key-identity.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
-| A node of 0.3.0 that returns late | [page-hash-collision.md](page-hash-collision.md) |
+| Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [stale-indexes-in-imports.md](stale-indexes-in-imports.md) |
 | A temporary full-text table under `query_only` | [pending-rows-of-temporary-tables.md](pending-rows-of-temporary-tables.md) |
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use flotilla_testkit::{Client, build_execute_request, build_pipeline, wait_until};
+use flotilla_testkit::{CacheState, Client, build_execute_request, build_pipeline, wait_until};
 use flotilla_teststore::{Fault, FaultEffect};
 use serde_json::{Value, json};
 
@@ -141,4 +141,25 @@ async fn keyed_batch_is_not_adapted_to_its_client() {
         response.unwrap().require_success().unwrap();
     }
     assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a late duplicate invalidates the next baton")]
+async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
+    let body = build_stream_request(&baton, "SELECT 2").to_string();
+    let baton = get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Deleted).await.unwrap();
+    cluster.wait_until_healthy().await.unwrap();
+    let client = cluster.get_client(0);
+    get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
+    let response =
+        client.send_pipeline("app", &build_stream_request(&baton, "SELECT 3")).await.unwrap();
+    assert!(
+        !response.get_text().contains("BATON_REUSED"),
+        "known issue: a late duplicate invalidates the next baton"
+    );
+    get_baton_after_success(&response);
 }

@@ -1,0 +1,15 @@
+# A late duplicate of a keyed read ends its stream (open)
+
+**Found by** an independent model tester of clients' histories, with a directed script. It did not occur in the random histories.
+
+**Symptom.** A keyed read with a baton is delayed, and its repetition succeeds. The shard moves, and then the first attempt arrives. The stream's next request gets `BATON_REUSED` and does not run.
+
+**Cause.** Only the old owner's memory has the outcome. The new owner runs the duplicate, and expects the baton of a response that nobody reads.
+
+**Options,** of which none was built:
+
+- A nonce that follows from the previous one covers only a duplicate of the last request, and lets an old baton predict all later ones.
+- A counter in the baton covers all, but nodes of 0.3.0 would refuse such batons during an upgrade.
+- A receipt for each keyed read makes reads write to the store.
+
+**Test.** `late_duplicate_at_a_new_owner_leaves_the_next_baton_valid` is expected to fail.
