@@ -13,3 +13,6 @@
 **Test.** `lost_upload_is_hedged_before_waiting_writes_fail`. The simulator's `limited_links` and `scenarios` pass unchanged.
 
 **Cost.** In the tester's case no write fails, but the longest takes 25.7 s, where 0.3.0 takes 9.3 s.
+
+**A second tester** showed that 3 or 4 of 27 writes still failed when each request took 1 s longer: the hedge started after 24 s. It now starts at the last check before 20 s.
+The test's limit fell from 30 to 23 s, which failed before. No write failed in two runs of that script, but the longest took 31 s in one, so the margin on such a store is small. 0.3.0 takes 16 s.

@@ -7,7 +7,7 @@ An independent model tester of client histories saw it once, on limited links: a
 | Cause | Fix | Scenario, and its failed seeds before |
 |---|---|---|
 | A node without pending commits took no sample during a stall, and kept reporting a fast store. A busy peer then found itself severely slow. A node whose writes wait for the budget has no pending commits either | The age of a heartbeat that has stalled for 600 ms is a sample | `stall-beside-idle-peers`, 2 of 4 |
-| After a stall or throttling, all nodes upload a backlog, and the last one to finish was slower than its peers | Samples are ignored for 60 s, as after a takeover. A stall counts if all watched peers report it | `backlog-after-stall` and `backlog-after-throttling`, 2 of 2 each |
+| After a stall or throttling, all nodes upload a backlog, and the last one to finish was slower than its peers | Samples are ignored for 60 s, as after a takeover. A stall counts if all watched peers report it | An earlier version of `backlog-after-throttling`, 2 of 2. `backlog-after-stall` was not run on the old code in its final form |
 | The probe of the link needed twice the peers' upload rate, which included the load that the node had shed. With three nodes on links of 7 MB/s, that was 7-9 MB/s | It needs twice the rate that the node would have after its return | `return-on-limited-links`, 8 of 8 |
 
 In the simulator, on links of 1.35 times the demand, one of three nodes was briefly slow. In six seeds it had no shard for at least 84 s, and 130-266 commits failed.

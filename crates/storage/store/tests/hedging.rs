@@ -115,9 +115,10 @@ fn upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue() {
     assert!(hedge_delay >= 32 * LOG_LATENCY, "the upload was hedged after {hedge_delay:?}");
 }
 
-/// 256 log latencies are 32 s, and a write that waits for a checkpoint fails after 30 s.
+/// 256 log latencies are 32 s, and a write that waits for a checkpoint fails after 30 s. On a slow store, the
+/// rest of the checkpoint takes several seconds.
 #[test]
 fn lost_upload_is_hedged_before_waiting_writes_fail() {
     let hedge_delay = measure_hedge_delay(8 << 20);
-    assert!(hedge_delay < Duration::from_secs(30), "the upload was hedged after {hedge_delay:?}");
+    assert!(hedge_delay < Duration::from_secs(23), "the upload was hedged after {hedge_delay:?}");
 }

@@ -24,8 +24,8 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORE_TIME_PER_BYTE: Duration = Duration::from_nanos(20);
 /// A connection sends at least this much while a log upload waits in the same queue.
 const MIN_BYTES_PER_ROUND_TRIP: u64 = 32 << 10;
-/// The log's latency may be the store's own, and gets no new samples while all writes wait. This time plus one
-/// hedge delay must stay below the 30 s after which a write that waits for a checkpoint fails.
+/// The log's latency may be the store's own, and gets no new samples while all writes wait. This time plus the
+/// rest of the checkpoint must stay below the 30 s after which a write that waits for a checkpoint fails.
 const MAX_QUEUED_TIME: Duration = Duration::from_secs(20);
 
 impl Store {
@@ -157,7 +157,10 @@ impl Store {
             let elapsed_time = self.runtime.get_elapsed_time(first_time);
             let is_overdue = limits.last_bulk_operation.lock().end <= start_time
                 || elapsed_time >= delay + STALL_TIMEOUT;
-            if is_overdue && elapsed_time >= self.estimate_queued_time(method, size) {
+            // The next check is one `delay` later.
+            let queued_time =
+                self.estimate_queued_time(method, size).min(MAX_QUEUED_TIME.saturating_sub(delay));
+            if is_overdue && elapsed_time >= queued_time {
                 return;
             }
         }
@@ -170,7 +173,7 @@ impl Store {
             return Duration::ZERO;
         }
         let round_trip_count = size.div_ceil(MIN_BYTES_PER_ROUND_TRIP) as u32;
-        (self.get_log_latencies().recent * round_trip_count).min(MAX_QUEUED_TIME)
+        self.get_log_latencies().recent * round_trip_count
     }
 
     async fn run_attempt<T: Send + 'static>(
