@@ -15,6 +15,8 @@ pub enum Rule {
     P2Serializability,
     /// A transaction appears wholly or not at all, and never out of order.
     P3Atomicity,
+    /// The transactions of an unanswered request appear together. This assumes that no statement timed out.
+    RequestAtomicity,
     /// Nothing that a replaced owner writes becomes visible.
     P4Fencing,
     /// No commit is acknowledged while the store is unreachable.

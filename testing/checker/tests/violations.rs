@@ -198,7 +198,8 @@ fn commits_of_one_pipeline_in_part_or_out_of_order_violate_p3() {
     {
         let mut builder = Builder::new();
         builder.add_dependent_commits();
-        let expected = if is_valid { vec![] } else { vec![Rule::P3Atomicity] };
+        let rule = if write_ids == [2] { Rule::RequestAtomicity } else { Rule::P3Atomicity };
+        let expected = if is_valid { vec![] } else { vec![rule] };
         assert_eq!(builder.check(&build_list(write_ids)), expected, "{write_ids:?}");
     }
 }

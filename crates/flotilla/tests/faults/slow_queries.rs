@@ -1,7 +1,7 @@
 //! More slow queries than a node has threads for.
 
 use anyhow::{Result, bail, ensure};
-use flotilla_testkit::{Cluster, build_execute_request, wait_until};
+use flotilla_testkit::{Client, Cluster, build_execute_request, wait_until};
 use futures::future::{join_all, select_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
@@ -13,6 +13,16 @@ const DATABASE_COUNT: usize = 150;
 const QUERY_COUNT: usize = 4 * DATABASE_COUNT;
 /// The limits on first and second runs, and threads for short work.
 const MAX_THREAD_COUNT: f64 = 256.0 + 128.0 + 100.0;
+
+/// On a saturated machine, evicted jobs end late. Their threads then stay idle for 10 s.
+async fn wait_for_thread_count(client: &Client, max_count: f64) -> Result<()> {
+    wait_until("the surplus threads have ended", || async {
+        let thread_count = client.get_metrics().await?.get_value("flotilla_sql_threads");
+        ensure!(thread_count <= max_count, "the node has {thread_count} threads");
+        Ok(())
+    })
+    .await
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn endless_queries_get_a_bounded_number_of_threads_and_stop_with_their_clients() -> Result<()>
@@ -35,13 +45,12 @@ async fn endless_queries_get_a_bounded_number_of_threads_and_stop_with_their_cli
         })
         .await?;
         client.execute_sql("bystander", &["CREATE TABLE items (value)"]).await?;
-        get_metric("flotilla_sql_threads").await
+        wait_for_thread_count(client, MAX_THREAD_COUNT).await
     };
-    let thread_count = tokio::select! {
+    tokio::select! {
         (result, ..) = select_all(queries) => bail!("an endless query ended first: {result:?}"),
         result = check_saturated_node => result?,
-    };
-    ensure!(thread_count <= MAX_THREAD_COUNT, "the node has {thread_count} threads");
+    }
 
     // Each database has four readers at most, so these queries run only after an endless one has stopped.
     for name in &names {
@@ -55,7 +64,12 @@ async fn short_transaction_commits_during_endless_queries_in_other_transactions(
     const BEGIN_STATEMENTS: [&str; 5] = ["BEGIN IMMEDIATE", "BEGIN", "BEGIN", "BEGIN", "BEGIN"];
     /// The limit on slow requests with a connection, and threads for short work.
     const MAX_THREAD_COUNT: f64 = 512.0 + 100.0;
-    let cluster = Cluster::start(configure_cluster(1)).await?;
+    // Only an eviction may end a query.
+    let flags = ["--statement-timeout", "--transaction-timeout", "--request-timeout"];
+    let config = flags
+        .into_iter()
+        .fold(configure_cluster(1), |config, flag| config.with_node_flag(flag, "1h"));
+    let cluster = Cluster::start(config).await?;
     let client = &cluster.get_client(0);
     let run_statement = async |name: &str, baton: Value, sql: &str| {
         let body = json!({"baton": baton, "requests": [build_execute_request(sql)]});
@@ -89,12 +103,11 @@ async fn short_transaction_commits_during_endless_queries_in_other_transactions(
         for sql in ["BEGIN", "SELECT 1", "CREATE TABLE items (value)", "COMMIT"] {
             baton = run_statement("bystander", baton, sql).await?;
         }
-        get_metric("flotilla_sql_threads").await
+        wait_for_thread_count(client, MAX_THREAD_COUNT).await
     };
-    let thread_count = tokio::select! {
+    tokio::select! {
         results = join_all(queries) => bail!("the endless queries ended first: {:?}", results[0]),
         result = check_saturated_node => result?,
-    };
-    ensure!(thread_count <= MAX_THREAD_COUNT, "the node has {thread_count} threads");
+    }
     Ok(())
 }

@@ -73,7 +73,7 @@ fn check_request_atomicity(
         && entry.generation == final_generation
     {
         reporter.add_violation(
-            Rule::P3Atomicity,
+            Rule::RequestAtomicity,
             format_args!("{operation} has left {entry}, but not its last commit"),
         );
     }
