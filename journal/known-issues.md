@@ -28,12 +28,12 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
-- **Likeliest:** on links that stand for 35 MB/s and a saturated machine, a node gave away all its shards and took none back for 150 s, through a restart and throttling, and thousands of commits were refused.
-- Once, an even partition directly after a stall of the store's reads fenced all four nodes. Requests do resume 1-2 s late after a stall that ends with closed connections, also in 0.3.0,
-  probably because `run_hedged` sleeps after each stale error.
-- A drain discards an idle shard whose manifest is damaged, although it has the shard in memory. A live node could also rewrite its own damaged node record.
+- A node whose backlog filled its link was once [fenced after a stall](slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
+- A reset, a repair of an unknown end of a log, and another reset within 4.6 hours could lower a shard's checkpoint. A token secret that was replaced under 0.2.0 is never recorded as retired.
+- libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
+- A live node could rewrite its own damaged node record.
 - An owner overwrites any manifest with a lower version, which matters after a restore in place beside a forgotten node. The sealer trusts one GET of each slot.
-- A node that has given away its shards may need over 5 s to take over from its only peer. One that restarts while it is cut from a peer got no shard for 2 minutes in 3 of 64 runs.
+- A node that has given away its shards may need over 5 s to take over from its only peer. One that restarts while it is cut from a peer got no shard for 2 minutes in 27 of 200 simulated runs, all with one or two shards for each node.
 - Continuous revocations on one shard could starve the deletion of packs. An entry node of 0.3.0 asks for no snapshot after a revocation.
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.
   Heartbeats that stall for 2 s pass for stopped nodes in the checks of the secrets.
@@ -48,13 +48,17 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **SQL and clients**
 
-- `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`. Rebuilding a parent with another key affinity may make an older orphan count as new.
+- `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
-- Go sends a script of over 20 MB as unconditional batches. Rust's `Transaction::commit()` succeeds without a request if its baton is null. Django's `executemany` outside `atomic()` is unconditional.
-- Not tried: the Go client itself, the Rust client under faults, and WebSocket cursors under faults.
+- Rust's `Transaction::commit()` succeeds without a request if its baton is null. Django's `executemany` outside `atomic()` is unconditional.
+- After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
+- Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
+- A statement with 20 patterns like `\w{3,20}` once got `SQLITE_NOMEM`, and ran on 0.3.0.
+- Not tried: SQLite's later corrections for deliberately corrupt files, ORMs under faults, and Django over WebSocket.
 
 **Commands**
 
 - `export --store` may give up after one large, late change, and ends at a transient error of its first request. It accepts a well-formed listing that omits keys.
 - A down section that deletes by a pattern under an unlisted heading still runs. An index on an added column with `TEXT DEFAULT TRUE` of SQLite 3.40 is refused.
 - A stored generated column whose name is not UTF-8 is not compared with its expression. Some dumps use `writable_schema` without need.
+- `2024-9-1-9-46_a` once ran after `20240901_1243_b`. The shell may take quadratic time for a long block comment, or a string with a quote on each line.

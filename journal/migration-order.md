@@ -28,3 +28,4 @@ is comparable with others. The message names a way out that needs no new version
 **Two more testers** found that `20240101_120000`, `2024010112` and `2024-01-01-12-30` ran before a full time of that morning, that `2024-01-01T120000` ran before every time, and that
 `2012311200` beside `2101011200` was refused. Two names with dates must now also agree with the order of their digits, and a `T` counts as a hyphen. Distinct numbers of one width are ordered without any guess.
 The next tester found that this refused `20250903_a` before a time of that day, and months without a leading zero. Only digits are compared now, after the date is padded.
+Another found `205_a` before a time, and `2024-9-30` before `2024-10-1`, refused. Both run now. `20240101_2024_tax` beside `20240101-1_b` stays refused, since its 2024 may be a time.

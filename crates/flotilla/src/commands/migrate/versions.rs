@@ -65,13 +65,13 @@ pub fn has_uniform_numbers<'a>(paths: impl Iterator<Item = &'a str>) -> bool {
 }
 
 /// Returns whether `first`, whose key is not greater, certainly precedes `second`. Each is a path and its version.
-/// A guess at a time must agree with the order of the digits, and with that of the versions or of the texts.
+/// A guess at a time must agree with the order of the digits, and within a day with that of the versions or of the texts.
 pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
     let [first_key, second_key] = [first.0, second.0].map(parse_order_key);
     let digits =
         [first.0, second.0].map(|path| split_date_and_numbers(&path.replace('_', "-")).concat());
     let has_dates = (first_key.is_time || second_key.is_time)
-        && digits.iter().all(|text| text.starts_with("20"));
+        && digits.iter().all(|text| text.starts_with("20") && text.len() > "2024".len());
     // Counters have no fixed width.
     let differs_in_counters = matches!(
         (&first_key.numbers[..], &second_key.numbers[..]),
@@ -81,7 +81,11 @@ pub fn has_certain_order(first: (&str, i64), second: (&str, i64)) -> bool {
         && (!has_dates || differs_in_counters || digits[0] < digits[1])
         && match (first_key.is_time, second_key.is_time) {
             (false, false) => first.1 < second.1 || !may_differ_only_in_hyphens(first, second),
-            (true, true) => first.1 < second.1 || first.0 < second.0,
+            (true, true) => {
+                digits[0].get(..DATE_DIGIT_COUNT) < digits[1].get(..DATE_DIGIT_COUNT)
+                    || first.1 < second.1
+                    || first.0 < second.0
+            }
             _ => first.1 < second.1,
         }
 }
