@@ -53,7 +53,6 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Rust's `Transaction::commit()` succeeds without a request if its baton is null. Django's `executemany` outside `atomic()` is unconditional.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
-- A statement with 20 patterns like `\w{3,20}` once got `SQLITE_NOMEM`, and ran on 0.3.0.
 - Not tried: SQLite's later corrections for deliberately corrupt files, ORMs under faults, and Django over WebSocket.
 
 **Commands**
