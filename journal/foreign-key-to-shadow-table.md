@@ -9,7 +9,7 @@
 **Fix.** No foreign key or trigger runs when a module writes its index. A flag against a nested flush would cover one module and one callback, but an action or a trigger can run any SQL there.
 Defensive mode refuses a trigger on a shadow table, but not one that is older than the virtual table or imported.
 
-The `_content` table is exempt, because it is the only way to refer to the rows of a full-text table, and no flush writes it.
+The `_content`, `_docsize` and `_rowid` tables are exempt, because they are the only way to refer to the rows of a virtual table, and no flush writes them.
 
 **Tests.** `foreign_key_to_a_shadow_table_does_not_reenter_the_module` and `trigger_on_a_shadow_table_does_not_run` failed before. `foreign_key_to_a_content_table_cascades` covers the exemption.
 

@@ -8,10 +8,15 @@ A read-only token and a bound argument sufficed.
 **Cause.** SQLite 3.55.0 defers a token that looks expensive: it tests each row's text instead of reading the token's index entries. To count a deferred phrase, it walks
 a larger part of the query, and the right side of `NOT` has no array for the counts.
 
-**Fix.** `SQLITE_DISABLE_FTS4_DEFERRED` removes the mechanism. SQLite's history names further invalid accesses with deferred tokens, which one null check would have left.
+**Fix.** The count omits the right side of `NOT`. The first fix, `SQLITE_DISABLE_FTS4_DEFERRED`, made a search for a rare and a common term 50 times slower.
 
-**Twin.** While `matchinfo` counted the matches of `NEAR`, it also tested the rest of the query, whose cursors were on another row. It counted 1 row of 3.
+**Twins**, from SQLite's history. With deferred tokens, `snippet` read freed positions, and a phrase matched after its last row.
+While `matchinfo` counted the matches of `NEAR`, it also tested the rest of the query, whose cursors were on another row. It counted 1 row of 3.
 
-**Tests.** `matchinfo_accepts_not_and_near_beside_long_rows` ended with SIGSEGV before, and `matchinfo_counts_near_in_rows_that_the_query_omits` failed.
+**Tests.** `matchinfo_accepts_not_and_near_beside_long_rows` ended with SIGSEGV before, and `matchinfo_counts_near_in_rows_that_the_query_omits` failed. On unchanged SQLite, the SQL of
+`finished_phrase_matches_no_row_beside_a_deferred_token` returns an extra row, and that of `snippet_reads_no_positions_of_a_restarted_phrase` fails under AddressSanitizer.
 
-**Cost.** An FTS4 search for a rare and a very common term reads the index entries of both, as FTS3 does. This was not measured. `matchinfo` has exact counts for such a term instead of estimates.
+About 24,000 random searches with `matchinfo`, `snippet` or `offsets` on 200 tables ran once under AddressSanitizer. Unchanged SQLite crashed on 16 tables.
+With these patches it crashed on none, and each search returned the same docids as without deferred tokens.
+
+**Open.** `matchinfo` counts too few rows for a `NEAR` whose tokens are all deferred.

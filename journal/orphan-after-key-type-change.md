@@ -8,6 +8,6 @@
 
 **Twin.** The values also had the order of that index's columns.
 
-**Fix.** `flotillaIdentifyViolation` reads the values from the child row again, in the key's own order. That costs one read for each column of an orphan's key.
+**Fix.** `flotillaIdentifyViolation` reads the values from the child row again, in the key's own order, and converts numbers to text, since a rebuild can change the child's type too. That costs one read for each column of an orphan's key.
 
-**Test.** `older_orphans_are_identified_independently_of_the_parent_key` failed before.
+**Test.** `older_orphans_are_identified_independently_of_the_parent_key` and `older_orphans_are_identified_independently_of_the_child_type` failed before.

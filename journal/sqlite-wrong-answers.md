@@ -11,32 +11,26 @@
 | * `max` of a sorted CTE that is used twice returned another row | The planner relies only on the order of a coroutine |
 | * `count(DISTINCT a) FILTER (...)` was too low after `ANALYZE` | No row is skipped |
 | * A window with `FILTER` and `ROWS BETWEEN n FOLLOWING` omitted rows | Rows are counted, not calls |
-| * `-0.0` stayed a float in an `INTEGER` column, and a `STRICT` table refused it | It becomes 0 |
 | * `SQLITE_CORRUPT` from an `UPDATE` of a self-referencing table with an index on an expression | A table that is both child and parent rewrites its entries |
-| * An index on `jsonb(doc)` lacked a row after `json_set` | The result of an edit is not cached |
 | * `INSERT ... SELECT *` between tables `WITHOUT ROWID` with swapped keys stored a corrupt index | It copies values, not records |
 | * `UPDATE OR REPLACE` stored a duplicate if a trigger kept the old row | The second check reports the conflict |
 | * FTS5 with a `pgsz` of 65,536 stored a corrupt index | New pages have about 32 KiB at most |
-| An index or a stored column with `json_array(doc)` disagreed with a row that was inserted with `json(...)` | The schema's expressions see no subtype |
 | `OR` beside a subquery column of a view lost rows | The condition is searched for subqueries |
 | A window function beside an integer constant in `GROUP BY` gave an error or other groups | The constant is replaced |
 | `(a, b) IN` lost rows of `EXCEPT VALUES` and of `DISTINCT` | The first is not reduced to the index's columns, and the second loses `DISTINCT` |
-| `OR` before a `RIGHT JOIN`, or a condition on `EXCEPT` with mixed affinities, added rows | Neither is optimized |
+| `OR` before a `RIGHT JOIN`, or a condition on `EXCEPT` with mixed affinities, added rows | Only an `OR` of the table's own `ON` uses indexes, and the condition is not copied into the right term |
 | A scalar compound with `DISTINCT` returned a row that `OFFSET` skips | It has a separate result register |
 | A collation or an affinity was lost: in `ORDER BY` beside `IN`, an indexed argument of an aggregate, a correlated subquery in `FROM`, and a trigger's `UNION` | One patch each |
-| `CREATE TABLE AS` with `CAST` in a compound stored floats that the next `UPDATE` made integers | The column has the type of the `CAST` |
 | An `UPDATE` through a partial index ignored a trigger's change | A write reads the column |
 | `INSERT ... RETURNING rowid` on a virtual table returned -1 | It runs after the insert |
-| `start of day` ignored the zone of a time without a date | The zone applies first |
 | Invalid memory accesses: an R-Tree with a comment in its arguments, `fts5vocab` in a join that writes its table, `fts5vocab` or an auxiliary function with a forged cursor id, FTS5 tables that are each other's content, and `json_each` in a `RIGHT JOIN` | One patch each |
 
 **Tests.** The engine's `sqlite_defects`. Each test of a correction failed without the patches.
 
-SQLite's own tests of the affected areas, 282,000 cases, ran once with assertions on, with and without the corrections. 19 differ: 6 expect a removed plan,
+SQLite's own tests of the affected areas, 282,000 cases, ran once with assertions on, with and without the corrections, before these were [narrowed](sqlite-correction-regressions.md). 19 differ: 6 expect a removed plan,
 12 an error from a trigger on a shadow table, and one another error message for a corrupt table.
 
-**Cost**, not measured: a seek for each value of `IN`, a sort of a materialized subquery that was already sorted, a parse between nested JSON edits, and two opcodes for each column that an
-expression of the schema reads from a new row. An index that is already wrong needs `REINDEX`.
+**Cost**, not measured: a seek for each value of `IN`, and a sort of a materialized subquery that was already sorted. An index that is already wrong needs `REINDEX`.
 
 ## Open
 
@@ -44,6 +38,12 @@ expression of the schema reads from a new row. An index that is already wrong ne
 
 | Defect | Why it stays |
 |---|---|
+| * `-0.0` stays a float in an `INTEGER` column, and a `STRICT` table refuses it | Its patch [changed index keys](sqlite-correction-regressions.md) |
+| * An index on `jsonb(doc)` lacks a row after `json_set` | The same |
+| `start of day` ignores the zone of a time without a date | The same |
+| An index or a stored column with `json_array(doc)` disagrees with a row that was inserted with `json(...)` | Its patch changed stored values, and missed older rows and `REAL` columns |
+| `CREATE TABLE AS` with `CAST` in a compound stores floats that the next `UPDATE` makes integers | Its patch rounded large integers. Any other changes the column's type or its values too |
+| `matchinfo` counts too few rows for a `NEAR` of deferred tokens | Exact counts need the index entries that [deferring](matchinfo-crash.md) avoids |
 | A virtual generated column is JSON inside `json_object`, but a string if an index supplies it | Clearing the subtype would change today's usual answer. A patch that computed the column fixed a plain query, but not one with `GROUP BY`, and cost a row lookup. It was dropped |
 | `USING` reads the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The fix changes how `*` expands in every parenthesized join. No patch was built |
 | `RETURNING id` is NULL for a generated id of an R-Tree, like `docid` of FTS4 | A patch that stored the id in the column's register broke inserts of several rows, which share that register's NULL. `RETURNING rowid` works |

@@ -37,10 +37,11 @@ const QUERIES: &[Patch] = &[
         "$0 if( (pLoop->wsFlags & WHERE_INDEXED) && sqlite3StrICmp(pLoop->u.btree.pIndex->azColl[j],
                 sqlite3ExprNNCollSeq(pWInfo->pParse, pOrderBy->a[i].pExpr)->zName) ) continue;",
     ),
-    // If OR removes a row before a RIGHT JOIN, the rows that match it count as unmatched.
-    patch_unique(
+    // If an OR of WHERE removes a row before a RIGHT JOIN, the rows that match it count as unmatched.
+    patch(
         "if( pItem->fg.jointype & JT_RIGHT ) return SQLITE_OK;",
-        "if( pItem->fg.jointype & (JT_RIGHT|JT_LTORJ) ) return SQLITE_OK;",
+        "sSubBuild = *pBuilder;",
+        "if( (pItem->fg.jointype & JT_LTORJ) && !constraintCompatibleWithOuterJoin(pTerm, pItem) ) continue; $0",
     ),
     // `(a, b) IN (subquery)` drops the columns that an index lacks, which changes the rows of EXCEPT and DISTINCT.
     patch(
@@ -73,8 +74,15 @@ const QUERIES: &[Patch] = &[
            }
          }",
     ),
-    // A condition that is copied into the terms of EXCEPT, INTERSECT or UNION would use each term's affinity.
-    patch_unique("if( notUnionAll ){", "if( notUnionAll && compoundHasDifferentAffinities(pSubq) ) return 0; $0"),
+    // A condition that is copied into the right term of EXCEPT adds rows if it has another affinity there.
+    patch(
+        "static int pushDownWhereTerms(",
+        "while( pSubq ){",
+        "$0 if( pSubq->op==TK_EXCEPT && flotillaReadsMixedAffinity(pWhere, pSubq) ){
+           pSubq = pSubq->pPrior;
+           continue;
+         }",
+    ),
     // Only the parser sets this flag, and a trigger's statements were parsed with the schema.
     patch_unique("OK_IF_ALWAYS_TRUE(pWalker->pParse->hasCompound)", "1"),
     // The subqueries in FROM get their types before the correlated subqueries that read them.
@@ -84,30 +92,11 @@ const QUERIES: &[Patch] = &[
         "sqlite3WalkSelect(pWalker, pSel); $0",
     ),
     patch("static void sqlite3SelectAddTypeInfo(", "sqlite3SelectWalkNoop", "flotillaAddSourceTypes"),
-    // A zone can move a time without a date to another day.
-    patch("static void computeYMD(", "if( !p->validJD ){", "if( p->tz ) computeJD(p); $0"),
 ];
 
 const REQUIRE_NO_FILTER: &str = "$0 && (pAggInfo->aFunc[0].pFExpr->flags & EP_WinFunc)==0";
 
-const NEW_ROW_COLUMN: &str = "pCol->colFlags &= ~(COLFLAG_BUSY|COLFLAG_NOTAVAIL);";
-
-/// The first use is for stored generated columns, and the second for ordinary ones.
-const CLEAR_SUBTYPE: Patch = patch(
-    NEW_ROW_COLUMN,
-    "return iSrc;",
-    "sqlite3VdbeAddOp2(v, OP_SCopy, iSrc, target); sqlite3VdbeAddOp1(v, OP_ClrSubtype, target); return target;",
-);
-
 const WRITES: &[Patch] = &[
-    // An INTEGER or NUMERIC column converts -0.0 like any other float without a fraction.
-    patch(
-        "static void applyAffinity(",
-        "}else if( affinity==SQLITE_AFF_TEXT ){",
-        "if( affinity<SQLITE_AFF_REAL && (pRec->flags & MEM_Real) && pRec->u.r==0 ){
-           pRec->u.i = 0; MemSetTypeFlag(pRec, MEM_Int);
-         } $0",
-    ),
     // UPDATE keeps an unchanged index entry while its row is deleted, and a key to the same table would find it.
     patch_unique(
         "if( pIdx->bHasExpr && aRegIdx",
@@ -123,14 +112,6 @@ const WRITES: &[Patch] = &[
         "if( pDest->onError!=pSrc->onError",
         "$0 || (!HasRowid(pSrc->pTable) && IsPrimaryKeyIndex(pSrc) + IsPrimaryKeyIndex(pDest)==1)",
     ),
-    // An expression in the schema must have the same value for a new row as for the stored one. But the cached
-    // JSONB of an edit differs from a parse of its text, and only a new value has a subtype.
-    patch_unique("pParse && pParse->bJsonIsRCStr==0 && pParse->nBlobAlloc>0", "0"),
-    patch_unique(NEW_ROW_COLUMN, "$0 if( pCol->colFlags & COLFLAG_VIRTUAL ) return (iSrc);"),
-    CLEAR_SUBTYPE,
-    CLEAR_SUBTYPE,
-    // No declared type has this affinity, so CREATE TABLE AS would store values that the next UPDATE converts.
-    patch_unique("pCol->affinity = SQLITE_AFF_FLEXNUM;", "if( aff!=SQLITE_AFF_BLOB ) $0"),
     // The condition of a partial index does not imply a column's value once a trigger may have changed it.
     patch(
         "static void wherePartIdxExpr(",
@@ -141,7 +122,7 @@ const WRITES: &[Patch] = &[
 
 const VIRTUAL_TABLES: &[Patch] = &[
     // A module is not reentrant, so no foreign key or trigger runs when it writes its index. Applications do
-    // refer to the rows of a full-text table through its content table.
+    // refer to the rows of a virtual table through the shadow tables that have its rowids.
     patch_unique(
         "FKey *sqlite3FkReferences(Table *pTab){",
         "$0 if( FLOTILLA_IS_MODULE_INDEX(pTab) ) return 0;",
@@ -153,14 +134,32 @@ const VIRTUAL_TABLES: &[Patch] = &[
     // While `matchinfo` counts the matches of NEAR, the rest of the query is on another row.
     patch(
         "static int fts3EvalGatherStats(",
-        "sqlite3Fts3EvalTestDeferred(pCsr, &rc)",
-        "!fts3EvalTestExpr(pCsr, pRoot, &rc) && rc==SQLITE_OK",
+        "while( pCsr->isEof==0 && rc==SQLITE_OK ){",
+        "Fts3Expr *query = pCsr->pExpr; pCsr->pExpr = pRoot; $0",
+    ),
+    patch("static int fts3EvalGatherStats(", "pCsr->isEof = 0;", "$0 pCsr->pExpr = query;"),
+    // The right side of NOT has no array for the counts of `matchinfo`.
+    patch_unique(
+        "fts3EvalUpdateCounts(pExpr->pRight, nCol);",
+        "if( pExpr->eType!=FTSQUERY_NOT ) $0",
+    ),
+    // Beside a deferred token, a phrase after its last row would match with the positions of that row.
+    patch_unique(
+        "if( pCsr->pDeferred && (pExpr->bDeferred || (",
+        "if( pExpr->bEof && !pExpr->bDeferred ) return 0; $0",
+    ),
+    // The first pass of `snippet` can free positions that it has collected, and the second may not replace them.
+    patch(
+        "static int fts3BestSnippet(",
+        "/* Iterate through the expression twice",
+        "memset(sIter.aPhrase, 0, nList * sizeof(SnippetPhrase)); $0",
     ),
     // A repeated scan of `fts5vocab` would point into pending terms, which the statement's next write frees.
+    // A lookup of one term has a copy. A flush restarts the table's searches and aborts its other scans.
     patch(
         "static int fts5VocabFilterMethod(",
         "pCsr->colUsed = ",
-        "rc = sqlite3Fts5FlushToDisk(pCsr->pFts5); $0",
+        "if( !pEq && pCsr->pFts5->pIndex->nPendingData ) rc = sqlite3Fts5FlushToDisk(pCsr->pFts5); $0",
     ),
     // A leaf can exceed `pgsz` by a few bytes, and its size is stored in 16 bits.
     patch_unique("pConfig->pgsz = pgsz;", "pConfig->pgsz = MIN(pgsz, FTS5_MAX_PAGE_SIZE/2);"),
@@ -181,23 +180,24 @@ const VIRTUAL_TABLES: &[Patch] = &[
     patch(
         "OP_VUpdate, 1, pTab->nCol+2, regIns,",
         "sqlite3MayAbort(pParse);",
-        "$0 if( pParse->bReturning ) sqlite3TableAffinity(v, pTab, regData);",
+        "$0 if( pParse->bReturning ){
+           sqlite3VdbeAddOp2(v, OP_Copy, regIns + 1, regRowid);
+           sqlite3TableAffinity(v, pTab, regData);
+         }",
     ),
-    // A RIGHT JOIN reuses the register of the argument of `json_each` while the cursor still reads it.
+    // The module converts the types of its arguments, so it gets copies of the values that RETURNING reads.
     patch_unique(
-        "JsonParse sParse;          /* Parse of the input JSON */",
-        "$0 sqlite3_value *input;",
+        "sqlite3VdbeAddOp4(v, OP_VUpdate, 1, pTab->nCol+2, regIns,",
+        "if( pParse->bReturning ){
+           sqlite3VdbeAddOp3(v, OP_Copy, regIns, pParse->nMem + 1, pTab->nCol + 1);
+           regIns = pParse->nMem + 1;
+           pParse->nMem += pTab->nCol + 2;
+         } $0",
     ),
-    patch(
-        "static void jsonEachCursorReset(",
-        "p->iRowid = 0;",
-        "$0 sqlite3_value_free(p->input); p->input = 0;",
-    ),
-    patch(
-        "static int jsonEachFilter(",
-        "p->sParse.db = p->db;",
-        "$0 if( (p->input = sqlite3_value_dup(argv[0]))==0 ) return SQLITE_NOMEM;
-         argv = (sqlite3_value*[]){p->input, argc>1 ? argv[1] : 0};",
+    // `json_each` points into its argument, and the body of a RIGHT JOIN would overwrite a temporary register.
+    patch_unique(
+        "iReg = sqlite3GetTempRange(pParse, nConstraint+2);",
+        "iReg = pParse->nMem + 1; pParse->nMem += nConstraint + 2;",
     ),
     // FTS5 detects a content query that reads its own table only when it is compiled, and it caches those queries.
     patch(

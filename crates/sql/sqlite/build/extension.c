@@ -79,12 +79,14 @@ static void flotillaReduceDepth(struct sqlite3 *db, struct yyStackEntry *first, 
 static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr *expression, int flags);
 static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 static int flotillaAddSourceTypes(struct Walker *walker, struct Select *select);
+static int flotillaReadsMixedAffinity(struct Expr *condition, struct Select *term);
 
 #define FLOTILLA_HAS_VIOLATIONS(db) ((db)->nDeferredCons || (db)->nDeferredImmCons)
 
-/* A shadow table other than the content of a full-text table. */
+/* A shadow table other than those with one row for each row of the virtual table, which no flush writes. */
 #define FLOTILLA_IS_MODULE_INDEX(table) \
-  (((table)->tabFlags & TF_Shadow) && sqlite3_strlike("%content", (table)->zName, 0)!=0)
+  (((table)->tabFlags & TF_Shadow) && sqlite3_strlike("%content", (table)->zName, 0)!=0 \
+   && sqlite3_strlike("%docsize", (table)->zName, 0)!=0 && sqlite3_strlike("%rowid", (table)->zName, 0)!=0)
 
 /* A bit of `Table.tabFlags` that SQLite does not use. */
 #define FLOTILLA_RANDOM_ROWID 0x40000000
@@ -120,6 +122,24 @@ static int flotillaAddSourceTypes(Walker *walker, Select *select){
   int hasTypes = (select->selFlags & SF_HasTypeInfo)!=0;
   selectAddSubqueryTypeInfo(walker, select);
   return hasTypes ? WRC_Prune : WRC_Continue;
+}
+
+static int flotillaFindMixedAffinity(Walker *walker, Expr *expression){
+  Select *term = walker->u.pSelect;
+  if( expression->op!=TK_COLUMN ) return WRC_Continue;
+  int index = expression->iColumn;
+  if( index<0 || index>=term->pEList->nExpr ) return WRC_Continue;
+  char affinity = sqlite3ExprAffinity(term->pEList->a[index].pExpr);
+  for(Select *prior = term->pPrior; prior; prior = prior->pPrior){
+    if( sqlite3ExprAffinity(prior->pEList->a[index].pExpr)!=affinity ) return WRC_Abort;
+  }
+  return WRC_Continue;
+}
+
+/* Returns whether `condition` reads a column of a compound whose affinity differs in `term` and an earlier term. */
+static int flotillaReadsMixedAffinity(Expr *condition, Select *term){
+  Walker walker = {.xExprCallback = flotillaFindMixedAffinity, .u.pSelect = term};
+  return sqlite3WalkExpr(&walker, condition)==WRC_Abort;
 }
 
 /* Records the use of any module but those whose rows depend only on their arguments. */
@@ -170,6 +190,8 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
     names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
     /* The pragma has left the values in the order and with the affinities of the parent's index. */
     sqlite3ExprCodeGetColumnOfTable(vdbe, key->pFrom, 0, key->aCol[index].iFrom, resultRegister + 4 + index);
+    /* A rebuild of the child can convert a number to text. */
+    sqlite3VdbeAddOp4(vdbe, OP_Affinity, resultRegister + 4 + index, 1, 0, (char[]){SQLITE_AFF_TEXT}, 1);
   }
   if( !HasRowid(key->pFrom) ){
     Index *primaryKey = sqlite3PrimaryKeyIndex(key->pFrom);

@@ -30,8 +30,6 @@ const OPTIONS: &[&str] = &[
     "SQLITE_USE_URI",
     "HAVE_ISNAN",
     "HAVE_USLEEP",
-    // With deferred tokens, FTS4's `matchinfo` and `snippet` use null and freed pointers.
-    "SQLITE_DISABLE_FTS4_DEFERRED",
     // Each of these removes a mutex from a frequent call.
     "HAVE_LOCALTIME_R",
     "SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS",

@@ -233,6 +233,18 @@ fn older_orphans_are_identified_independently_of_the_parent_key() {
 }
 
 #[test]
+fn older_orphans_are_identified_independently_of_the_child_type() {
+    let create = format!("CREATE TABLE child(parent_id INTEGER {KEY})");
+    let setup = [&create, "INSERT INTO child VALUES (9)"];
+    let recreate = create.replace("INTEGER", "TEXT");
+    for (value, is_success_expected) in [("9", true), ("'09'", false)] {
+        let insert = format!("INSERT INTO child VALUES ({value})");
+        let has_committed = commit_after_drop(&setup, &["DROP TABLE child", &recreate, &insert]);
+        assert_eq!(has_committed, is_success_expected, "{value}");
+    }
+}
+
+#[test]
 fn key_without_a_unique_index_hides_no_orphan_of_another_key() {
     let setup = [
         &format!("CREATE TABLE child(parent_id {KEY})"),

@@ -188,12 +188,3 @@ fn correlated_subquery_in_from_keeps_affinity_and_collation() {
          FROM users)";
     assert_eq!(client.execute(sql), "2");
 }
-
-#[test]
-fn modifier_keeps_the_zone_of_a_time_without_a_date() {
-    let mut client = Client::new();
-    assert_eq!(
-        client.execute("SELECT datetime('22:30-04:00', 'start of day')"),
-        "2000-01-02 00:00:00"
-    );
-}

@@ -204,3 +204,29 @@ fn vocabulary_refuses_the_id_of_a_running_cursor() {
     let sql = "SELECT rowid FROM notes('word', 'highlight(0, 1, 2)') ORDER BY rank LIMIT 1";
     assert_eq!(client.execute_error(sql), "SQLITE_ERROR: SQL logic error");
 }
+
+#[test]
+fn finished_phrase_matches_no_row_beside_a_deferred_token() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts4(body)",
+        "INSERT INTO notes(docid, body) SELECT value, CASE value WHEN 0 THEN 'old the bike'
+         WHEN 5 THEN 'old car the sold' ELSE 'the' END FROM generate_series(0, 9000)",
+    ]);
+    let sql = "SELECT docid FROM notes WHERE notes MATCH '(sold NEAR the) OR (old NEAR/0 bike)'
+         ORDER BY docid DESC";
+    assert_eq!(client.execute(sql), "5");
+}
+
+#[test]
+fn snippet_reads_no_positions_of_a_restarted_phrase() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts4(body)",
+        "INSERT INTO notes VALUES ('acme zone'), (printf('%.*c', 10500, 'j'))",
+        "INSERT INTO notes VALUES ('a car sold')",
+    ]);
+    let sql = "SELECT snippet(notes, '', '') FROM notes
+         WHERE notes MATCH '((car NEAR zoo) AND (a NEAR sold)) OR sold'";
+    assert_eq!(client.execute(sql), "a car sold");
+}

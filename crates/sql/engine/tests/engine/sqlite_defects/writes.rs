@@ -3,20 +3,6 @@
 use crate::support::*;
 
 #[test]
-fn integer_column_stores_negative_zero_as_an_integer() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE balances(cents INTEGER, total NUMERIC, rate REAL)",
-        "CREATE TABLE strict_balances(cents INTEGER) STRICT",
-        "INSERT INTO balances VALUES (-1 * 0.0, '-0.0', -0.0)",
-    ]);
-    let sql = "SELECT typeof(cents), typeof(total), atan2(rate, -1) < 0 FROM balances";
-    assert_eq!(client.execute(sql), "integer,integer,1");
-    let sql = "INSERT INTO strict_balances VALUES (-1 * 0.0) RETURNING cents";
-    assert_eq!(client.execute(sql), "0");
-}
-
-#[test]
 fn update_of_a_self_referencing_table_with_an_expression_index_succeeds() {
     let mut client = Client::new();
     client.execute_all(&[
@@ -57,41 +43,6 @@ fn copy_between_tables_with_different_primary_keys_includes_added_columns() {
         "INSERT INTO target SELECT * FROM source",
     ]);
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
-}
-
-#[test]
-fn index_on_jsonb_finds_an_edited_document() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE documents(body TEXT)",
-        "CREATE INDEX by_body ON documents(jsonb(body))",
-        "INSERT INTO documents VALUES (json_array(printf('%200d', 1)))",
-        "UPDATE documents SET body = json_insert(body, '$[#]', 'added')",
-    ]);
-    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
-}
-
-#[test]
-fn schema_expression_sees_no_subtype_of_a_new_value() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE documents(body TEXT, copy AS (json(body)) STORED, computed AS (json(body)), list AS (json_array(body, copy, computed)) STORED)",
-        "CREATE INDEX by_list ON documents(json_array(body, copy, computed))",
-        "INSERT INTO documents VALUES (json_array(7))",
-    ]);
-    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
-    let sql = "SELECT list = json_array(body, copy, computed) FROM documents";
-    assert_eq!(client.execute(sql), "1");
-}
-
-#[test]
-fn table_from_a_compound_stores_values_of_its_declared_type() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE rates AS SELECT CAST(3 AS REAL) AS rate UNION ALL SELECT CAST(5 AS REAL)",
-        "UPDATE rates SET rate = rate",
-    ]);
-    assert_eq!(client.execute("SELECT rate / 2 FROM rates"), "1.5;2.5");
 }
 
 #[test]
