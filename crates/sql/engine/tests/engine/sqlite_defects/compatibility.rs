@@ -1,6 +1,7 @@
 //! Values and query plans of 0.3.0 that no correction may change (journal/sqlite-correction-regressions.md).
 
-use std::time::{Duration, Instant};
+use flotilla_engine::{EngineConfig, MemoryLimits};
+use serde_json::json;
 
 use crate::support::*;
 
@@ -170,11 +171,16 @@ fn search_defers_a_common_token() {
 
 #[test]
 fn json_each_does_not_copy_its_argument() {
-    let mut client = Client::new();
-    // Copies would total 1 TB. Without them, the query takes less than 1 s.
-    let sql = "SELECT count(*) FROM generate_series(1, 500000)
-         CROSS JOIN json_each(jsonb_array(1, printf('%.*c', 2000000, 'x')), '$[0]')";
-    let start = Instant::now();
-    assert_eq!(client.execute(sql), "500000");
-    assert!(start.elapsed() < Duration::from_secs(10), "{:?}", start.elapsed());
+    let memory = MemoryLimits {
+        max_bytes_per_database: 16 << 20,
+        burst_pool_bytes: 32 << 20,
+        ..Default::default()
+    };
+    let mut client = create_client(EngineConfig { memory, ..Default::default() });
+    // A JSONB string of 2.1 MB. One copy for each of the 40 cursors would exceed `memory`.
+    let document = json!({"type": "blob", "base64": format!("5wAgCyF4{}", "eHh4".repeat(700_000))});
+    let sql = format!("SELECT count(*) FROM {}", ["json_each(?1)"; 40].join(" CROSS JOIN "));
+    let response =
+        client.send(json!([{"type": "execute", "stmt": {"sql": sql, "args": [document]}}]));
+    assert_eq!(format_rows(&response.results[0]), "1");
 }
