@@ -5,9 +5,13 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A script failed between `BEGIN` and `COMMIT`. Python's next `commit()` committed its first half, and Rust's later writes were never committed | The client normally sends `close` with it, which rolls back. Here it assumed a transaction, and sent none | A failed script with as many ends as `BEGIN`s is rolled back, and `get_autocommit` is true. That covers `SAVEPOINT` too |
-| The same script with the same baton ran three times | It moved to a new stream without consuming the baton | It consumes the baton first. A baton with the fixed nonce gets a new stream id, so that no two are equal |
+| The same script with the same baton ran three times | It moved to a new stream without consuming the baton | None, see below |
 
-**Tests.** `failed_script_after_a_failed_commit_rolls_back_unless_it_only_begins` and `baton_of_a_failed_commit_runs_one_script`, which failed before.
+**Tests.** `failed_script_after_a_failed_commit_rolls_back_unless_it_only_begins`, which failed before.
 The earlier test had sent a `close` that the client omits. `test_script_runs_after_the_commit_of_an_aborted_transaction` now has a failing script, with the real client.
 
-**Cost.** If the response to such a script is lost, the next request gets `BATON_REUSED`, as on any stream. Python hides that error if the request is a script.
+**Tried and undone.** The script consumed its baton. An independent model tester of streams then lost one response, and Python's next `executescript` silently ran nothing,
+because it hides `BATON_REUSED`. `script_after_a_failed_commit_runs_although_an_earlier_response_was_lost` failed with that change.
+A hash of the body would still drop a script that the program runs twice on purpose.
+
+**Open.** A repetition of such a script runs again, as one without a baton does. No stock client is known to resend it. `baton_of_a_failed_commit_runs_one_script` is expected to fail.

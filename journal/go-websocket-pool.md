@@ -7,11 +7,21 @@ After one refusal, or the `COMMIT` of an aborted transaction, every later call o
 
 **Cause.** `database/sql` pools a connection after any `COMMIT` or `ROLLBACK`, and replaces it only after a socket error. The WebSocket driver never resets its one stream.
 
-**Fix.** When that stream fails, or its `COMMIT` or `ROLLBACK` leaves a transaction, the node stops reading, sends the error, and closes the socket. The next request is not
-read, so its repetition on a new socket is safe. A refusal outside a transaction leaves the stream usable, with its pragmas, because this client awaits each response.
+**Fix of the lost writes.** If that client's `COMMIT` leaves a transaction, its stream refuses all but `COMMIT` and `ROLLBACK` until the transaction ends.
+It keeps its socket, pragmas and temporary objects.
 
-A rollback on the open socket was rejected: a program that sends `COMMIT` on its own `sql.Conn` would autocommit its repair.
+**Tried and rejected.** An independent model tester of streams found both effects of the first attempt.
 
-**Tests.** `go_client_loses_its_socket_if_the_end_of_its_transaction_fails` and `go_client_keeps_its_stream_after_a_refusal_outside_a_transaction` replay the client's requests. Both failed before.
+| Attempt | Result |
+|---|---|
+| Close the socket | `database/sql` silently repeats the next call on a new one. The rest of a transaction of `db.Exec("BEGIN")` autocommitted, and a `REPLACE` cascaded because `foreign_keys = OFF` was lost |
+| Keep the stream after a refusal outside a transaction | The statements after a refused `BEGIN` would autocommit |
+| Roll back on the open socket | A program that sends its own `COMMIT` would autocommit its repair |
 
-**Cost.** The new connection has the default pragmas. Over WebSocket, Go can repair a transaction only if it spells the `COMMIT` otherwise, such as `END`.
+**Tests.** `go_client_must_roll_back_after_a_failed_commit_and_keeps_its_session` and `go_client_gets_errors_on_its_open_socket_after_a_refusal` replay the client's requests.
+Both failed while the node closed the socket.
+
+**Open.** The pool does not recover by itself, as in 0.3.0: `go_client_recovers_after_a_refusal` is expected to fail.
+
+**Cost.** `db.Exec("COMMIT")` and `tx.Commit()` send the same request, so Go can repair a transaction only if it spells the `COMMIT` otherwise, such as `END`.
+0.3.0 allowed the repair: `go_client_repairs_its_transaction_after_a_failed_commit` is expected to fail.

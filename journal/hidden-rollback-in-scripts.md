@@ -18,4 +18,9 @@ The owner recognizes Rust's batch by its form. Go's fix needs both nodes to be u
 
 **Cost.** The entry node copies these Go bodies once. A program that relied on the hidden rollback must send its own.
 
-**Not fixable.** By its source, Go removes each `ROLLBACK` and `ROLLBACK TO` from a script of over 20 MiB, so the server never sees them.
+**Regression.** An independent model tester of streams found that a script of over 20 MiB stored nothing if it ended in `VACUUM` or a checkpoint, which the client moves into its transaction.
+`PRAGMA synchronous` is a twin. In a batch without the conditional `ROLLBACK`, the error of a `VACUUM`, or of a pragma that does not write, no longer aborts.
+`large_script_commits_despite_statements_that_cannot_run_in_a_transaction` failed before. Any other error still fails the script, even one that was harmless in 0.3.0.
+
+**Open.** Go removes each `ROLLBACK` and `ROLLBACK TO` from a script of over 20 MiB, and commits what they would undo. No fix is possible in the server, which gets the same requests
+as for a script without them. `large_script_rolls_back` replays that, and is expected to fail.

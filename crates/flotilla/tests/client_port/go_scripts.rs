@@ -42,6 +42,7 @@ async fn failed_script_aborts_the_transaction_around_it() {
         (build_chunk(INVALID_STATEMENT), "no such table"),
         (build_chunk("INSERT OR ROLLBACK INTO items (rowid) VALUES (1)"), "UNIQUE"),
         (build_script(&[INSERT, INVALID_STATEMENT]), "no such table"),
+        (build_script(&[INSERT, "VACUUM"]), "VACUUM"),
     ] {
         let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
         let mut baton = continue_stream(&client, &baton, INSERT).await;
@@ -71,4 +72,32 @@ async fn conditional_rollback_ends_the_transaction_of_its_script_or_of_another_c
         continue_stream(&client, &send_batch(&client, version, &baton, &steps).await, INSERT).await;
         assert_eq!(count_items(&client).await, initial_count + 1);
     }
+}
+
+/// Replays a text of over 20 MiB. The client replaces its transaction statements with one transaction.
+async fn send_large_script(client: &Client, statements: &[&str]) {
+    let is_sent = |sql: &&&str| {
+        !["BEGIN", "COMMIT", "END", "ROLLBACK"].iter().any(|keyword| sql.starts_with(keyword))
+    };
+    let steps = statements.iter().filter(is_sent).map(|sql| json!({"stmt": {"sql": sql}}));
+    let baton = continue_stream(client, &Value::Null, "BEGIN").await;
+    let baton = send_batch(client, GO_VERSION, &baton, &steps.collect()).await;
+    continue_stream(client, &baton, "COMMIT").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_commits_despite_statements_that_cannot_run_in_a_transaction() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for sql in ["VACUUM", "PRAGMA wal_checkpoint(TRUNCATE)", "PRAGMA synchronous = OFF"] {
+        send_large_script(&client, &["BEGIN", INSERT, "COMMIT", sql, INSERT]).await;
+    }
+    assert_eq!(count_items(&client).await, 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the client omits the ROLLBACK")]
+async fn large_script_rolls_back() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    send_large_script(&client, &[INSERT, "BEGIN", "DELETE FROM items", "ROLLBACK"]).await;
+    assert_eq!(count_items(&client).await, 1, "known issue: the client omits the ROLLBACK");
 }

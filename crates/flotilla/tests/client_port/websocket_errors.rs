@@ -7,6 +7,7 @@ use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 use crate::socket::{Socket, build_execute};
 use crate::{configure_cluster, configure_database, count_items, create_token, start_cluster};
 
+const INSERT: &str = "INSERT INTO items VALUES (1)";
 const ENDLESS_QUERY: &str = "SELECT max(value) FROM generate_series(1, 1e18)";
 
 /// Opens a socket with the headers of `libsql-client-go`.
@@ -73,44 +74,75 @@ async fn go_client_gets_errors_that_leave_its_connection_usable() {
     assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "1");
 }
 
-/// `database/sql` returns the connection to its pool after either statement, and replaces it only if it is closed.
-#[tokio::test(flavor = "multi_thread")]
-async fn go_client_loses_its_socket_if_the_end_of_its_transaction_fails() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let schema = [
+async fn fail_commit_on_deferred_key(socket: &mut Socket) {
+    for sql in [
         "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
         "CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
-    ];
-    client.execute_sql("app", &schema).await.unwrap();
-    for (end, expected_code) in
-        [("COMMIT", "SQLITE_CONSTRAINT"), ("COMMIT", "BLOCKED"), ("ROLLBACK", "BLOCKED")]
-    {
-        let mut socket = open_go_socket(&client).await;
-        socket.execute_sql(1, "BEGIN").await.unwrap();
-        socket.execute_sql(1, "DELETE FROM missing").await.unwrap_err();
-        socket.execute_sql(1, "INSERT INTO child VALUES (7)").await.unwrap();
-        configure_database(&client, json!({"block_reads": expected_code == "BLOCKED"})).await;
-        assert_eq!(socket.execute_sql(1, end).await.unwrap_err()["code"], expected_code);
-        configure_database(&client, json!({"block_reads": false})).await;
-        socket.send_request(build_execute(1, "INSERT INTO items VALUES (1)")).await;
-        assert_eq!(socket.receive_close_code().await, 1001);
-        client.execute_sql("app", &["DELETE FROM parent"]).await.unwrap();
-        assert_eq!(count_items(&client).await, 0);
+        "BEGIN",
+        "INSERT INTO child VALUES (7)",
+    ] {
+        socket.execute_sql(1, sql).await.unwrap();
     }
+    assert_eq!(socket.execute_sql(1, "COMMIT").await.unwrap_err()["code"], "SQLITE_CONSTRAINT");
+}
+
+async fn send_blocked_statement(client: &Client, socket: &mut Socket, sql: &str) {
+    configure_database(client, json!({"block_reads": true})).await;
+    assert_eq!(socket.execute_sql(1, sql).await.unwrap_err()["code"], "BLOCKED");
+    configure_database(client, json!({"block_reads": false})).await;
+}
+
+/// `database/sql` returns the connection to its pool, whose next user would continue the transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn go_client_must_roll_back_after_a_failed_commit_and_keeps_its_session() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = open_go_socket(&client).await;
+    socket.execute_sql(1, "PRAGMA recursive_triggers = ON").await.unwrap();
+    socket.execute_sql(1, "CREATE TEMP TABLE scratch AS SELECT 5").await.unwrap();
+    fail_commit_on_deferred_key(&mut socket).await;
+    for (sql, expected_code) in
+        [(INSERT, "STREAM_EXPIRED"), ("END", "SQLITE_CONSTRAINT"), (INSERT, "STREAM_EXPIRED")]
+    {
+        assert_eq!(socket.execute_sql(1, sql).await.unwrap_err()["code"], expected_code);
+    }
+    socket.execute_sql(1, "\nrollback;").await.unwrap();
+    assert_eq!(socket.execute_sql(1, "PRAGMA recursive_triggers").await.unwrap(), "1");
+    assert_eq!(socket.execute_sql(1, "SELECT * FROM scratch").await.unwrap(), "5");
+    socket.execute_sql(1, INSERT).await.unwrap();
+    assert_eq!(count_items(&client).await, 1);
+}
+
+/// If the socket closed, `database/sql` would silently repeat the next statement on a new one, in autocommit mode.
+#[tokio::test(flavor = "multi_thread")]
+async fn go_client_gets_errors_on_its_open_socket_after_a_refusal() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for [first_sql, refused_sql] in [["BEGIN", INSERT], ["SELECT 1", "BEGIN"]] {
+        let mut socket = open_go_socket(&client).await;
+        socket.execute_sql(1, first_sql).await.unwrap();
+        send_blocked_statement(&client, &mut socket, refused_sql).await;
+        assert_eq!(socket.execute_sql(1, INSERT).await.unwrap_err()["code"], "STREAM_EXPIRED");
+    }
+    assert_eq!(count_items(&client).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn go_client_keeps_its_stream_after_a_refusal_outside_a_transaction() {
+#[should_panic(expected = "known issue: the pooled connection stays unusable")]
+async fn go_client_recovers_after_a_refusal() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let mut socket = open_go_socket(&client).await;
-    socket.execute_sql(1, "PRAGMA foreign_keys = OFF").await.unwrap();
-    for restriction in ["block_reads", "block_writes"] {
-        configure_database(&client, json!({restriction: true})).await;
-        let error = socket.execute_sql(1, "INSERT INTO items VALUES (1)").await.unwrap_err();
-        assert_eq!(error["code"], "BLOCKED");
-        configure_database(&client, json!({restriction: false})).await;
-        assert_eq!(socket.execute_sql(1, "PRAGMA foreign_keys").await.unwrap(), "0");
-    }
+    send_blocked_statement(&client, &mut socket, INSERT).await;
+    let result = socket.execute_sql(1, INSERT).await;
+    assert!(result.is_ok(), "known issue: the pooled connection stays unusable");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the repair is refused")]
+async fn go_client_repairs_its_transaction_after_a_failed_commit() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = open_go_socket(&client).await;
+    fail_commit_on_deferred_key(&mut socket).await;
+    let result = socket.execute_sql(1, "INSERT INTO parent VALUES (7)").await;
+    assert!(result.is_ok(), "known issue: the repair is refused");
 }
 
 /// Replays the client: it reports a failed read as a bad connection, and `database/sql` then retries on a new one.

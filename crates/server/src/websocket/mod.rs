@@ -53,8 +53,6 @@ struct SocketContext {
     is_abandoned: AtomicBool,
     /// `libsql-client-go` keeps one stream for the life of its socket, and awaits each response.
     is_go_client: bool,
-    /// Closes the socket once the requests that have been read are answered.
-    stop_reading: CancellationToken,
     /// The streams that wait for their next request inside a transaction.
     idle_transaction_count: watch::Sender<usize>,
 }
@@ -84,7 +82,6 @@ pub async fn upgrade_connection(
             database,
             is_abandoned: false.into(),
             is_go_client,
-            stop_reading: CancellationToken::new(),
             idle_transaction_count: watch::Sender::new(0),
         };
         if let Err(error) = serve_socket(Arc::new(context), upgrade).await {
@@ -113,7 +110,7 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
     let mut output = BufWriter::new(output);
     let (outbox, outbox_receiver) = outbox::create_outbox();
     let (stream_sender, stream_receiver) = futures::channel::mpsc::unbounded();
-    let stop_reading = &context.stop_reading;
+    let stop_reading = CancellationToken::new();
     let ServerState { config, close_idle, .. } = &*context.state;
     let drain = wait_until_closable(outbox.is_busy.subscribe(), &config.drain_request, close_idle);
 
@@ -123,14 +120,14 @@ async fn serve_socket(context: Arc<SocketContext>, upgrade: OnUpgrade) -> io::Re
         let result = tokio::select! {
             biased;
             result = stop_reading.run_until_cancelled(messages) => result,
-            () = drain => return CloseReason::new(CloseCode::Away, "the node is stopping"),
+            () = drain => None,
         };
         match result {
             Some(Err(close_reason)) => {
                 context.is_abandoned.store(true, Ordering::Relaxed);
                 close_reason
             }
-            None => CloseReason::new(CloseCode::Away, "an earlier error closed the stream"),
+            None => CloseReason::new(CloseCode::Away, "the node is stopping"),
         }
     };
     let run_streams = stream_receiver

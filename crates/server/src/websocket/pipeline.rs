@@ -7,13 +7,16 @@ use std::fmt;
 use std::io::Write;
 
 use bytes::Bytes;
-use flotilla_engine::continues_transaction;
+use flotilla_engine::{continues_transaction, ends_transaction};
 use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::messages::{ErrorJson, SqlSource};
 use crate::budget::Reservation;
+
+/// Bounds the message that `is_transaction_end` parses without a memory reservation.
+const MAX_TRANSACTION_END_BYTES: usize = 4096;
 
 pub struct SqlWork {
     pub message: Vec<u8>,
@@ -29,10 +32,17 @@ impl SqlWork {
         self.stored_sql.iter().map(|(_, sql)| sql.len()).sum()
     }
 
-    /// Returns whether this is the COMMIT or ROLLBACK of the Go client. A string has its quotes escaped, so none matches.
+    /// Returns whether this is the request of Go's `tx.Commit()`. A string has its quotes escaped, so none matches.
+    pub fn is_go_commit(&self) -> bool {
+        memmem::find(&self.message, br#""sql":"COMMIT""#).is_some()
+    }
+
+    /// Returns whether this executes a COMMIT or ROLLBACK in any spelling.
     pub fn is_transaction_end(&self) -> bool {
-        let fields = [r#""sql":"COMMIT""#, r#""sql":"ROLLBACK""#];
-        fields.iter().any(|field| memmem::find(&self.message, field.as_bytes()).is_some())
+        self.message.len() <= MAX_TRANSACTION_END_BYTES
+            && serde_json::from_slice::<serde_json::Value>(&self.message).is_ok_and(|message| {
+                message["request"]["stmt"]["sql"].as_str().is_some_and(ends_transaction)
+            })
     }
 
     /// Returns the body of a cursor request if `is_cursor`, and otherwise of a pipeline.

@@ -53,6 +53,9 @@ pub struct Stream {
     failure: Option<ErrorJson>,
     /// Why the server has refused statements, such as a BEGIN, on which the requests behind them may depend.
     interruption: Option<&'static str>,
+    /// Whether Go's COMMIT failed to end its transaction. `database/sql` then returns the connection to its pool, whose
+    /// next user's writes would succeed and never be committed (journal/go-websocket-pool.md).
+    has_failed_go_commit: bool,
     cursor: Option<Cursor>,
     _reservation: Reservation,
 }
@@ -64,6 +67,7 @@ impl Stream {
             baton: None,
             failure: None,
             interruption: None,
+            has_failed_go_commit: false,
             cursor: None,
             _reservation: reservation,
         }
@@ -128,23 +132,21 @@ impl Stream {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
+        if self.has_failed_go_commit && !work.is_transaction_end() {
+            let message = "the COMMIT of this connection's transaction failed, so this request was not \
+                           executed; end it with ROLLBACK";
+            return Err(ApiError::new(ErrorCode::StreamExpired, message).into());
+        }
         let is_cursor = work.is_cursor;
         // A cursor request cannot close its stream.
         let closes_stream = closes_stream && !is_cursor;
-        let ends_go_transaction = self.context.is_go_client && work.is_transaction_end();
+        let ends_go_transaction =
+            self.has_failed_go_commit || self.context.is_go_client && work.is_go_commit();
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
         let result = match outcome {
             Ok(result) => result,
-            // No later request depends on this one, and a new socket would lack the stream's pragmas.
-            Err(error)
-                if self.context.is_go_client
-                    && !self.has_transaction()
-                    && error.0.code != ErrorCode::BatonInvalid =>
-            {
-                return Err(error.into());
-            }
             Err(error) => {
                 self.record_failure(&error.0.message);
                 if let Some((baton, _)) = &self.baton {
@@ -156,10 +158,7 @@ impl Stream {
         if self.baton.is_none() && !closes_stream {
             self.record_failure("the database's owner closed it and rolled back its transaction");
         }
-        // `database/sql` returns the connection to its pool, whose next user would continue the transaction.
-        if ends_go_transaction && self.has_transaction() {
-            self.record_failure("the end of its transaction failed");
-        }
+        self.has_failed_go_commit = ends_go_transaction && self.has_transaction();
         // Any later request may have been sent before its client saw the interruption. An aborted transaction
         // refuses them by itself, and lets its ROLLBACK succeed.
         if let Some(cause) = self.interruption
@@ -190,10 +189,6 @@ impl Stream {
     }
 
     fn record_failure(&mut self, cause: &str) {
-        // That client opens no other stream. It repeats its next request, which is not read, on a new socket.
-        if self.context.is_go_client {
-            self.context.stop_reading.cancel();
-        }
         let message = format!("the stream is closed, so this request was not executed: {cause}");
         self.failure = Some(ApiError::new(ErrorCode::StreamExpired, message).into());
     }

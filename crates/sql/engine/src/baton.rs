@@ -26,7 +26,7 @@ pub(crate) const FAILED_COMMIT_NONCE: [u8; 8] = *b"reported";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub stream_id: StreamId,
-    /// Changes with every response, so that a baton runs one request. With `FAILED_COMMIT_NONCE`, `stream_id` does.
+    /// Changes with every response, so that a baton runs one request, unless it is `FAILED_COMMIT_NONCE`.
     pub nonce: [u8; 8],
     pub has_transaction: bool,
     pub has_temporary_objects: bool,

@@ -85,18 +85,17 @@ impl Engine {
             (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
         let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
         let baton = plan.pipeline.baton.as_ref();
-        let mut baton =
-            baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
-        let stream = match &mut baton {
-            Some(baton) => {
-                let stream = database.streams.lock().take(baton, access, &database, arrival_time);
-                stream.map(|stream| detach_script(baton, stream, &plan, &database))
-            }
-            None => Ok(Stream::new(&database, Session::default())),
-        };
+        let baton = baton
+            .map(|text| accept_baton(text, &database, volume_id, access))
+            .transpose()?
+            .map(|baton| detach_script(baton, &plan, &database));
         if baton.is_some_and(|baton| baton.has_transaction) {
             on_continuation();
         }
+        let stream = match &baton {
+            Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
+            None => Ok(Stream::new(&database, Session::default())),
+        };
         let has_lost_stream = !stream
             .as_ref()
             .is_ok_and(|stream| !matches!(stream.transaction, Transaction::Aborted(_)));
@@ -212,12 +211,14 @@ impl Engine {
 
 /// Moves a script to a new stream if the client's COMMIT has already failed on its aborted transaction. Python's
 /// `executescript` would hide that error (journal/script-after-failed-commit.md).
-fn detach_script(baton: &mut Baton, stream: Stream, plan: &Plan, database: &Database) -> Stream {
+fn detach_script(baton: Baton, plan: &Plan, database: &Database) -> Baton {
     if !(baton.follows_failed_commit() && plan.is_script()) {
-        return stream;
+        return baton;
     }
-    *baton = Baton { has_transaction: false, has_temporary_objects: false, ..*baton };
-    Stream::new(database, baton.session)
+    let stream = database.streams.lock().remove_state(&baton);
+    drop(stream);
+    let stream_id = generate_stream_id(&database.runtime);
+    Baton { stream_id, has_transaction: false, has_temporary_objects: false, ..baton }
 }
 
 /// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an

@@ -36,4 +36,5 @@ pub use refusal::{
 };
 pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
 pub use serverless::{build_rollback_response, build_session_response, is_rollback_of_lost_stream};
+pub use sql::ends_transaction;
 pub use volume::{Committer, Volume, VolumeId};

@@ -27,6 +27,7 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
+use crate::sql::is_maintenance_statement;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
@@ -261,6 +262,7 @@ impl<'a> Execution<'a> {
                 if let Some(error) = &error
                     && self.aborts_on_step_error
                     && continues_transaction
+                    && !self.may_ignore_step_error(steps, statement)
                 {
                     self.abort_after_step_error(error)?;
                     has_aborted = true;
@@ -278,6 +280,13 @@ impl<'a> Execution<'a> {
             self.roll_back_connection()?;
         }
         Ok(())
+    }
+
+    /// Go moves even a VACUUM into the transaction of a large script, whose batches have no conditional ROLLBACK.
+    fn may_ignore_step_error(&self, steps: &[BatchStep], statement: &Statement) -> bool {
+        self.stream.has_open_transaction()
+            && steps.last().is_some_and(|step| step.condition.is_none())
+            && matches!(&statement.sql, SqlSource::Text(text) if is_maintenance_statement(text))
     }
 
     fn abort_after_step_error(&mut self, error: &Error) -> Result<(), SqlError> {
@@ -406,13 +415,11 @@ impl<'a> Execution<'a> {
 
     fn create_baton(&self, job: &Job) -> Baton {
         let runtime = &self.database.runtime;
-        let is_abort_reported = self.is_abort_reported(&job.plan);
         Baton {
             stream_id: job
                 .baton
-                .filter(|_| !is_abort_reported)
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
-            nonce: match is_abort_reported {
+            nonce: match self.is_abort_reported(&job.plan) {
                 true => FAILED_COMMIT_NONCE,
                 false => runtime.generate_random_u64().to_le_bytes(),
             },

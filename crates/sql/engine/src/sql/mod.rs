@@ -7,10 +7,21 @@ mod statement_kind;
 mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
+use flotilla_sqlite::lexer::Lexer;
 pub(crate) use flotilla_sqlite::lexer::{quote_identifier, split_statements};
 pub(crate) use statement_kind::StatementKind;
 
 /// Returns whether any statement of `sql` writes.
 pub(crate) fn contains_write(sql: &str) -> bool {
     split_statements(sql).any(|statement| StatementKind::classify(statement).is_write())
+}
+
+pub fn ends_transaction(statement: &str) -> bool {
+    matches!(StatementKind::classify(statement), StatementKind::Commit | StatementKind::Rollback)
+}
+
+/// Returns whether `statement` is a VACUUM or a pragma that does not write. Several of these fail in any transaction.
+pub(crate) fn is_maintenance_statement(statement: &str) -> bool {
+    let kind = StatementKind::classify(statement);
+    kind == StatementKind::Vacuum || !kind.is_write() && Lexer::new(statement).accept(&["PRAGMA"])
 }
