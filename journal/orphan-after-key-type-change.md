@@ -11,3 +11,6 @@
 **Fix.** `flotillaIdentifyViolation` reads the values from the child row again, in the key's own order, and converts numbers to text, since a rebuild can change the child's type too. That costs one read for each column of an orphan's key.
 
 **Test.** `older_orphans_are_identified_independently_of_the_parent_key` and `older_orphans_are_identified_independently_of_the_child_type` failed before.
+
+**Open.** A second tester found that a rebuild of the child from `REAL` to an integer type still fails, since `9.0` and `9` differ as text. Numeric affinity before the conversion fixed that, but failed the second test above.
+`older_orphan_survives_a_rebuild_from_floats_to_integers` is expected to fail.

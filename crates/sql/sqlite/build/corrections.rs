@@ -214,4 +214,6 @@ const VIRTUAL_TABLES: &[Patch] = &[
         "if( pCsr",
         "$0 && pCsr->ePlan==FTS5_PLAN_SPECIAL",
     ),
+    // R-Tree moves an entry with REPLACE, which cascades to the children of `_rowid`. Its other statement updates.
+    patch_unique("if( i!=3 || pRtree->nAux==0 ){", "if( i!=3 ){"),
 ];

@@ -273,3 +273,26 @@ fn older_orphan_of_a_renamed_table_fails_no_commit() {
     let has_committed = commit_after_drop(&setup, &["ALTER TABLE child RENAME TO renamed"]);
     assert!(has_committed, "known issue: an older orphan counts as new after a rename");
 }
+
+#[test]
+#[should_panic(expected = "FOREIGN KEY constraint failed")]
+fn older_orphan_survives_a_rebuild_from_floats_to_integers() {
+    let mut client = Client::new();
+    let key = "REFERENCES users DEFERRABLE INITIALLY DEFERRED";
+    client.execute_all(&[
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TABLE users(id BIGINT PRIMARY KEY)",
+        &format!("CREATE TABLE posts(id INTEGER PRIMARY KEY, user_id REAL {key})"),
+        "CREATE TABLE comments(post_id REFERENCES posts DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO posts VALUES (1, 9)",
+        "INSERT INTO comments VALUES (1)",
+    ]);
+    client.open_stream().execute_all(&[
+        "BEGIN",
+        &format!("CREATE TABLE new_posts(id INTEGER PRIMARY KEY, user_id BIGINT {key})"),
+        "INSERT INTO new_posts SELECT * FROM posts",
+        "DROP TABLE posts",
+        "ALTER TABLE new_posts RENAME TO posts",
+        "COMMIT",
+    ]);
+}

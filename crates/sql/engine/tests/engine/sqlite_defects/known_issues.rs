@@ -122,3 +122,34 @@ fn matchinfo_counts_near_of_two_deferred_tokens() {
          WHERE notes MATCH '(red NEAR car) AND sold'";
     assert_eq!(client.execute(sql), "FF000000", "known issue: matchinfo omits deferred tokens");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a refused DELETE changes the index")]
+fn delete_that_a_key_to_a_shadow_table_refuses_has_no_effect() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE TABLE links(note_id REFERENCES notes_docsize)",
+        "INSERT INTO notes VALUES ('apple')",
+        "INSERT INTO links VALUES (1)",
+        "BEGIN",
+    ]);
+    client.execute_error("DELETE FROM notes WHERE rowid = 1");
+    client.execute("COMMIT");
+    let row_count = client.execute("SELECT count(*) FROM notes('apple')");
+    assert_eq!(row_count, "1", "known issue: a refused DELETE changes the index");
+}
+
+#[test]
+#[should_panic(expected = "SQLITE_ABORT")]
+fn full_text_table_is_written_from_a_self_join_of_its_vocabulary() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE VIRTUAL TABLE instances USING fts5vocab(notes, instance)",
+        "INSERT INTO notes VALUES ('a b'), ('a c'), ('d')",
+        "INSERT INTO notes SELECT x.term || y.term FROM instances x, instances y
+         WHERE x.doc = y.doc AND x.offset + 1 = y.offset",
+    ]);
+    assert_eq!(client.execute("SELECT body FROM notes WHERE rowid > 3"), "ab;ac");
+}

@@ -230,3 +230,18 @@ fn snippet_reads_no_positions_of_a_restarted_phrase() {
          WHERE notes MATCH '((car NEAR zoo) AND (a NEAR sold)) OR sold'";
     assert_eq!(client.execute(sql), "a car sold");
 }
+
+#[test]
+fn split_of_an_rtree_node_deletes_no_children() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)",
+        "CREATE TABLE links(box_id REFERENCES boxes_rowid ON DELETE CASCADE)",
+        "INSERT INTO boxes SELECT value, value, value + 1 FROM generate_series(1, 40)",
+        "INSERT INTO links SELECT id FROM boxes",
+        "INSERT INTO boxes SELECT value, value, value + 1 FROM generate_series(41, 600)",
+    ]);
+    assert_eq!(client.execute("SELECT count(*) FROM links"), "40");
+    client.execute("DELETE FROM boxes WHERE id % 8");
+    assert_eq!(client.execute("SELECT count(*), rtreecheck('boxes') FROM links"), "5,ok");
+}
