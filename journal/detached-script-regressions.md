@@ -15,3 +15,7 @@ because it hides `BATON_REUSED`. `script_after_a_failed_commit_runs_although_an_
 A hash of the body would still drop a script that the program runs twice on purpose.
 
 **Open.** A repetition of such a script runs again, as one without a baton does. No stock client is known to resend it. `baton_of_a_failed_commit_runs_one_script` is expected to fail.
+
+**A third tester** lost the response to the second script after a failed `COMMIT`, and Python hid the third one's `BATON_REUSED`. A script that omits its `close` now ends its stream, as that request would.
+`script_runs_after_the_response_to_the_second_one_was_lost` failed before. The same error after the lost response of a successful `COMMIT` is open, as in 0.3.0, since a used baton must run nothing:
+`script_runs_after_the_response_to_a_commit_was_lost`.

@@ -24,3 +24,12 @@ The owner recognizes Rust's batch by its form. Go's fix needs both nodes to be u
 
 **Open.** Go removes each `ROLLBACK` and `ROLLBACK TO` from a script of over 20 MiB, and commits what they would undo. No fix is possible in the server, which gets the same requests
 as for a script without them. `large_script_rolls_back` replays that, and is expected to fail.
+
+## A third tester, on scripts of over 20 MiB
+
+| How it showed | Result |
+|---|---|
+| A failed `VACUUM INTO`, or a pragma without its semicolon, was ignored, and the `DELETE` after it committed | Both abort. `failed_script_aborts_the_transaction_around_it` failed before |
+| `foreign_keys = OFF` has no effect after the client's own `BEGIN`, so `REPLACE` cascades | Open: `large_script_turns_foreign_keys_off`. A refusal would fail every dump, and applying it early was not tried |
+| The client reports the error of an early `VACUUM` after its `COMMIT` | Open: `large_script_that_reports_an_error_commits_nothing`. Aborting failed scripts that end in `VACUUM` |
+| A dump's `CREATE TABLE IF NOT EXISTS sqlite_sequence` aborts it, which 0.3.0 restored | Open, as the cost of not hiding errors: `large_dump_with_a_sequence_is_restored` |

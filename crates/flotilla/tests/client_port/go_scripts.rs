@@ -1,6 +1,6 @@
 //! Replays the batches in which `libsql-client-go` sends a text of several statements over HTTP.
 
-use flotilla_testkit::Client;
+use flotilla_testkit::{Client, Response};
 use serde_json::{Value, json};
 
 use crate::{
@@ -26,12 +26,15 @@ fn build_script(statements: &[&str]) -> Value {
 
 /// Returns the next baton.
 async fn send_batch(client: &Client, version: &str, baton: &Value, steps: &Value) -> Value {
+    get_baton_after_success(&post_batch(client, version, baton, steps).await)
+}
+
+async fn post_batch(client: &Client, version: &str, baton: &Value, steps: &Value) -> Response {
     let body = format!(
         r#"{{"baton":{baton},"requests":[{{"type":"batch","batch":{{"steps":{steps}}}}}]}}"#
     );
     let headers = [("x-libsql-client-version", version)];
-    let response = client.send_request("POST", "/db/app/v2/pipeline", &headers, body).await;
-    get_baton_after_success(&response.unwrap())
+    client.send_request("POST", "/db/app/v2/pipeline", &headers, body).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -41,6 +44,8 @@ async fn failed_script_aborts_the_transaction_around_it() {
     for (steps, expected_cause) in [
         (build_chunk(INVALID_STATEMENT), "no such table"),
         (build_chunk("INSERT OR ROLLBACK INTO items (rowid) VALUES (1)"), "UNIQUE"),
+        (build_chunk("VACUUM INTO 'backup.db'"), "VACUUM"),
+        (build_chunk("PRAGMA synchronous = OFF DELETE FROM items"), "syntax error"),
         (build_script(&[INSERT, INVALID_STATEMENT]), "no such table"),
         (build_script(&[INSERT, "VACUUM"]), "VACUUM"),
     ] {
@@ -100,4 +105,47 @@ async fn large_script_rolls_back() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     send_large_script(&client, &[INSERT, "BEGIN", "DELETE FROM items", "ROLLBACK"]).await;
     assert_eq!(count_items(&client).await, 1, "known issue: the client omits the ROLLBACK");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the pragma has no effect in the client's transaction")]
+async fn large_script_turns_foreign_keys_off() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE)",
+        "INSERT INTO parents VALUES (1)",
+        "INSERT INTO children VALUES (1)",
+        "REPLACE INTO parents VALUES (1)",
+    ];
+    send_large_script(&client, &script).await;
+    let row_count = client.query_integer("app", "SELECT count(*) FROM children").await.unwrap();
+    assert_eq!(row_count, 1, "known issue: the pragma has no effect in the client's transaction");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "reserved for internal use: sqlite_sequence")]
+async fn large_dump_with_a_sequence_is_restored() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let creation = "CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq)";
+    send_large_script(&client, &[INSERT, "PRAGMA writable_schema=ON", creation]).await;
+    assert_eq!(count_items(&client).await, 1);
+}
+
+/// The client reports the errors of its first batch after its COMMIT.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the script fails, and commits")]
+async fn large_script_that_reports_an_error_commits_nothing() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    let steps = json!([{"stmt": {"sql": "VACUUM"}}, {"stmt": {"sql": INSERT}}]);
+    let response = post_batch(&client, GO_VERSION, &baton, &steps).await;
+    send_statement(&client, &get_baton_after_success(&response), "COMMIT").await;
+    let expected_count = i64::from(!response.get_text().contains("cannot VACUUM"));
+    assert_eq!(
+        count_items(&client).await,
+        expected_count,
+        "known issue: the script fails, and commits"
+    );
 }

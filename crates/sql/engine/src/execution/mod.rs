@@ -262,7 +262,7 @@ impl<'a> Execution<'a> {
                 if let Some(error) = &error
                     && self.aborts_on_step_error
                     && continues_transaction
-                    && !self.may_ignore_step_error(steps, statement)
+                    && !self.may_ignore_step_error(steps, statement, error)
                 {
                     self.abort_after_step_error(error)?;
                     has_aborted = true;
@@ -283,8 +283,15 @@ impl<'a> Execution<'a> {
     }
 
     /// Go moves even a VACUUM into the transaction of a large script, whose batches have no conditional ROLLBACK.
-    fn may_ignore_step_error(&self, steps: &[BatchStep], statement: &Statement) -> bool {
-        self.stream.has_open_transaction()
+    fn may_ignore_step_error(
+        &self,
+        steps: &[BatchStep],
+        statement: &Statement,
+        error: &Error,
+    ) -> bool {
+        // Without its semicolon, such a statement includes the next one.
+        !error.message.contains("syntax error")
+            && self.stream.has_open_transaction()
             && steps.last().is_some_and(|step| step.condition.is_none())
             && matches!(&statement.sql, SqlSource::Text(text) if is_maintenance_statement(text))
     }
@@ -332,6 +339,7 @@ impl<'a> Execution<'a> {
         committer: Committer,
         replay_start: Option<ReplayStart>,
     ) -> Result<SqlOutcome, SqlError> {
+        self.is_closed |= self.omits_close && self.stream.is_autocommit();
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(job));

@@ -20,8 +20,9 @@ pub fn ends_transaction(statement: &str) -> bool {
     matches!(StatementKind::classify(statement), StatementKind::Commit | StatementKind::Rollback)
 }
 
-/// Returns whether `statement` is a VACUUM or a pragma that does not write. Several of these fail in any transaction.
+/// Returns whether `statement` is a VACUUM without INTO, or a pragma that does not write. Several of these fail in any transaction.
 pub(crate) fn is_maintenance_statement(statement: &str) -> bool {
     let kind = StatementKind::classify(statement);
-    kind == StatementKind::Vacuum || !kind.is_write() && Lexer::new(statement).accept(&["PRAGMA"])
+    kind == StatementKind::Vacuum && !Lexer::new(statement).any(|token| token.is("INTO"))
+        || !kind.is_write() && Lexer::new(statement).accept(&["PRAGMA"])
 }

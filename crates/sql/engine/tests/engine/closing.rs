@@ -211,3 +211,27 @@ fn baton_of_a_failed_commit_runs_one_script() {
     send_script(&mut client, &[INSERT]);
     assert_eq!(client.open_stream().execute(COUNT), "1", "known issue: the script runs twice");
 }
+
+#[test]
+fn script_runs_after_the_response_to_the_second_one_was_lost() {
+    let mut client = fail_commit_of_aborted_transaction();
+    send_script(&mut client, &["SELECT 1"]);
+    let baton = client.baton.clone();
+    send_script(&mut client, &["SELECT 2"]);
+    client.baton = baton;
+    send_script(&mut client, &[INSERT]);
+    assert_eq!(client.open_stream().execute(COUNT), "1", "the third script does not run");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the script gets an error that Python hides")]
+fn script_runs_after_the_response_to_a_commit_was_lost() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    let baton = client.baton.clone();
+    client.execute("COMMIT");
+    client.baton = baton;
+    send_script(&mut client, &[INSERT]);
+    let row_count = client.open_stream().execute(COUNT);
+    assert_eq!(row_count, "2", "known issue: the script gets an error that Python hides");
+}
