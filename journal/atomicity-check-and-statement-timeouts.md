@@ -8,3 +8,4 @@ So the request had committed only its first transactions, and those became durab
 `check_request_atomicity` assumes that no statement of an unanswered request fails. A history cannot tell this case from a real violation, but the simulator sees how long each job takes.
 The check now has a rule of its own, and the simulator allows one violation of it for each job that outlasted the statement timeout. Of 30,000 seeds, 1,149 had such a job, and 6 used the allowance.
 In all other seeds, and on real processes, the check is as strict as before.
+A reviewer agreed that the check was wrong, but found the allowance wider than needed: it is not tied to the request that timed out.

@@ -14,3 +14,6 @@ The snapshot that an admin request asks for uses the same function. After a kill
 ## Test and cost
 
 The scenario `drain-with-damaged-manifest` failed 8 of 8 seeds before. The real nodes now return the rows. A drain makes one more GET for each shard that no node takes.
+
+A second tester showed that on a slow or stalled store, the drain gave that snapshot only 1.5 s. It now waits for it if the manifest is lost, and spends up to 5 s more on the manifests of shards that it leaves
+to a takeover. `slow-drain-with-damaged-manifest` failed before, and one of its seeds needed the latter. An outage that outlasts the drain still stops the shard.

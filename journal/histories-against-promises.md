@@ -32,5 +32,21 @@ throttling, slow links and late writes. One history also had a read lease, damag
 | SQL features, stock clients, the shell, routing to the owner, proxies and deployment files | Not checked |
 | Expiry of keys and tokens, clock steps, rotation of secrets, the audit log, repair of real losses, TLS to clients, other stores | Not checked |
 
-The two rows on keyed requests ([page-hash-collision.md](page-hash-collision.md)) and the one on a lost upload were fixed afterwards, and their scripts pass. No history has been recorded since.
-The partition and the stall are [leads](known-issues.md#leads).
+The two rows on keyed requests ([page-hash-collision.md](page-hash-collision.md)) and the one on a lost upload were fixed afterwards, and their scripts pass.
+So were [the partition](partition-after-a-stall.md) and [the stall](slow-node-after-a-stall.md), in part.
+
+## Later histories
+
+Two more testers recorded 1,170,007 operations with 780 faults at `b3f189e`, and 556,789 with 415 at `83d0255`. Four runs were rolling upgrades from 0.3.0. The second checker found all nine errors that were injected to test it.
+Two further upgrades of the first tester had corrupt databases, a stale read and refused transactions that committed, all while older nodes ran with the triggers of their known bugs. It did not confirm that those nodes were the owners.
+
+| Promise | Result |
+|---|---|
+| Durability, order, atomicity, freshness, fencing, outages, leases, definite failures, aborted transactions | Held in both |
+| Admin requests, revocations, blocks, exports, forks, `verify`, drains, damaged caches, rolling upgrades | Held in both |
+| Repetitions of keyed requests; streams across moves | Held in both records. **Broke** in scripts at `b3f189e`: [in upgrades](page-hash-collision.md), mostly fixed, and after [a late duplicate](late-duplicate-of-a-keyed-read.md), open |
+| A takeover takes under 5 s | **Broke** in 1 of 137 at `b3f189e`, [fixed](takeover-after-a-stall.md). The longest of 43 at `83d0255` took 1.4 s |
+| Stock clients that roll back after an error | Held in 63,565 operations with 108 faults at `83d0255`. **Broke** in scripts, for [Go's large scripts](hidden-rollback-in-scripts.md) and [Python's scripts](detached-script-regressions.md) |
+| Scale, latency, most bounds on memory and overload, steps of the clock, other stores | Not checked |
+
+After `83d0255`, the tie of two nodes, shedding after throttling, the drain's repair of manifests, R-Tree splits and two rules for scripts changed.

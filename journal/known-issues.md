@@ -13,6 +13,9 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [stale-indexes-in-imports.md](stale-indexes-in-imports.md) |
 | A temporary full-text table under `query_only` | [pending-rows-of-temporary-tables.md](pending-rows-of-temporary-tables.md) |
+| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [detached-script-regressions.md](detached-script-regressions.md) |
+| Keys to shadow tables; a key that changes its type | [keys-to-exempt-shadow-tables.md](keys-to-exempt-shadow-tables.md), [orphan-after-key-type-change.md](orphan-after-key-type-change.md) |
+| Partitions and shedding under throttling | [partition-after-a-stall.md](partition-after-a-stall.md), [slow-node-after-a-stall.md](slow-node-after-a-stall.md) |
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
 | The sum of the memory limits; the burst pool | [sum-of-memory-limits.md](sum-of-memory-limits.md), [renewed-memory-penalty.md](renewed-memory-penalty.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
@@ -31,6 +34,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 - A node whose backlog filled its link was once [fenced after a stall](slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A reset, a repair of an unknown end of a log, and another reset within 4.6 hours could lower a shard's checkpoint. A token secret that was replaced under 0.2.0 is never recorded as retired.
+- After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
 - A live node could rewrite its own damaged node record.
 - An owner overwrites any manifest with a lower version, which matters after a restore in place beside a forgotten node. The sealer trusts one GET of each slot.
@@ -54,7 +58,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Rust's `Transaction::commit()` succeeds without a request if its baton is null. Django's `executemany` outside `atomic()` is unconditional.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
-- Not tried: SQLite's later corrections for deliberately corrupt files, ORMs under faults, and Django over WebSocket.
+- Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
+- Not tried: stock clients during an upgrade, SQLite's later corrections for deliberately corrupt files, ORMs under faults, and Django over WebSocket.
 
 **Commands**
 

@@ -26,3 +26,12 @@ On four real nodes, GETs hung for 4-6 s, and connections between the halves were
 It was in none of 10 without the stall, and in none of 10 with a stall of exactly 5 s, which may be why the tester could not repeat it. Release 0.3.0 failed 9 of 10, and has [another cause](rejecting-partition.md) too.
 
 A node without a majority that has just started, as the first one after all were killed, starts its takeover after 3 s instead of 1.7 s.
+
+## A second tester
+
+**A regression.** The survivor of two nodes never took over while it had a recurring fault, such as a pause of 330 ms every 2.7 s or hanging blob uploads, because it was never stable for 3 s.
+It now wins the tie 3 s after its first read of the heartbeat. `watcher_that_is_never_stable_still_wins_a_tie` failed before. Those two cases take 3.2 s, and 1.1 s before the first fix.
+With stalls of 4 s that are 2.5 s apart, the takeover takes 10.7 s instead of 4.1 s, so that case of the tester's script still fails.
+
+**Open.** While the store throttles, or in a second short stall, heartbeats stand still although no watcher counts as impaired, and both sides are fenced. Requiring that the watcher's own heartbeats are fast was not built:
+on a slow store, the first node after a failure of all would never take over. `partition_during_throttling_keeps_the_side_with_the_lowest_address` is expected to fail.

@@ -29,7 +29,15 @@ The failing probe showed only in the simulator. In the real runs, the peers' del
 
 ## Cost
 
-For 60 s after throttling or a shared stall, only severe delays make a node shed. In a small cluster, a node returns on a link up to a third slower than before.
+For 60 s after a shared stall, only severe delays make a node shed. In a small cluster, a node returns on a link up to a third slower than before.
+
+## The part for throttling was undone
+
+A second tester showed that `SlowDown` for 1.5% of the requests renewed the 60 s without end, so a slow node kept its shards. Samples are again ignored only during throttling, as in 0.3.0,
+and `backlog_of_throttling_does_not_count_as_slowness` is expected to fail.
+
+At a third of the standard load, that tester saw no commit fail through a survivor on links of 20 and 15 MB/s, with a kill, a rolling restart, throttling and four stalls of 8 s.
+At 12 MB/s, or 1.8 times the demand, 10,109 failed in one run and none in another (25,981 before these fixes). The load average reached 60.
 
 ## Leads
 

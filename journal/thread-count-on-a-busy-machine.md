@@ -5,4 +5,4 @@
 **Cause,** from the code. The test read the gauge once, directly after the burst. That includes evicted jobs that still wait for a core to end, and threads that have been idle for under 10 s.
 The documented limit on that peak is 1,024.
 
-**Fix.** The test and its twin keep their limits, and wait until the gauge meets them while the queries still run. In the test of transactions, the node's timeouts are an hour, so that only eviction can lower it.
+**Fix.** The test and its twin keep their limits, and may read the gauge once more after 15 s, while the queries still run. A reviewer had found a wait of 120 s too lenient. In the test of transactions, the node's timeouts are an hour, so that only eviction can lower it.

@@ -154,7 +154,16 @@ impl Node {
         self.cluster.begin_drain();
         self.context.page_store.retain_closed_layers();
         let node = self.clone();
-        let drain = async move { node.balancer.drain_shards(&node).await };
+        let drain = async move {
+            node.balancer.drain_shards(&node).await;
+            // A takeover of the remaining shards needs their manifests.
+            let repairs = node.shards.get_all().into_iter().map(|shard| async move {
+                if shard.has_lost_manifest().await {
+                    shard.write_last_snapshot().await;
+                }
+            });
+            node.runtime.run_with_timeout(LEAVE_TIMEOUT, futures::future::join_all(repairs)).await;
+        };
         self.runtime.run_until_cancelled(self.runtime.run_on(Pool::Background, drain)).await;
     }
 

@@ -25,7 +25,7 @@ use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
 use crate::{ClusterServices, Directory, Impairment};
 
-/// A takeover, a surge of commits, or the backlog of a stall or of throttling loads a node for up to this long, which
+/// A takeover, a surge of commits, or the backlog of a stall loads a node for up to this long, which
 /// says nothing about its capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 const COMPARED_PEER_COUNT: usize = 8;
@@ -130,10 +130,10 @@ impl CapacityMonitor {
                 // All nodes then have a backlog, and the last one to upload its own is not slow.
                 let has_shared_stall = reference
                     .is_some_and(|delays| delays.get_delay(Resource::Store) >= MIN_TIMEOUT);
-                if has_shared_stall || self.store.is_throttled() {
+                if has_shared_stall {
                     controller.ignore_delays(now + RECOVERY_DURATION);
                 }
-                if is_recovering || self.store.has_transfer_burst() {
+                if is_recovering || self.store.has_transfer_burst() || self.store.is_throttled() {
                     controller.ignore_delays(now);
                 }
                 controller.get_delays()

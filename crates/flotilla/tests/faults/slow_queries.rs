@@ -1,5 +1,7 @@
 //! More slow queries than a node has threads for.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use flotilla_testkit::{Client, Cluster, build_execute_request, wait_until};
 use futures::future::{join_all, select_all};
@@ -16,12 +18,16 @@ const MAX_THREAD_COUNT: f64 = 256.0 + 128.0 + 100.0;
 
 /// On a saturated machine, evicted jobs end late. Their threads then stay idle for 10 s.
 async fn wait_for_thread_count(client: &Client, max_count: f64) -> Result<()> {
-    wait_until("the surplus threads have ended", || async {
+    let check_count = || async {
         let thread_count = client.get_metrics().await?.get_value("flotilla_sql_threads");
         ensure!(thread_count <= max_count, "the node has {thread_count} threads");
         Ok(())
-    })
-    .await
+    };
+    if check_count().await.is_err() {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        check_count().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

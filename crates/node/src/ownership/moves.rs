@@ -110,10 +110,15 @@ impl Node {
         let (runtime, timeout) = (&self.runtime, reason.get_step_timeout());
         shard.is_serving().then_some(())?;
         if target.is_none() && reason == MoveReason::Drain {
-            // The cluster is shutting down. The snapshot only shortens its next start.
-            let shard = shard.clone();
-            let snapshot = async move { shard.write_last_snapshot().await };
-            runtime.run_with_timeout(timeout, runtime.run_on(Pool::Background, snapshot)).await;
+            // The cluster is shutting down. The snapshot only shortens its next start, unless the manifest is lost.
+            let task_shard = shard.clone();
+            let snapshot = async move { task_shard.write_last_snapshot().await };
+            let mut snapshot = std::pin::pin!(runtime.run_on(Pool::Background, snapshot));
+            if runtime.run_with_timeout(timeout, &mut snapshot).await.is_none()
+                && shard.has_lost_manifest().await
+            {
+                snapshot.await;
+            }
         }
         let suspend_snapshots = || {
             runtime.run_with_timeout(timeout / SNAPSHOT_TIMEOUT_DIVISOR, shard.suspend_snapshots())

@@ -123,6 +123,14 @@ impl Shard {
         })
     }
 
+    /// Returns whether the stored manifest is missing, unreadable or of an earlier epoch. Unlike
+    /// `has_stored_manifest`, it can run during a snapshot.
+    pub async fn has_lost_manifest(&self) -> bool {
+        let object = self.context.store.get(&format_manifest_key(self.id), None).await;
+        let manifest = object.and_then(|object| Manifest::decode(&object.bytes).ok());
+        manifest.is_none_or(|manifest| manifest.epoch < self.epoch)
+    }
+
     /// With `is_forced`, it writes a manifest even if the shard has not changed.
     pub(crate) async fn write_snapshot(
         self: &Arc<Self>,

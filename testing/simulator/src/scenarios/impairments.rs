@@ -344,3 +344,22 @@ pub async fn run_reset_after_stall() -> Result<(), Failure> {
     })
     .await
 }
+
+/// Two equal sides are cut from each other while the store refuses most writes. That with the lowest address must stay.
+pub async fn run_partition_during_throttling() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 12, 6), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let refusal = cluster.intercept_store(Phase::Request, Effect::Fail, |request| {
+            request.method == Method::Put && random::generate_bool(0.9)
+        });
+        sleep(Duration::from_secs(3)).await;
+        let _cuts = cluster.cut_links(Effect::Fail, |source, target| (source < 2) != (target < 2));
+        sleep(Duration::from_secs(15)).await;
+        drop(refusal);
+        sleep(Duration::from_secs(10)).await;
+        require(cluster.list_incarnations()[..2] == incarnations[..2], || {
+            "known issue: a partition during throttling fences both sides".to_owned()
+        })
+    })
+    .await
+}

@@ -224,6 +224,8 @@ pub enum Scenario {
     RejectingPartition,
     /// Two equal sides are cut from each other as a stall of the store ends.
     PartitionAfterStall,
+    /// The same while the store refuses most writes. It fails, since heartbeats stand still.
+    PartitionDuringThrottling,
     /// A stall of the store's reads ends with closed connections.
     ResetAfterStall,
     /// The store stalls while only one node has commits.
@@ -236,6 +238,8 @@ pub enum Scenario {
     ReturnOnLimitedLinks,
     /// The owner of an idle shard with a damaged manifest drains.
     DrainWithDamagedManifest,
+    /// The same on a slow store.
+    SlowDrainWithDamagedManifest,
     /// A node with an unreadable record is killed.
     DamagedNodeRecord,
     /// Databases are listed while one manifest is unreadable.
@@ -364,6 +368,10 @@ impl Scenario {
             Self::SharedHangingCheckpoints => impairments::run_shared_hanging_checkpoints().await,
             Self::RejectingPartition => impairments::run_rejecting_partition().await,
             Self::PartitionAfterStall => impairments::run_partition_after_stall().await,
+            Self::PartitionDuringThrottling => impairments::run_partition_during_throttling().await,
+            Self::SlowDrainWithDamagedManifest => {
+                write_budget::run_drain_with_damaged_manifest(600).await
+            }
             Self::ResetAfterStall => impairments::run_reset_after_stall().await,
             Self::StallBesideIdlePeers => degradation::run_stall_beside_idle_peers().await,
             Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
@@ -371,7 +379,9 @@ impl Scenario {
                 degradation::run_backlog_after_shared_fault(false).await
             }
             Self::ReturnOnLimitedLinks => limited_links::run_return_of_slow_node().await,
-            Self::DrainWithDamagedManifest => write_budget::run_drain_with_damaged_manifest().await,
+            Self::DrainWithDamagedManifest => {
+                write_budget::run_drain_with_damaged_manifest(0).await
+            }
             Self::DamagedNodeRecord => named_damage::run_damaged_node_record().await,
             Self::ListingBesideDamage => named_damage::run_listing_beside_damage().await,
             Self::DeletedLogEnd => named_damage::run_deleted_log_end(Duration::from_secs(2)).await,

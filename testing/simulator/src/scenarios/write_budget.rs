@@ -87,7 +87,7 @@ pub async fn run_damaged_manifest_of_live_owner() -> Result<(), Failure> {
 }
 
 /// The manifest of an idle shard is damaged, and its owner drains. The shard must survive.
-pub async fn run_drain_with_damaged_manifest() -> Result<(), Failure> {
+pub async fn run_drain_with_damaged_manifest(added_delay_ms: u64) -> Result<(), Failure> {
     let mut config = ClusterConfig::new(random::choose_item(&[1, 3]), 6, 6);
     config.node.snapshot_period = Duration::from_secs(2);
     run_script(config, async |cluster| {
@@ -97,7 +97,10 @@ pub async fn run_drain_with_damaged_manifest() -> Result<(), Failure> {
         let owner = cluster.find_owner(0)?;
         let content = random::choose_item(&[Some(Bytes::from_static(b"not a manifest")), None]);
         cluster.store.replace_object(&key, content);
+        let link = cluster.store.get_link(owner.machine.index);
+        link.profile.lock().added_delay = Duration::from_millis(added_delay_ms);
         owner.machine.shut_down().await;
+        link.profile.lock().added_delay = Duration::ZERO;
         cluster.start_machines(cluster.machines.len()).await?;
         cluster.write_all_databases(Target::Any).await
     })

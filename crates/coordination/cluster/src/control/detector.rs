@@ -128,11 +128,13 @@ impl FailureDetector {
     /// for so long that it would have fenced the watcher if it were running.
     pub fn wins_tie(&self, votes: Votes, stable_since: Duration, now: Duration) -> bool {
         // A stall of the store delays the member too, so the time starts with a read that has succeeded.
-        let timeout = self.get_timeout() + 2 * PING_INTERVAL;
+        let timeout = match has_recovery_ended(stable_since, now) {
+            true => self.get_timeout() + 2 * PING_INTERVAL,
+            false => MAX_TIMEOUT.max(self.get_timeout() + 2 * PING_INTERVAL),
+        };
         votes.voter_count == 2
             && self.last_result.0 == PingResult::Refused
             && self.heartbeat.as_ref().is_some_and(|(_, first_time)| now >= *first_time + timeout)
-            && has_recovery_ended(stable_since, now)
     }
 
     /// Returns whether the member has failed, after a read of its heartbeat that was sent at
@@ -192,6 +194,16 @@ mod tests {
             detector.record_ping(HEALTHY, at(time - round_trip_ms), at(time));
         }
         detector
+    }
+
+    #[test]
+    fn watcher_that_is_never_stable_still_wins_a_tie() {
+        let mut detector = create_detector(0);
+        detector.record_ping(PingResult::Refused, at(10_100), at(10_100));
+        detector.record_heartbeat(Some(Heartbeat(1)), at(10_100), at(10_100), at(10_100));
+        let votes = Votes { voter_count: 2, unreachable_count: 1, ..MAJORITY };
+        let results = [13_000, 13_100].map(|time| detector.wins_tie(votes, at(time), at(time)));
+        assert_eq!(results, [false, true]);
     }
 
     #[test]
