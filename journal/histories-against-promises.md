@@ -50,3 +50,5 @@ Two further upgrades of the first tester had corrupt databases, a stale read and
 | Scale, latency, most bounds on memory and overload, steps of the clock, other stores | Not checked |
 
 After `83d0255`, the tie of two nodes, shedding after throttling, the drain's repair of manifests, R-Tree splits and two rules for scripts changed.
+Another tester then recorded 442,582 operations at `a89dbd6`, one run a rolling upgrade, without a violation. One takeover between two nodes, after a pause and an isolation, took 5.9 s; repetitions took 4.0-5.2 s, and 4.4-4.9 s on 0.3.0.
+Five buckets of each earlier release, written until a kill under load, opened whole with their tokens.

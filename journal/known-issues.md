@@ -10,6 +10,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | `DROP TABLE` and older orphans | [foreign-key-default.md](foreign-key-default.md), [deferred-key-identity.md](deferred-key-identity.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
+| A pragma without its semicolon; a slow drain | [pragma-without-semicolon.md](pragma-without-semicolon.md), [drain-with-damaged-manifest.md](drain-with-damaged-manifest.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [stale-indexes-in-imports.md](stale-indexes-in-imports.md) |
 | A temporary full-text table under `query_only` | [pending-rows-of-temporary-tables.md](pending-rows-of-temporary-tables.md) |

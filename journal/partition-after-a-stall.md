@@ -35,3 +35,6 @@ With stalls of 4 s that are 2.5 s apart, the takeover takes 10.7 s instead of 4.
 
 **Open.** While the store throttles, or in a second short stall, heartbeats stand still although no watcher counts as impaired, and both sides are fenced. Requiring that the watcher's own heartbeats are fast was not built:
 on a slow store, the first node after a failure of all would never take over. `partition_during_throttling_keeps_the_side_with_the_lowest_address` is expected to fail.
+
+A third tester showed that the bounded tie brings back a case of 0.3.0: two nodes fence each other if they are cut 1.5 s into a stall of writes. They rejoin, so the missing takeover was worse.
+`tie_during_a_stall_keeps_the_node_with_the_lowest_address` is expected to fail. Requiring a successful write since the refusal has not been tried.

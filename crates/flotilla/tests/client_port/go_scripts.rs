@@ -149,3 +149,18 @@ async fn large_script_that_reports_an_error_commits_nothing() {
         "known issue: the script fails, and commits"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the script commits without the hidden statement")]
+async fn malformed_pragma_aborts_a_large_script() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    let pragma = format!("PRAGMA cache_size=10MB {INSERT}");
+    let steps = json!([{"stmt": {"sql": pragma}}, {"stmt": {"sql": INSERT}}]);
+    send_statement(&client, &send_batch(&client, GO_VERSION, &baton, &steps).await, "COMMIT").await;
+    assert_eq!(
+        count_items(&client).await,
+        0,
+        "known issue: the script commits without the hidden statement"
+    );
+}

@@ -363,3 +363,21 @@ pub async fn run_partition_during_throttling() -> Result<(), Failure> {
     })
     .await
 }
+
+/// Two nodes are cut from each other early in a stall of writes. That with the lowest address must stay.
+pub async fn run_tie_during_stall() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 6), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let stall = cluster
+            .intercept_store(Phase::Request, Effect::Hold, |request| request.method == Method::Put);
+        sleep(Duration::from_millis(1500)).await;
+        let _cuts = cluster.cut_links(Effect::Fail, |source, target| source != target);
+        sleep(Duration::from_secs(5)).await;
+        drop(stall);
+        sleep(Duration::from_secs(10)).await;
+        require(cluster.list_incarnations()[0] == incarnations[0], || {
+            "known issue: both nodes win the tie".to_owned()
+        })
+    })
+    .await
+}

@@ -226,6 +226,8 @@ pub enum Scenario {
     PartitionAfterStall,
     /// The same while the store refuses most writes. It fails, since heartbeats stand still.
     PartitionDuringThrottling,
+    /// Two nodes are cut from each other early in a stall of writes. It fails, since each wins the tie.
+    TieDuringStall,
     /// A stall of the store's reads ends with closed connections.
     ResetAfterStall,
     /// The store stalls while only one node has commits.
@@ -240,6 +242,8 @@ pub enum Scenario {
     DrainWithDamagedManifest,
     /// The same on a slow store.
     SlowDrainWithDamagedManifest,
+    /// The same with an outdated manifest of the owner's epoch. It fails, since the drain does not wait.
+    SlowDrainWithOutdatedManifest,
     /// A node with an unreadable record is killed.
     DamagedNodeRecord,
     /// Databases are listed while one manifest is unreadable.
@@ -371,6 +375,10 @@ impl Scenario {
             Self::PartitionDuringThrottling => impairments::run_partition_during_throttling().await,
             Self::SlowDrainWithDamagedManifest => {
                 write_budget::run_drain_with_damaged_manifest(600).await
+            }
+            Self::TieDuringStall => impairments::run_tie_during_stall().await,
+            Self::SlowDrainWithOutdatedManifest => {
+                write_budget::run_slow_drain_with_outdated_manifest().await
             }
             Self::ResetAfterStall => impairments::run_reset_after_stall().await,
             Self::StallBesideIdlePeers => degradation::run_stall_beside_idle_peers().await,

@@ -155,3 +155,26 @@ pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {
     })
     .await
 }
+
+/// The only node drains on a slow store, after its manifest was replaced by an earlier one.
+pub async fn run_slow_drain_with_outdated_manifest() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 6);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (key, mut manifests) = (format_manifest_key(cluster.get_shard(0)), Vec::new());
+        for _ in 0..2 {
+            cluster.write_all_databases(Target::Any).await?;
+            sleep(Duration::from_secs(20)).await;
+            manifests.push(cluster.store.get_object(&key).map(|object| object.bytes));
+        }
+        require(manifests[0] != manifests[1], || "no snapshot was written".to_owned())?;
+        cluster.store.replace_object(&key, manifests[0].clone());
+        let link = cluster.store.get_link(0);
+        link.profile.lock().added_delay = Duration::from_millis(900);
+        cluster.machines[0].shut_down().await;
+        link.profile.lock().added_delay = Duration::ZERO;
+        cluster.start_machines(1).await?;
+        cluster.write_all_databases(Target::Any).await
+    })
+    .await
+}

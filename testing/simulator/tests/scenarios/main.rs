@@ -89,10 +89,10 @@ fn backlog_of_throttling_does_not_count_as_slowness() {
     let experiment = Experiment { scenario: Scenario::BacklogAfterThrottling, mutation: None };
     let failures = experiment.run_seeds(0..2, 2, |_, _| true).failures;
     assert!(
-        !failures.values().any(|failure| failure.description.contains("found slow")),
-        "known issue: the backlog of throttling counts as slowness"
+        failures.values().all(|failure| failure.description.contains("found slow")),
+        "{failures:?}"
     );
-    assert!(failures.is_empty(), "{failures:?}");
+    assert!(failures.is_empty(), "known issue: the backlog of throttling counts as slowness");
 }
 
 #[test]
@@ -592,4 +592,16 @@ fn partition_during_throttling_keeps_the_side_with_the_lowest_address() {
 #[test]
 fn drain_on_a_slow_store_replaces_a_damaged_manifest() {
     assert_seeds_pass(Scenario::SlowDrainWithDamagedManifest, 8);
+}
+
+#[test]
+#[should_panic(expected = "known issue: both nodes win the tie")]
+fn tie_during_a_stall_keeps_the_node_with_the_lowest_address() {
+    assert_seeds_pass(Scenario::TieDuringStall, 8);
+}
+
+#[test]
+#[should_panic(expected = "STORAGE_ERROR")]
+fn drain_on_a_slow_store_replaces_an_outdated_manifest() {
+    assert_seeds_pass(Scenario::SlowDrainWithOutdatedManifest, 4);
 }

@@ -408,3 +408,13 @@ fn invalid_alter_column_changes_nothing() {
     client.execute("COMMIT");
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the pragma hides the next statement")]
+fn journal_mode_without_its_semicolon_is_a_syntax_error() {
+    let mut client = Client::with_table();
+    let sql = format!("PRAGMA journal_mode = WAL {INSERT}");
+    let results =
+        client.send(serde_json::json!([{"type": "execute", "stmt": {"sql": sql}}])).results;
+    assert_eq!(results[0]["type"], "error", "known issue: the pragma hides the next statement");
+}
