@@ -30,6 +30,10 @@ as for a script without them. `large_script_rolls_back` replays that, and is exp
 | How it showed | Result |
 |---|---|
 | A failed `VACUUM INTO`, or a pragma without its semicolon, was ignored, and the `DELETE` after it committed | Both abort. `failed_script_aborts_the_transaction_around_it` failed before |
-| `foreign_keys = OFF` has no effect after the client's own `BEGIN`, so `REPLACE` cascades | Open: `large_script_turns_foreign_keys_off`. A refusal would fail every dump, and applying it early was not tried |
-| The client reports the error of an early `VACUUM` after its `COMMIT` | Open: `large_script_that_reports_an_error_commits_nothing`. Aborting failed scripts that end in `VACUUM` |
-| A dump's `CREATE TABLE IF NOT EXISTS sqlite_sequence` aborts it, which 0.3.0 restored | Open, as the cost of not hiding errors: `large_dump_with_a_sequence_is_restored` |
+| `foreign_keys = OFF` had no effect after the client's own `BEGIN`, so `REPLACE` cascaded | It runs as `SUSPEND`, and `ON` as `RESUME`: `large_script_turns_foreign_keys_off` |
+| The client reported the error of an early `VACUUM` after its `COMMIT` | A step that does not abort now has an empty result: `large_script_that_reports_an_error_commits_nothing` |
+| A dump's `CREATE TABLE IF NOT EXISTS sqlite_sequence` aborted it, which 0.3.0 restored | It is skipped: `large_dump_with_a_sequence_is_restored` |
+| A fourth tester: `PRAGMA cache_size=10MB` without a semicolon hid the next statement | It aborts: `failed_script_aborts_the_transaction_around_it` |
+
+The tests of the last four rows were expected failures before. The rule that ignored all errors of pragmas but syntax errors is gone. `large_script.rs` lists
+the whole statements whose failure is harmless. The cost: the server cannot see the script's own `BEGIN`, so a `foreign_keys = OFF` after it applies too, unlike in SQLite.

@@ -46,6 +46,9 @@ async fn failed_script_aborts_the_transaction_around_it() {
         (build_chunk("INSERT OR ROLLBACK INTO items (rowid) VALUES (1)"), "UNIQUE"),
         (build_chunk("VACUUM INTO 'backup.db'"), "VACUUM"),
         (build_chunk("PRAGMA synchronous = OFF DELETE FROM items"), "syntax error"),
+        (build_chunk("PRAGMA cache_size=10MB DELETE FROM items"), "unrecognized token"),
+        (build_chunk("PRAGMA synchronous=1X DELETE FROM items"), "unrecognized token"),
+        (build_chunk("VACUUM main DELETE FROM items"), "syntax error"),
         (build_script(&[INSERT, INVALID_STATEMENT]), "no such table"),
         (build_script(&[INSERT, "VACUUM"]), "VACUUM"),
     ] {
@@ -108,7 +111,6 @@ async fn large_script_rolls_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the pragma has no effect in the client's transaction")]
 async fn large_script_turns_foreign_keys_off() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let script = [
@@ -118,14 +120,18 @@ async fn large_script_turns_foreign_keys_off() {
         "INSERT INTO parents VALUES (1)",
         "INSERT INTO children VALUES (1)",
         "REPLACE INTO parents VALUES (1)",
+        "PRAGMA foreign_keys = ON",
+        "INSERT INTO parents VALUES (2)",
+        "INSERT INTO children VALUES (2)",
+        "REPLACE INTO parents VALUES (2)",
+        "DROP TABLE parents",
     ];
     send_large_script(&client, &script).await;
-    let row_count = client.query_integer("app", "SELECT count(*) FROM children").await.unwrap();
-    assert_eq!(row_count, 1, "known issue: the pragma has no effect in the client's transaction");
+    let sum = client.query_integer("app", "SELECT ifnull(sum(id), 0) FROM children").await.unwrap();
+    assert_eq!(sum, 1, "the pragma has no effect in the client's transaction");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "reserved for internal use: sqlite_sequence")]
 async fn large_dump_with_a_sequence_is_restored() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let creation = "CREATE TABLE IF NOT EXISTS sqlite_sequence(name,seq)";
@@ -135,7 +141,6 @@ async fn large_dump_with_a_sequence_is_restored() {
 
 /// The client reports the errors of its first batch after its COMMIT.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the script fails, and commits")]
 async fn large_script_that_reports_an_error_commits_nothing() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
@@ -143,24 +148,17 @@ async fn large_script_that_reports_an_error_commits_nothing() {
     let response = post_batch(&client, GO_VERSION, &baton, &steps).await;
     send_statement(&client, &get_baton_after_success(&response), "COMMIT").await;
     let expected_count = i64::from(!response.get_text().contains("cannot VACUUM"));
-    assert_eq!(
-        count_items(&client).await,
-        expected_count,
-        "known issue: the script fails, and commits"
-    );
+    assert_eq!(count_items(&client).await, expected_count, "the script fails, and commits");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the script commits without the hidden statement")]
-async fn malformed_pragma_aborts_a_large_script() {
+async fn small_script_cannot_turn_foreign_keys_off_in_a_transaction() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
-    let pragma = format!("PRAGMA cache_size=10MB {INSERT}");
-    let steps = json!([{"stmt": {"sql": pragma}}, {"stmt": {"sql": INSERT}}]);
-    send_statement(&client, &send_batch(&client, GO_VERSION, &baton, &steps).await, "COMMIT").await;
-    assert_eq!(
-        count_items(&client).await,
-        0,
-        "known issue: the script commits without the hidden statement"
-    );
+    let mut baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    let script = build_script(&["PRAGMA foreign_keys = OFF", INSERT]);
+    for steps in [json!([{"stmt": {"sql": INSERT}}]), script] {
+        baton = send_batch(&client, GO_VERSION, &baton, &steps).await;
+    }
+    let body = send_statement(&client, &baton, "PRAGMA foreign_keys").await.parse_json().unwrap();
+    assert_eq!(body["results"][0]["response"]["result"]["rows"][0][0]["value"], "1");
 }

@@ -5,6 +5,7 @@ mod arguments;
 mod closing;
 mod dry_run;
 mod failure;
+mod large_script;
 mod output;
 mod replay;
 mod restart;
@@ -27,7 +28,6 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
-use crate::sql::is_maintenance_statement;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
@@ -247,6 +247,9 @@ impl<'a> Execution<'a> {
         self.output.writer.begin_batch();
         let mut step_outcomes = Vec::with_capacity(steps.len());
         let mut has_aborted = false;
+        // A smaller script ends in a conditional ROLLBACK.
+        let is_large_script =
+            self.aborts_on_step_error && steps.last().is_some_and(|step| step.condition.is_none());
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             let is_autocommit = self.stream.is_autocommit();
             let continues_transaction = !is_autocommit && self.begin_kind.is_none();
@@ -256,13 +259,15 @@ impl<'a> Execution<'a> {
                     .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
             {
                 self.output.writer.begin_step(index);
-                let error = separate_failure(self.execute(statement))?;
+                let error = separate_failure(match is_large_script && continues_transaction {
+                    true => self.execute_large_script_step(statement),
+                    false => self.execute(statement),
+                })?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
                 if let Some(error) = &error
                     && self.aborts_on_step_error
                     && continues_transaction
-                    && !self.may_ignore_step_error(steps, statement, error)
                 {
                     self.abort_after_step_error(error)?;
                     has_aborted = true;
@@ -280,20 +285,6 @@ impl<'a> Execution<'a> {
             self.roll_back_connection()?;
         }
         Ok(())
-    }
-
-    /// Go moves even a VACUUM into the transaction of a large script, whose batches have no conditional ROLLBACK.
-    fn may_ignore_step_error(
-        &self,
-        steps: &[BatchStep],
-        statement: &Statement,
-        error: &Error,
-    ) -> bool {
-        // Without its semicolon, such a statement includes the next one.
-        !error.message.contains("syntax error")
-            && self.stream.has_open_transaction()
-            && steps.last().is_some_and(|step| step.condition.is_none())
-            && matches!(&statement.sql, SqlSource::Text(text) if is_maintenance_statement(text))
     }
 
     fn abort_after_step_error(&mut self, error: &Error) -> Result<(), SqlError> {

@@ -225,7 +225,7 @@ fn step_statement(
     Ok(())
 }
 
-fn write_empty_result(output: &mut Output, request: Option<&Statement>) {
+pub(super) fn write_empty_result(output: &mut Output, request: Option<&Statement>) {
     if request.is_some() {
         output.writer.begin_statement(&[]);
         output.writer.end_statement(&StatementSummary::default());

@@ -7,7 +7,6 @@ mod statement_kind;
 mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
-use flotilla_sqlite::lexer::Lexer;
 pub(crate) use flotilla_sqlite::lexer::{quote_identifier, split_statements};
 pub(crate) use statement_kind::StatementKind;
 
@@ -18,11 +17,4 @@ pub(crate) fn contains_write(sql: &str) -> bool {
 
 pub fn ends_transaction(statement: &str) -> bool {
     matches!(StatementKind::classify(statement), StatementKind::Commit | StatementKind::Rollback)
-}
-
-/// Returns whether `statement` is a VACUUM without INTO, or a pragma that does not write. Several of these fail in any transaction.
-pub(crate) fn is_maintenance_statement(statement: &str) -> bool {
-    let kind = StatementKind::classify(statement);
-    kind == StatementKind::Vacuum && !Lexer::new(statement).any(|token| token.is("INTO"))
-        || !kind.is_write() && Lexer::new(statement).accept(&["PRAGMA"])
 }
