@@ -20,8 +20,9 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::harness::{BINARY, Harness, query_file};
 
-/// XXH3-64 of the files of format version 1 (release 0.1.0) and 2 (release 0.2.0).
-const RELEASED_FIXTURE_HASHES: [u64; 2] = [0x5feeab6af782e111, 0x96708a943eb3f022];
+/// XXH3-64 of the files of format version 1 (release 0.1.0), 2 (release 0.2.0) and 3 (release 0.4.0).
+const RELEASED_FIXTURE_HASHES: [u64; 3] =
+    [0x5feeab6af782e111, 0x96708a943eb3f022, 0x004d0c10cfbedce9];
 /// The last row that is in a layer, in a sealed log, and in the log of a node that was killed.
 const LAST_ROW_IDS: [u64; 3] = [30, 45, 50];
 /// This row is too large for a log batch, so it is in a blob.
