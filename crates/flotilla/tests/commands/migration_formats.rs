@@ -289,6 +289,9 @@ async fn pragmas_take_effect_or_are_refused() {
         ("PRAGMA journal_mode = WAL; PRAGMA encoding = 'UTF-8'; $UP", Ok(&[1, 2, 2])),
         ("$UP; PRAGMA wal_checkpoint; PRAGMA wal_checkpoint(TRUNCATE)", Ok(&[1, 2, 2])),
         ("PRAGMA foreign_key = OFF; DELETE FROM parent", Err("PRAGMA foreign_key would have no effect")),
+        ("PRAGMA foreign_keys = ON\nDELETE FROM parent", Err("syntax error")),
+        ("PRAGMA wal_checkpoint\nDELETE FROM parent", Err("syntax error")),
+        ("PRAGMA quick_check(1)\nDELETE FROM parent", Err("syntax error")),
         ("PRAGMA foreign_keys = OF; DELETE FROM parent", Err("ON or OFF")),
         ("PRAGMA auto_vacuum = FULL; $UP", Err("PRAGMA auto_vacuum would have no effect")),
     ])

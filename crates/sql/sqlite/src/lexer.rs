@@ -25,6 +25,11 @@ impl<'a> Token<'a> {
         self.start + self.text.len()
     }
 
+    /// Returns whether this is a word or a terminated quotation. Of the statements of one word, only COMMIT is no valid name.
+    pub fn may_be_name(&self) -> bool {
+        self.text.bytes().all(is_word_byte) && !self.is("COMMIT") || self.get_name() != self.text
+    }
+
     /// Returns the identifier without its quotes.
     pub fn get_name(&self) -> Cow<'a, str> {
         let strip = |open: &str, close: &str| self.text.strip_prefix(open)?.strip_suffix(close);

@@ -204,6 +204,14 @@ impl Restoration<'_> {
     fn recover_statement(&self, sql: &[u8], error: rusqlite::Error) -> rusqlite::Result<()> {
         const TARGET_PREFIXES: &[&str] =
             &["DELETE", "FROM", "INSERT", "INTO", "CREATE", "TABLE", "IF", "NOT", "EXISTS"];
+        // Without its semicolon, a statement includes the next one.
+        let message = match &error {
+            rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
+            _ => error.to_string(),
+        };
+        if message.ends_with("syntax error") || message.starts_with("unrecognized token") {
+            return Err(error);
+        }
         let mut head = lex_head(sql);
         if head.accept(&["VACUUM"]) {
             // The file is new, and the sandbox allows no second database, which VACUUM needs.
@@ -220,7 +228,10 @@ impl Restoration<'_> {
         }
         let query = format!("SELECT name FROM sqlite_schema WHERE name = '{table}'");
         if is_definition {
-            Ok(())
+            // SQLite has refused the name before it parsed the columns.
+            let text = String::from_utf8_lossy(sql);
+            let mut suffix = Lexer::new(&text).skip_while(|token| !token.is(")")).skip(1);
+            if suffix.next().is_some_and(|token| token.is(";")) { Ok(()) } else { Err(error) }
         } else if !query_texts(self.connection, &query)?.is_empty() {
             Err(error)
         } else if table == "sqlite_sequence" {

@@ -314,3 +314,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn ignored_statement_without_its_semicolon_fails_the_import() {
+    for statement in [
+        "VACUUM",
+        "DELETE FROM sqlite_stat1",
+        "INSERT INTO sqlite_stat3 VALUES (1)",
+        "CREATE TABLE sqlite_sequence(name, seq)",
+    ] {
+        for (separator, is_valid) in [(";", true), ("\n", false), (" 10MB ", false)] {
+            let dump =
+                format!("CREATE TABLE t(a); {statement}{separator}INSERT INTO t VALUES (1);");
+            assert_eq!(restore_database(dump.as_bytes()).is_ok(), is_valid, "{dump}");
+        }
+    }
+}

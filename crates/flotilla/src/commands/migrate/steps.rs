@@ -59,6 +59,16 @@ pub struct Step {
     pub sql: String,
 }
 
+/// SQLite does not get the text of these, and so cannot check it.
+const REPLACED_PRAGMAS: &[&str] = &[
+    "defer_foreign_keys",
+    "foreign_key_check",
+    "foreign_keys",
+    "integrity_check",
+    "quick_check",
+    "wal_checkpoint",
+];
+
 #[derive(Default)]
 struct FileState {
     /// Whether the last assignment to `foreign_keys` was `ON`.
@@ -129,6 +139,10 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     }
     let Some((_, name)) = lexer.parse_qualified_name() else { return Ok(None) };
     let name = &*name.get_name().to_ascii_lowercase();
+    ensure!(
+        !REPLACED_PRAGMAS.contains(&name) || is_pragma_argument(lexer.clone()),
+        "syntax error after PRAGMA {name}: expected at most one value, and a semicolon"
+    );
     let argument = lexer.find(|token| !token.is_any(&["=", "("]));
     let value = argument.map(|token| token.get_name().to_ascii_lowercase());
     Ok(Some(match (name, value.as_deref()) {
@@ -173,6 +187,19 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
             return Ok(None);
         }
     }))
+}
+
+/// Returns whether the rest of a pragma is empty, `= value` or `(value)`.
+fn is_pragma_argument(mut lexer: Lexer) -> bool {
+    let has_parenthesis = lexer.accept(&["("]);
+    if !has_parenthesis && !lexer.accept(&["="]) {
+        return lexer.next().is_none();
+    }
+    // SQLite also accepts `==`.
+    lexer.accept(&["="]);
+    lexer.next().is_some_and(|value| value.may_be_name())
+        && lexer.accept(&[")"]) == has_parenthesis
+        && lexer.next().is_none()
 }
 
 /// Returns the check of a `DROP TABLE` for the end of its file. The statement runs no foreign key action,

@@ -69,7 +69,8 @@ impl Execution<'_> {
             return Ok(());
         }
         let result = self.with_connection(StatementKind::Other, |connection, output| {
-            let statement = connection.prepare(kind.rewrite(sql), Preparation::Description)?;
+            let sql = rewrite_statement(connection, sql, kind)?;
+            let statement = connection.prepare(sql, Preparation::Description)?;
             let parameter_names: Vec<_> = (0..statement.get_parameter_count())
                 .map(|index| statement.get_parameter_name(index))
                 .collect();
@@ -143,7 +144,10 @@ impl Execution<'_> {
             }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
-            _ => step_statement(connection, output, kind.rewrite(sql), kind, request),
+            _ => {
+                let sql = rewrite_statement(connection, sql, kind)?;
+                step_statement(connection, output, sql, kind, request)
+            }
         };
         let name = self.volume.get_name();
         let mut is_cancelled = false;
@@ -157,6 +161,17 @@ impl Execution<'_> {
         self.is_cancelled |= is_cancelled;
         result
     }
+}
+
+fn rewrite_statement<'a>(
+    connection: &Connection,
+    sql: &'a str,
+    kind: StatementKind,
+) -> Result<&'a str, SqliteError> {
+    if kind.needs_syntax_check(sql) {
+        connection.prepare(sql, Preparation::Description)?;
+    }
+    Ok(kind.rewrite(sql))
 }
 
 fn explain_vacuum_failure(kind: StatementKind, failure: Failure) -> Failure {

@@ -40,7 +40,7 @@ impl StatementKind {
         } else if first.is_any(&["COMMIT", "END"]) {
             Self::Commit
         } else if first.is("ROLLBACK") && !lexer.clone().any(|token| token.is("TO")) {
-            Self::Rollback
+            classify_rollback(lexer)
         } else if first.is_any(&["SAVEPOINT", "RELEASE", "ROLLBACK"]) {
             Self::Savepoint
         } else if first.is("PRAGMA") {
@@ -82,6 +82,20 @@ impl StatementKind {
     pub fn may_commit(self, statement: &str) -> bool {
         self == Self::Commit
             || self == Self::Savepoint && Lexer::new(statement).accept(&["RELEASE"])
+    }
+
+    /// Returns whether `rewrite` could hide an error in `statement`. The usual forms are exempt, since a connection
+    /// that has compiled a pragma is not shared.
+    pub fn needs_syntax_check(self, statement: &str) -> bool {
+        const MODES: &[&str] = &["delete", "memory", "off", "persist", "truncate", "wal"];
+        self == Self::JournalMode
+            && match Vec::from_iter(Lexer::new(statement).skip(2).take(3))[..] {
+                [] => false,
+                [operator, mode] if operator.is("=") => {
+                    !MODES.contains(&&*mode.get_name().to_ascii_lowercase())
+                }
+                _ => true,
+            }
     }
 
     /// Returns the text that SQLite compiles in place of `statement`.
@@ -130,6 +144,13 @@ fn classify_begin(mut lexer: Lexer) -> StatementKind {
         return StatementKind::BeginReadOnly;
     }
     StatementKind::BeginDeferred
+}
+
+/// SQLite does not compile the ROLLBACK of an aborted transaction, and so cannot refuse further tokens.
+fn classify_rollback(mut lexer: Lexer) -> StatementKind {
+    let is_valid =
+        !lexer.accept(&["TRANSACTION"]) || lexer.next().is_none_or(|name| name.may_be_name());
+    if is_valid && lexer.next().is_none() { StatementKind::Rollback } else { StatementKind::Other }
 }
 
 fn classify_pragma(mut lexer: Lexer) -> StatementKind {

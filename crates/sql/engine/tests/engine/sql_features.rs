@@ -410,11 +410,42 @@ fn invalid_alter_column_changes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the pragma hides the next statement")]
-fn journal_mode_without_its_semicolon_is_a_syntax_error() {
+fn emulated_statement_without_its_semicolon_is_a_syntax_error() {
+    let mut client = Client::new();
+    client.execute("CREATE TABLE items(value)");
+    for statement in [
+        "PRAGMA journal_mode",
+        "PRAGMA journal_mode =",
+        "PRAGMA journal_mode = WAL",
+        "PRAGMA journal_mode = 'WAL;",
+        "PRAGMA main.journal_mode(WAL)",
+        "BEGIN READONLY",
+        "ALTER TABLE items ALTER value TO value TEXT",
+    ] {
+        for next_statement in [INSERT, "COMMIT", "SELECT 1, 2"] {
+            let error = client.execute_error(&format!("{statement}\n{next_statement}"));
+            assert!(
+                error.contains("syntax error") || error.contains("unrecognized token"),
+                "{error}"
+            );
+        }
+    }
+    assert!(client.execute_error("PRAGMA other.journal_mode").contains("unknown database"));
+    for argument in ["", "= 'delete'", "(OFF)", "= -1.5", "== unknown"] {
+        assert_eq!(client.execute(&format!("PRAGMA main.journal_mode {argument}")), "wal");
+    }
+}
+
+#[test]
+fn rollback_without_its_semicolon_ends_no_aborted_transaction() {
     let mut client = Client::with_table();
-    let sql = format!("PRAGMA journal_mode = WAL {INSERT}");
-    let results =
-        client.send(serde_json::json!([{"type": "execute", "stmt": {"sql": sql}}])).results;
-    assert_eq!(results[0]["type"], "error", "known issue: the pragma hides the next statement");
+    for rollback in ["ROLLBACK", "ROLLBACK TRANSACTION", "ROLLBACK TRANSACTION name"] {
+        client.execute_all(&["BEGIN", INSERT]);
+        client.simulate_takeover();
+        for next_statement in [INSERT, "COMMIT"] {
+            let error = client.execute_error(&format!("{rollback}\n{next_statement}"));
+            assert_starts_with(error, "STREAM_EXPIRED");
+        }
+        client.execute(rollback);
+    }
 }
