@@ -1,10 +1,16 @@
-# Timing shows whether another tenant has run a guessed SQL text
+# Timing showed whether another tenant had run a guessed SQL text
 
-**Found by** the model review in [tenant-isolation.md](tenant-isolation.md). It is open.
+**Found by** the model review in [tenant-isolation.md](tenant-isolation.md).
 
-**Cause.** Databases with equal schemas share connections and their compiled statements, so a text that another has run needs no compilation. It shows no bound value, and not which database ran it.
+**Cause.** Databases with equal schemas shared connections and their compiled statements, so a text that another had run needed no compilation. That showed no bound value, and not which database ran it.
 
-**Considered, not built.** Any cache that two tenants share has this channel. Clearing it at each change of database, or keying it by database, compiles most statements again on a node with thousands of
-active databases, which [schema-sharing.md](schema-sharing.md) exists to avoid.
+**Fix.** A connection discards its statements when it changes its database. The parsed schema is still [shared](schema-sharing.md), and the relocation of statements is removed.
 
-**Test.** `compilation_time_does_not_depend_on_another_database` is expected to fail.
+| Rejected | Reason |
+|---|---|
+| A cache keyed by database | It would always be full of other databases' statements, whose 4 MiB count against the current one |
+| Hits only for texts that the database has run itself | A tenant could run a text, evict it, and time it again |
+
+**Twins.** A compiled `REGEXP` belongs to its statement. Timing can still show that some database with an equal schema is active.
+
+**Test.** `compilation_time_does_not_depend_on_another_database` was the expected failure.

@@ -1,5 +1,5 @@
 //! The node's idle connections, with their parsed schemas and compiled statements. Databases with equal
-//! schemas share them (journal/schema-sharing.md).
+//! schemas share all but the statements (journal/schema-sharing.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

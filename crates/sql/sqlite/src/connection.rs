@@ -17,7 +17,7 @@ use crate::session::{
     CASE_SENSITIVE_LIKE, CONNECTION_PRAGMA_BITS, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS,
     SETTING_NAMES, build_setting_query,
 };
-use crate::statement::{CachedStatement, RawStatement, Statement};
+use crate::statement::{RawStatement, Statement};
 use crate::{
     Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot, VolumeError, extension,
     scope,
@@ -47,12 +47,10 @@ pub struct Usage {
 /// until `take_changes`.
 pub struct Connection {
     // Fields drop in this order: statements before the handle, and the handle before its context.
-    pub(crate) statements: RefCell<LruCache<Box<str>, CachedStatement>>,
+    pub(crate) statements: RefCell<LruCache<Box<str>, RawStatement>>,
     handle: rusqlite::Connection,
     pub(crate) context: Arc<Context>,
     pub(crate) schema: Arc<Schema>,
-    /// Whether more than one database has used the connection.
-    pub(crate) is_shared: bool,
     pub(crate) initial_memory_bytes: usize,
     /// Only in debug builds.
     pub(crate) initial_fingerprint: u64,
@@ -92,7 +90,6 @@ impl Connection {
             handle,
             context,
             schema,
-            is_shared: false,
             initial_memory_bytes: 0,
             initial_fingerprint: 0,
             settings: Cell::new(DEFAULT_SETTINGS),
@@ -209,7 +206,7 @@ impl Connection {
         if preparation == Preparation::Cached && sql.len() <= MAX_CACHED_SQL_BYTES {
             let entry = self.statements.borrow_mut().remove_entry(sql);
             let (key, statement) = match entry {
-                Some((key, cached)) => (key, cached.relocate(&self.schema)),
+                Some(entry) => entry,
                 None => (sql.into(), RawStatement::prepare(self, sql)?),
             };
             return Ok(Statement::new(self, statement, Some(key)));

@@ -1,5 +1,5 @@
-//! Moves a parsed schema and its compiled statements to another database with the same `SchemaDigest`. They
-//! are then what SQLite would have built from that database.
+//! Moves a parsed schema to another database with the same `SchemaDigest`.
+//! It is then what SQLite would have built from that database.
 
 use std::cell::LazyCell;
 use std::ffi::{c_int, c_void};
@@ -22,10 +22,6 @@ struct Relocation {
 
 unsafe extern "C" {
     fn flotilla_relocate_schema(handle: *mut ffi::sqlite3, relocation: &Relocation) -> c_int;
-    fn flotilla_relocate_statement(
-        statement: *mut ffi::sqlite3_stmt,
-        relocation: &Relocation,
-    ) -> c_int;
 }
 
 impl Relocation {
@@ -58,8 +54,8 @@ impl Relocation {
     }
 }
 
-/// The relocation of a parsed schema. It takes time in proportion to the schema's size, and most requests
-/// run only cached statements, so it waits until SQLite next compiles or parses anything.
+/// The relocation of a parsed schema. It takes time in proportion to the schema's size,
+/// so it waits until SQLite next compiles or parses anything.
 pub(crate) struct PendingRelocation {
     handle: *mut ffi::sqlite3,
     source: Arc<Schema>,
@@ -94,17 +90,4 @@ pub(crate) unsafe fn schedule_relocation(
 ) {
     let source = context.pending_relocation.take().map_or(source, |pending| pending.source);
     context.pending_relocation.set(Some(PendingRelocation { handle, source, target }));
-}
-
-/// # Safety
-/// `statement` is valid and reset. It is a query, a data change or transaction control, compiled for `source`.
-pub(crate) unsafe fn relocate_statement(
-    statement: *mut ffi::sqlite3_stmt,
-    source: &Schema,
-    target: &Schema,
-) {
-    let find_index = |root_page| source.root_pages.iter().position(|&root| root == root_page);
-    // SAFETY: The caller guarantees it.
-    let relocate = |relocation: &_| unsafe { flotilla_relocate_statement(statement, relocation) };
-    Relocation::apply(source, target, find_index, relocate);
 }

@@ -15,7 +15,7 @@ use crate::{Connection, Error, MemoryAccount, Schema, Snapshot, extension, reloc
 
 /// Enough for BEGIN, COMMIT and a database's two most frequent statements.
 const TRIMMED_STATEMENT_COUNT: usize = 4;
-/// The next database is charged for the statements that others have compiled.
+/// The statements of an idle connection take memory from the schemas of others.
 const MAX_SHARED_STATEMENT_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,13 +117,17 @@ impl Connection {
     ) -> Result<(), Error> {
         self.context.runtime.replace(runtime);
         self.context.deadline.set(Duration::MAX);
+        let is_same_database = Arc::ptr_eq(&self.schema, &schema);
+        if !is_same_database {
+            // The time of a cache hit would show which SQL texts another tenant has run.
+            self.statements.get_mut().clear();
+        }
         self.context.meter.set_account(account)?;
         self.set_snapshot(snapshot)?;
-        if Arc::ptr_eq(&self.schema, &schema) {
+        if is_same_database {
             return Ok(());
         }
         assert_eq!(self.get_reuse(), Reuse::EqualSchema, "the connection cannot change its schema");
-        self.is_shared = true;
         self.context.file.borrow_mut().schema_cookie = Some(schema.cookie);
         let source = std::mem::replace(&mut self.schema, schema.clone());
         // SAFETY: The handle is open and idle, and has run nothing that changes its parsed schema.
@@ -152,11 +156,10 @@ impl Connection {
         Ok(self.context.meter.set_account(account)?)
     }
 
-    /// Drops most compiled statements, unless they serve several databases.
+    /// Drops most compiled statements.
     pub fn trim_statement_cache(&self) {
-        let is_shared = self.is_shared && self.context.get_reuse() == Reuse::EqualSchema;
         let mut statements = self.statements.borrow_mut();
-        while !is_shared && statements.len() > TRIMMED_STATEMENT_COUNT {
+        while statements.len() > TRIMMED_STATEMENT_COUNT {
             statements.remove_lru();
         }
     }

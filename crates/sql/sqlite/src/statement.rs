@@ -1,12 +1,11 @@
 use std::borrow::Cow;
 use std::ffi::{CStr, c_char, c_int};
-use std::sync::Arc;
 use std::{ptr, slice};
 
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 
-use crate::{Connection, Error, Schema, extension, relocation, scope};
+use crate::{Connection, Error, extension, scope};
 
 /// Owns a compiled statement. It must be dropped before its connection.
 pub(crate) struct RawStatement(pub *mut ffi::sqlite3_stmt);
@@ -39,23 +38,6 @@ impl Drop for RawStatement {
     fn drop(&mut self) {
         // SAFETY: The pointer is null or a statement of an open connection.
         unsafe { ffi::sqlite3_finalize(self.0) };
-    }
-}
-
-pub(crate) struct CachedStatement {
-    raw: RawStatement,
-    /// That of the connection when the statement last ran.
-    schema: Arc<Schema>,
-}
-
-impl CachedStatement {
-    /// Returns the statement for the connection's current `schema`.
-    pub fn relocate(self, schema: &Arc<Schema>) -> RawStatement {
-        if !Arc::ptr_eq(&self.schema, schema) {
-            // SAFETY: Only these kinds are cached, and all schemas of a connection have one digest.
-            unsafe { relocation::relocate_statement(self.raw.0, &self.schema, schema) };
-        }
-        self.raw
     }
 }
 
@@ -229,8 +211,7 @@ impl Drop for Statement<'_> {
         context.has_call_committed.set(false);
         if let Some(key) = self.cache_key.take() {
             let raw = std::mem::replace(&mut self.raw, RawStatement(ptr::null_mut()));
-            let schema = self.connection.schema.clone();
-            self.connection.statements.borrow_mut().insert(key, CachedStatement { raw, schema });
+            self.connection.statements.borrow_mut().insert(key, raw);
         }
     }
 }

@@ -245,7 +245,6 @@ fn page_sizes_do_not_share_connections() {
 
 /// The minimum of many durations does not depend on the machine's load.
 #[test]
-#[should_panic(expected = "known issue: timing shows the SQL texts of another database")]
 fn compilation_time_does_not_depend_on_another_database() {
     let clients = create_databases::<2>(|_| vec!["CREATE TABLE t(a UNIQUE, b UNIQUE)".to_owned()]);
     let joins: String =
@@ -265,6 +264,6 @@ fn compilation_time_does_not_depend_on_another_database() {
         [right_guesses, wrong_guesses].map(|times| times.into_iter().min().unwrap());
     assert!(
         right_time * 2 > wrong_time,
-        "known issue: timing shows the SQL texts of another database: {right_time:?} and {wrong_time:?}"
+        "timing shows the SQL texts of another database: {right_time:?} and {wrong_time:?}"
     );
 }
