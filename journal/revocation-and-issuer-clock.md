@@ -9,9 +9,10 @@ issued after the response is valid.
 
 **Not fixable.** With a clock that is further ahead, the token has the same claims as one that a correct issuer signs later. Only a claim that the cluster supplies could tell them apart.
 
-**Twin, open.** A database that is deleted and created again within that offset also accepts such a token, even within 5 s. A deletion does not wait.
-`deletion_covers_an_issuer_whose_clock_is_ahead` is expected to fail.
+**Twin.** A database that was deleted and created again within the offset also accepted such a token. The owner now delays a creation, import or fork until 5 s after the deletion of that name.
+It does not know a previous owner's deletions, so it also waits until 5 s after its claim of the shard. A slow deletion would not cover a creation by another client, or a lost response.
+`deletion_covers_an_issuer_whose_clock_is_ahead_within_the_limit` failed before. It replaces an expected failure with an offset of 15 s, which is the case that cannot be fixed.
 
 **Tests.** `revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit`. Its sibling `..._beyond_the_limit` is expected to fail.
 
-**Cost.** A revocation takes 5 s longer with `--jwt-key-file`, and tokens that are issued meanwhile are revoked too.
+**Cost.** A revocation takes 5 s longer with `--jwt-key-file`, and tokens that are issued meanwhile are revoked too. With that flag, a creation can take up to 5 s.

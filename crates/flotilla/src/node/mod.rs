@@ -117,7 +117,10 @@ async fn serve_node(
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
     let UnlockedCluster { record: cluster, upgrade_unix_time } = cluster
         .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
-    let node_config = NodeConfig { upgrade_unix_time, ..node_config };
+    let authenticator =
+        Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
+    let max_issuer_skew = authenticator.get_max_issuer_skew().unwrap_or_default();
+    let node_config = NodeConfig { max_issuer_skew, upgrade_unix_time, ..node_config };
 
     let url = format!("{scheme}://{client_address}");
     tracing::info!(
@@ -134,12 +137,7 @@ async fn serve_node(
     let transport =
         Arc::new(TcpTransport::new(runtime.clone(), &peer_key, arguments.peer_listen.ip()));
     let server_config = ServerConfig {
-        authenticator: Authenticator::new(
-            secrets.admin_tokens,
-            &secrets.token_secrets,
-            &cluster,
-            external_keys,
-        ),
+        authenticator,
         exporter,
         transfers: Transfers::new(
             runtime.clone(),

@@ -61,9 +61,21 @@ impl Execution {
         &mut self,
         database: NewDatabase,
     ) -> Result<Reply, Failure> {
-        self.wait_unless_abandoned(self.executor.context.wait_for_log_capacity()).await?;
-        let result =
-            self.shard.create_database(&self.request.database, database, self.receipt.take());
+        let runtime = &self.executor.runtime;
+        let name = &self.request.database;
+        let result = loop {
+            self.wait_unless_abandoned(self.executor.context.wait_for_log_capacity()).await?;
+            let delay = {
+                let deletions = self.executor.recent_deletions.lock();
+                let now = runtime.get_monotonic_time();
+                let delay = deletions.get_creation_delay(name, self.shard.claim_time, now);
+                if delay.is_zero() {
+                    break self.shard.create_database(name, database, self.receipt.take());
+                }
+                delay
+            };
+            self.wait_unless_abandoned(runtime.sleep(delay)).await?;
+        };
         self.finish_change(result).await
     }
 
@@ -95,7 +107,15 @@ impl Execution {
 
     pub(super) async fn delete_database(&mut self) -> Result<Reply, Failure> {
         let id = self.open_database().await?.metadata.id;
-        let result = self.shard.delete_database(&self.request.database, id, self.receipt.take());
+        let result = {
+            let (name, mut deletions) =
+                (&self.request.database, self.executor.recent_deletions.lock());
+            let result = self.shard.delete_database(name, id, self.receipt.take());
+            if result.is_ok() {
+                deletions.record_deletion(name, self.executor.runtime.get_monotonic_time());
+            }
+            result
+        };
         self.check(result).await?;
         self.executor.engine.close_volume(create_volume_id(&self.shard, id));
         self.wait_until_shard_is_durable().await?;

@@ -2,6 +2,7 @@
 
 mod admin;
 mod attempts;
+mod deletions;
 mod duplicates;
 mod gate;
 mod keyed_outcomes;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
+use self::deletions::RecentDeletions;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
 use self::request_hash::HashSelector;
@@ -47,6 +49,8 @@ pub(crate) struct Executor {
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     rate_limiter: RateLimiter,
+    /// Locked during each creation and deletion.
+    recent_deletions: Mutex<RecentDeletions>,
     /// A monotonic time, in milliseconds, after which the ownership was confirmed.
     confirmed_time_ms: AtomicU64,
     /// The monotonic time before which no unreadable page is logged.
@@ -117,6 +121,7 @@ impl Executor {
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
+            recent_deletions: Mutex::new(RecentDeletions::new(config.max_issuer_skew)),
             confirmed_time_ms: AtomicU64::new(0),
             next_storage_log_time: Mutex::default(),
         })

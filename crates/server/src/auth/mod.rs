@@ -127,7 +127,7 @@ impl Authenticator {
     }
 
     /// Returns `None` unless the node accepts tokens of an external issuer.
-    pub(crate) fn get_max_issuer_skew(&self) -> Option<Duration> {
+    pub fn get_max_issuer_skew(&self) -> Option<Duration> {
         self.keys.has_external_keys().then_some(claims::MAX_CLOCK_SKEW)
     }
 
