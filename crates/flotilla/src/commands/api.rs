@@ -1,5 +1,8 @@
 //! The HTTP client of the commands.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -14,8 +17,9 @@ use crate::node::ADMIN_TOKEN_VARIABLE;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Twice the time for which a node holds a request by default. Transfers have no timeout here.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-const PROBE_INTERVAL: Duration = Duration::from_secs(15);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first probe opens the connection of all later ones, before the node can reach its limit on connections.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(44);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
@@ -54,6 +58,8 @@ pub struct ApiError {
 pub struct ApiClient {
     http: reqwest::Client,
     url: Url,
+    /// Set whenever the connection accepts a further part of an upload.
+    pub has_upload_progressed: Arc<AtomicBool>,
 }
 
 impl ApiClient {
@@ -76,7 +82,7 @@ impl ApiClient {
             .tcp_user_timeout(None)
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
-        Ok(Self { http, url: arguments.url.clone() })
+        Ok(Self { http, url: arguments.url.clone(), has_upload_progressed: Arc::default() })
     }
 
     pub fn get_url(&self, path: &str) -> String {
@@ -99,7 +105,11 @@ impl ApiClient {
                 tokio::time::sleep(PROBE_INTERVAL).await;
                 // The timeout on connecting counts too, since a paused node's accept queue can be full.
                 let probe = self.http.get(self.get_url("version")).timeout(PROBE_TIMEOUT).send();
-                if probe.await.is_err_and(|error| error.is_timeout()) {
+                self.has_upload_progressed.store(false, Relaxed);
+                // An upload may have taken the node's last connection.
+                if probe.await.is_err_and(|error| error.is_timeout())
+                    && !self.has_upload_progressed.load(Relaxed)
+                {
                     break;
                 }
             }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use anyhow::{Context, Result};
@@ -73,12 +74,14 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
         let progress = progress.clone();
         move || send_chunks(input, &sender, &progress)
     });
+    let has_progressed = client.has_upload_progressed.clone();
     // The body ends only at the marker `None`. After a read error it stays open until the request is
     // dropped, so that the node cannot take a part of the input for all of it.
     let mut chunks = futures::stream::poll_fn(move |context| match receiver.poll_recv(context) {
         Poll::Ready(Some(chunk)) => Poll::Ready(chunk.map(Ok::<_, io::Error>)),
         Poll::Ready(None) | Poll::Pending => Poll::Pending,
     })
+    .inspect(move |_| has_progressed.store(true, Relaxed))
     .peekable();
     let request = client
         .build_transfer_request(Method::POST, &format!("v1/namespaces/{name}/import"))

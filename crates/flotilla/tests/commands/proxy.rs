@@ -35,7 +35,9 @@ impl Proxy {
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, Router::new().fallback(handle_request)).into_future());
+        // A slow transfer probes this route.
+        let router = Router::new().route("/version", axum::routing::get(""));
+        tokio::spawn(axum::serve(listener, router.fallback(handle_request)).into_future());
         Self { url, requests }
     }
 

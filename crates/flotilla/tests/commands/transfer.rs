@@ -387,9 +387,8 @@ async fn transfers_through_a_paused_node_fail() {
     assert!(!harness.get_path("app.db").exists());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an import aborts at the connection limit")]
-async fn import_continues_while_its_node_accepts_no_connection() {
+/// Imports a dump for 50 s, through a port that accepts `max_connection_count` connections, and none after 10 s.
+async fn import_at_connection_limit(max_connection_count: usize, insert_count: u32) {
     let harness = Harness::start(1).await;
     let node_address = harness
         .cluster
@@ -402,28 +401,43 @@ async fn import_continues_while_its_node_accepts_no_connection() {
     let address = listener.local_addr().unwrap();
     let mut process = harness.spawn_command(&format!("db import app - --url http://{address}"));
     let mut stdin = process.stdin.take().unwrap();
-    let insert = format!("INSERT INTO items VALUES (length('{}'));\n", "a".repeat(50_000));
+    let insert = format!(
+        "INSERT INTO items VALUES (length('{}'));\n",
+        "a".repeat(12_500_000 / insert_count as usize)
+    );
     let upload = tokio::spawn(async move {
         stdin.write_all(b"BEGIN; CREATE TABLE items (value);\n").await?;
         // 50 s exceed `PROBE_INTERVAL` plus `PROBE_TIMEOUT`.
-        for _ in 0..250 {
+        for _ in 0..insert_count {
             stdin.write_all(insert.as_bytes()).await?;
-            tokio::time::sleep(Duration::from_millis(200)).await;
+            tokio::time::sleep(Duration::from_secs(50) / insert_count).await;
         }
         stdin.write_all(b"COMMIT;\n").await
     });
     // As at a node's connection limit, later connections stay in the accept queue.
     let mut accepted = Ok(listener.accept().await);
-    while let Ok(Ok((mut client, _))) = accepted {
+    for connection_count in 1.. {
+        let Ok(Ok((mut client, _))) = accepted else { break };
         let mut node = TcpStream::connect(&node_address).await.unwrap();
         tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut node).await });
-        accepted = tokio::time::timeout(Duration::from_secs(3), listener.accept()).await;
+        if connection_count == max_connection_count {
+            break;
+        }
+        accepted = tokio::time::timeout(Duration::from_secs(10), listener.accept()).await;
     }
     let outcome = Outcome::wait_for_process(process).await;
     upload.abort();
-    let has_succeeded = outcome.exit_code == Some(0);
-    assert!(has_succeeded || outcome.stderr.contains("has not answered a probe"), "{outcome:?}");
-    assert!(has_succeeded, "known issue: an import aborts at the connection limit");
+    outcome.expect_success();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upload_continues_on_the_last_connection_of_its_node() {
+    import_at_connection_limit(1, 250).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_import_continues_after_its_node_reaches_the_connection_limit() {
+    import_at_connection_limit(2, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
