@@ -24,6 +24,8 @@ const SCAN_PERIOD: Duration = Duration::from_millis(100);
 const SCAN_COUNT: usize = 10;
 /// Takes the place of a statement's text, which never has a comment.
 const BLOCKING_TRANSACTION_TEXT: &str = "-- an idle transaction blocks writers";
+/// Stands for the statement of an evicted request.
+const WAITING_REQUEST_TEXT: &str = "(a slow request waits for a thread)";
 pub const MAX_REPORTED_DATABASE_COUNT: usize = 20;
 
 /// The fields are those of the admin API.
@@ -119,6 +121,35 @@ impl Activity {
     }
 }
 
+impl Database {
+    /// Counts `wait` as a running statement of the database `name`. Returns `None` if an operator cancels it.
+    pub async fn wait_as_statement<T>(
+        &self,
+        name: &str,
+        wait: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (cancellation, start_time) = (Arc::default(), self.runtime.get_monotonic_time());
+        self.activity.begin_statement(name, WAITING_REQUEST_TEXT, &cancellation, start_time);
+        let wait_until_cancelled = async {
+            loop {
+                let signal = self.cancellation_signal.notified();
+                if cancellation.load(Relaxed) {
+                    return;
+                }
+                signal.await;
+            }
+        };
+        let output = tokio::select! {
+            biased;
+            output = wait => Some(output),
+            () = wait_until_cancelled => None,
+        };
+        let is_cancelled =
+            self.activity.end_statement(&cancellation, self.runtime.get_monotonic_time());
+        output.filter(|_| !is_cancelled)
+    }
+}
+
 impl Engine {
     /// Cancels the volume's running statement `statement_id`, or all of them. Returns their number.
     pub fn cancel_statements(&self, id: VolumeId, statement_id: Option<u64>) -> usize {
@@ -130,6 +161,8 @@ impl Engine {
                 count += 1;
             }
         }
+        drop(state);
+        database.cancellation_signal.notify_waiters();
         count
     }
 

@@ -56,10 +56,19 @@ impl Engine {
             Some(_) => EvictionClass::Stateful,
         });
         loop {
-            let _permit = match acquire_permit(&database, permits, abandonment, deadline).await {
-                Ok(permit) => permit,
-                Err(error) => return request.job.refuse(self, &database, Some(stream), error),
-            };
+            let (mut _permit, mut is_cancelled) = (None, false);
+            if let Some(permits) = permits {
+                let acquisition = acquire_permit(&database, permits, abandonment, deadline);
+                // Boxed, so that it does not enlarge the future of each request.
+                match Box::pin(database.wait_as_statement(volume.get_name(), acquisition)).await {
+                    Some(Ok(permit)) => _permit = Some(permit),
+                    Some(Err(error)) => {
+                        return request.job.refuse(self, &database, Some(stream), error);
+                    }
+                    // Its statements fail at once, so it needs no permit.
+                    None => is_cancelled = true,
+                }
+            }
             let token = CancellationToken::new();
             let supervision = self.interrupt_abandoned_job(&stream, &*volume, abandonment, &token);
             // On a saturated node, a light database would otherwise wait for a job of every busy one.
@@ -69,8 +78,16 @@ impl Engine {
                 (self.clone(), JobInterruption { token: token.clone(), eviction_class });
             let run = move || {
                 let AdmittedJob { database, job, .. } = &request;
-                execution::run(&engine, database, job, stream, committer, interruption)
-                    .map_err(|discarded| (Box::new(request), discarded))
+                execution::run(
+                    &engine,
+                    database,
+                    job,
+                    stream,
+                    committer,
+                    interruption,
+                    is_cancelled,
+                )
+                .map_err(|discarded| (Box::new(request), discarded))
             };
             let run = async {
                 match has_low_priority {
@@ -147,14 +164,11 @@ impl Engine {
 
 async fn acquire_permit<'a>(
     database: &Database,
-    permits: Option<&'a Semaphore>,
+    permits: &'a Semaphore,
     abandonment: &CancellationToken,
     deadline: Duration,
-) -> Result<Option<SemaphorePermit<'a>>, SqlError> {
-    let Some(permits) = permits else { return Ok(None) };
+) -> Result<SemaphorePermit<'a>, SqlError> {
     let acquisition = database.wait_until(deadline, "a thread", permits.acquire());
     let permit = abandonment.run_until_cancelled(acquisition).await;
-    Ok(Some(
-        permit.unwrap_or_else(|| Err(SqlError::for_abandonment()))?.expect("nothing closes it"),
-    ))
+    Ok(permit.unwrap_or_else(|| Err(SqlError::for_abandonment()))?.expect("nothing closes it"))
 }

@@ -79,12 +79,14 @@ pub(crate) fn run(
     mut stream: Stream,
     committer: Committer,
     interruption: JobInterruption,
+    is_cancelled: bool,
 ) -> Result<Result<SqlOutcome, SqlError>, Box<DiscardedRun>> {
     let now = database.runtime.get_monotonic_time();
     drop(stream.enforce_timeouts(database, &engine.config, now));
     let replay_start = ReplayStart::from_stream(&stream, now);
     let restart_point = RestartPoint::from_stream(&stream, job);
-    let mut execution = Execution::new(engine, database, job, stream, now);
+    let mut execution =
+        Execution { is_cancelled, ..Execution::new(engine, database, job, stream, now) };
     let requests = &job.plan.pipeline.requests;
     let result =
         database.runtime.run_interruptible(interruption, || execution.run_requests(requests));

@@ -103,6 +103,24 @@ fn evicted_requests_wait_for_a_permit_while_short_ones_run() {
 }
 
 #[test]
+fn cancellation_ends_an_evicted_write_that_waits_for_a_permit() {
+    let config = EngineConfig { max_restarted_requests: 0, ..EngineConfig::default() };
+    let mut client = create_client(config);
+    *client.platform.yields_until_eviction.lock() = Some(0);
+    let initial_run_count = get_run_count(&client);
+    let mut writer = client.open_stream();
+    let write = std::thread::spawn(move || writer.send_statements(&[SLOW_INSERT]).results);
+    wait_until(|| get_run_count(&client) > initial_run_count);
+    // The first run ends at its first yield. A cancellation during it has the same result.
+    std::thread::sleep(Duration::from_millis(200));
+    wait_until(|| client.engine.cancel_statements(client.volume.get_id(), None) == 1);
+    assert_eq!(write.join().unwrap()[0]["error"]["code"], "STATEMENT_CANCELLED");
+    *client.platform.yields_until_eviction.lock() = None;
+    client.execute(INSERT);
+    assert_eq!(client.execute(COUNT), "1");
+}
+
+#[test]
 fn abandoned_query_stops_and_its_baton_stays_valid() {
     let mut client = Client::with_table();
     client.send(json!([{"type": "store_sql", "sql_id": 1, "sql": COUNT}]));
