@@ -15,6 +15,11 @@ holds more than all others together, or they hold under 32 MiB. So the largest f
 
 **Cost.** For 10 to 20 s after it found the pool full, a database may get no burst memory beside 32 MiB of others, where it was 192 MiB.
 
-**Open.** Two transactions of 192 MiB still hold the whole burst pool until they end, for at most `--transaction-timeout`.
-Reserving a part for small users would take it from the 192 MiB that are promised beside throttled databases, and four transactions would
-fill that too. It needs the revocation of idle transactions. `two_large_transactions_leave_burst_memory_to_others` is expected to fail.
+## Two transactions held the whole burst pool
+
+Two transactions of 192 MiB made every other request over 2 MiB fail, for up to `--transaction-timeout`. Taking a part of the pool from them would lower documented limits.
+So the pool has a further reserve of 128 MiB, of which a database must leave as much free as it holds. A large transaction cannot use it, and no database can take over half of the rest.
+Several databases of decreasing sizes can still leave little. `two_large_transactions_leave_burst_memory_to_others` was the expected failure.
+
+The penalty for a full pool also lasted as long as any other violation recurred, such as a timeout. It now expires by itself:
+`other_violations_do_not_renew_the_penalty_for_a_full_pool`.

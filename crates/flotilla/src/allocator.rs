@@ -3,10 +3,13 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flotilla_runtime::{MemoryPressure, set_memory_pressure};
+use flotilla_runtime::{MemoryPressure, ProcessMemory, set_memory_pressure, set_process_memory};
 use flotilla_system::ThreadCache;
 use mimalloc::MiMalloc;
 use mimalloc::sys::{
@@ -27,8 +30,9 @@ const MIN_PURGED_PERCENT: u64 = 40;
 const MAX_GROWTH_BYTES: u64 = 128 << 20;
 /// Without growth, memory that was freed since the last purge is returned after this time.
 const PURGE_PERIOD: Duration = Duration::from_secs(20);
-/// Above this percentage, a purge also splits huge pages, which slows the memory that remains.
+/// Above this percentage, the process gets no new huge pages, and a purge splits them, which slows its memory.
 const MAX_HUGE_PAGE_PERCENT: u64 = 60;
+const EXHAUSTED_PERCENT: u64 = 95;
 const HUGE_PAGE_KIB: i64 = 2048;
 const ALLOCATOR_SLICE_KIB: i64 = 64;
 const CHECK_PERIOD: Duration = Duration::from_millis(50);
@@ -46,13 +50,39 @@ pub fn configure_allocator() {
     }
 }
 
+struct ResidentMemory {
+    statistics: Arc<File>,
+    max_bytes: u64,
+    /// Whether the last sample was above `MAX_HUGE_PAGE_PERCENT`. A smaller process saves the system calls.
+    is_large: Arc<AtomicBool>,
+}
+
+impl ProcessMemory for ResidentMemory {
+    fn is_exhausted(&self) -> bool {
+        self.is_large.load(Relaxed)
+            && read_resident_bytes(&self.statistics)
+                .is_ok_and(|bytes| bytes * 100 / self.max_bytes >= EXHAUSTED_PERCENT)
+    }
+
+    fn release_thread_memory(&self) {
+        mimalloc::collect(false);
+    }
+}
+
 /// Starts a thread that keeps the resident size below `max_bytes`. It returns freed memory to the kernel,
 /// or the peaks of different pools would add up. If that is not enough, it raises the memory pressure.
 pub fn start_memory_monitor(max_bytes: u64) -> anyhow::Result<()> {
     // It stays open, because the process may have no free descriptor when it is short of memory.
     let statistics = File::open(STATISTICS_PATH)
-        .and_then(|file| read_resident_bytes(&file).map(|_| file))
+        .and_then(|file| read_resident_bytes(&file).map(|_| Arc::new(file)))
         .with_context(|| format!("cannot read {STATISTICS_PATH}"))?;
+    let was_large = Arc::new(AtomicBool::new(false));
+    set_process_memory(ResidentMemory {
+        statistics: statistics.clone(),
+        max_bytes,
+        is_large: was_large.clone(),
+    });
+    let allows_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
     let monitor_memory = move || {
         let (mut purge_time, mut purged_bytes) = (Instant::now(), 0);
         loop {
@@ -60,6 +90,10 @@ pub fn start_memory_monitor(max_bytes: u64) -> anyhow::Result<()> {
             let Ok(mut resident_bytes) = read_resident_bytes(&statistics) else { continue };
             let percent = resident_bytes * 100 / max_bytes;
             let is_large = percent >= MAX_HUGE_PAGE_PERCENT;
+            if was_large.swap(is_large, Relaxed) != is_large && allows_huge_pages {
+                // They make the unused parts of each thread's pages resident, which doubles its memory.
+                _ = rustix::thread::disable_transparent_huge_pages(is_large);
+            }
             let is_due = (is_large && resident_bytes > purged_bytes + MAX_GROWTH_BYTES)
                 || purge_time.elapsed() > PURGE_PERIOD
                 || MemoryPressure::from_usage(resident_bytes, max_bytes) > MemoryPressure::Normal;

@@ -32,6 +32,7 @@ pub(crate) fn create_heap_budget(job_count: usize) -> Arc<MemoryBudget> {
         // The pool keeps a headroom free, which must not come out of the last job's part.
         base_pool_bytes: (job_count + 1) * BASE_HEAP_BYTES,
         burst_pool_bytes: SHARED_HEAP_BYTES,
+        burst_reserve_bytes: 0,
     })
 }
 

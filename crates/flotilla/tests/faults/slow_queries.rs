@@ -117,3 +117,41 @@ async fn short_transaction_commits_during_endless_queries_in_other_transactions(
     }
     Ok(())
 }
+
+/// Each query leaves about 6 MB of the allocator's pages with its thread, and little in a pool.
+#[tokio::test(flavor = "multi_thread")]
+async fn threads_of_large_queries_stay_within_the_memory_bound() -> Result<()> {
+    let cluster = Cluster::start(configure_cluster(1).with_node_flag("--core-count", "8")).await?;
+    let client = &cluster.get_client(0);
+    let tables: String = (0..400)
+        .map(|index| format!("t{} AS (SELECT x FROM t{index} LIMIT 1),", index + 1))
+        .collect();
+    let sql = format!(
+        "WITH RECURSIVE t0(x) AS (SELECT 1), {tables} numbers(n) AS
+         (SELECT x FROM t400 UNION ALL SELECT n + 1 FROM numbers) SELECT count(*) FROM numbers"
+    );
+    let run_statement = async |name: &str, baton: &Value, sql: &str| {
+        let body = json!({"baton": baton, "requests": [build_execute_request(sql)]});
+        anyhow::Ok(client.send_pipeline(name, &body).await?.parse_json()?["baton"].clone())
+    };
+    let open_streams = async |index| {
+        let (name, mut streams) = (format!("app-{index}"), Vec::new());
+        client.create_database(&name).await?;
+        for _ in 0..4 {
+            let baton = run_statement(&name, &Value::Null, "BEGIN").await?;
+            streams.extend([(name.clone(), baton), (name.clone(), Value::Null)]);
+        }
+        anyhow::Ok(streams)
+    };
+    let streams: Vec<_> =
+        stream::iter(0..128).map(open_streams).buffer_unordered(32).try_concat().await?;
+    let queries = streams.iter().map(|(name, baton)| run_statement(name, baton, &sql));
+    drop(tokio::time::timeout(Duration::from_secs(20), join_all(queries)).await);
+
+    let pid = cluster.get_node(0).get_pid().expect("the node runs");
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let mut fields = status.split_whitespace().skip_while(|field| *field != "VmHWM:");
+    let peak_bytes = fields.nth(1).expect("the status has VmHWM").parse::<u64>()? << 10;
+    ensure!(peak_bytes < 4_000_000_000, "the node's resident size reached {peak_bytes} bytes");
+    Ok(())
+}

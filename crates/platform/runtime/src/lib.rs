@@ -8,6 +8,9 @@ mod runtime;
 mod timeout;
 
 pub use cancellation::{CancellationToken, UntilCancelled};
-pub use memory_pressure::{MemoryPressure, get_memory_pressure, set_memory_pressure};
+pub use memory_pressure::{
+    MemoryPressure, ProcessMemory, get_memory_pressure, is_memory_exhausted, release_thread_memory,
+    set_memory_pressure, set_process_memory,
+};
 pub use platform::{EvictionClass, JobInterruption, Platform, Pool};
 pub use runtime::Runtime;

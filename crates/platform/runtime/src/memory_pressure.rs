@@ -1,6 +1,7 @@
 //! How close the process is to its memory bound. The limits of all pools together exceed that bound,
 //! since they are rarely full at once, so each pool also obeys this level.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +33,30 @@ pub fn get_memory_pressure() -> MemoryPressure {
 /// Only a node's own process calls it, so the level is always normal in the simulator.
 pub fn set_memory_pressure(level: MemoryPressure) {
     LEVEL.store(level as u8, Ordering::Relaxed);
+}
+
+/// Bounds the memory that no pool counts: the allocator's pages of each thread, stacks, and connection buffers.
+pub trait ProcessMemory: Send + Sync {
+    /// Returns whether the process must not grow. It measures anew, since the pressure can be too old for that.
+    fn is_exhausted(&self) -> bool;
+
+    /// Gives up the free memory that the allocator keeps for the calling thread.
+    fn release_thread_memory(&self) {}
+}
+
+static PROCESS_MEMORY: OnceLock<Box<dyn ProcessMemory>> = OnceLock::new();
+
+/// Only the first call has an effect. Without one, memory is never exhausted.
+pub fn set_process_memory(memory: impl ProcessMemory + 'static) {
+    PROCESS_MEMORY.get_or_init(|| Box::new(memory));
+}
+
+pub fn is_memory_exhausted() -> bool {
+    PROCESS_MEMORY.get().is_some_and(|memory| memory.is_exhausted())
+}
+
+pub fn release_thread_memory() {
+    PROCESS_MEMORY.get().inspect(|memory| memory.release_thread_memory());
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_node::Node;
-use flotilla_runtime::{Pool, Runtime};
+use flotilla_runtime::{Pool, Runtime, is_memory_exhausted};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -112,7 +112,9 @@ async fn accept_connections(state: Arc<ServerState>, listener: Arc<TcpListener>)
 
 async fn accept_connection(state: &ServerState, listener: &TcpListener) -> TcpStream {
     loop {
-        if state.connection_tasks.len() < state.config.max_connection_count {
+        if state.connection_tasks.len() < state.config.max_connection_count
+            && !is_memory_exhausted()
+        {
             match listener.accept().await {
                 Ok((stream, _)) => return stream,
                 Err(error) => tracing::warn!(%error, "cannot accept a client connection"),

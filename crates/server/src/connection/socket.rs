@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use flotilla_runtime::is_memory_exhausted;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -98,6 +99,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
         let result = Pin::new(&mut this.stream).poll_read(context, buffer);
         let mut phase = this.phase.lock();
         if result.is_ready() {
+            // No pool counts the buffer of incomplete headers, which grows with each further read.
+            if matches!(*phase, Phase::ReadingHeaders(_)) && is_memory_exhausted() {
+                return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+            }
             this.last_transfer_time = Instant::now();
             if matches!(*phase, Phase::Idle | Phase::Exporting) {
                 *phase = Phase::ReadingHeaders(this.last_transfer_time);
@@ -255,6 +260,22 @@ mod tests {
         assert!(timeout(10 * SOCKET_TIMEOUT, socket.read_u8()).await.is_err());
         client.write_all(b"G").await.unwrap();
         assert_eq!(socket.read_u16().await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    }
+
+    #[tokio::test]
+    async fn headers_do_not_grow_while_memory_is_exhausted() {
+        /// Does not affect the threads of other tests.
+        struct ExhaustedThread(std::thread::ThreadId);
+        impl flotilla_runtime::ProcessMemory for ExhaustedThread {
+            fn is_exhausted(&self) -> bool {
+                self.0 == std::thread::current().id()
+            }
+        }
+        flotilla_runtime::set_process_memory(ExhaustedThread(std::thread::current().id()));
+        let (mut socket, mut client) = connect_socket(Phase::Idle, 4096);
+        client.write_all(b"GE").await.unwrap();
+        socket.read_u8().await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap_err().kind(), io::ErrorKind::OutOfMemory);
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use flotilla_runtime::{MemoryPressure, get_memory_pressure};
+use flotilla_runtime::{MemoryPressure, get_memory_pressure, is_memory_exhausted};
 use parking_lot::Mutex;
 
 const MIB: usize = 1 << 20;
@@ -31,6 +31,9 @@ pub struct MemoryLimits {
     pub base_pool_bytes: usize,
     /// A throttled database gets nothing while more than half of this pool is in use.
     pub burst_pool_bytes: usize,
+    /// Extends the burst pool for a database that is not throttled, and that leaves as much free as it holds. So
+    /// large transactions, which keep their memory for minutes, cannot take it from smaller requests.
+    pub burst_reserve_bytes: usize,
 }
 
 impl Default for MemoryLimits {
@@ -40,6 +43,7 @@ impl Default for MemoryLimits {
             base_bytes_per_database: 2 * MIB,
             base_pool_bytes: 512 * MIB,
             burst_pool_bytes: 384 * MIB,
+            burst_reserve_bytes: 128 * MIB,
         }
     }
 }
@@ -57,6 +61,8 @@ pub enum MemoryLimitError {
         "out of memory: the node's {pool_bytes} bytes for SQL requests of this size are in use; retry later"
     )]
     Node { pool_bytes: usize },
+    #[error("out of memory: the node is at its memory bound; retry later")]
+    Exhausted,
 }
 
 /// The memory of all databases of a node.
@@ -96,6 +102,7 @@ impl MemoryBudget {
             is_throttled: AtomicBool::new(false),
             is_contending: AtomicBool::new(false),
             has_new_violation: AtomicBool::new(false),
+            has_new_contention: AtomicBool::new(false),
         })
     }
 
@@ -118,6 +125,7 @@ pub struct MemoryAccount {
     /// Whether it is throttled because it has found the burst pool full.
     is_contending: AtomicBool,
     has_new_violation: AtomicBool,
+    has_new_contention: AtomicBool,
 }
 
 impl MemoryAccount {
@@ -145,7 +153,7 @@ impl MemoryAccount {
     pub fn expire_violations(&self) {
         let is_throttled = self.has_new_violation.swap(false, Relaxed);
         self.is_throttled.store(is_throttled, Relaxed);
-        self.is_contending.fetch_and(is_throttled, Relaxed);
+        self.is_contending.store(self.has_new_contention.swap(false, Relaxed), Relaxed);
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -164,6 +172,9 @@ impl MemoryAccount {
         is_enforced: bool,
         is_for_queue: bool,
     ) -> Result<(), MemoryLimitError> {
+        if is_enforced && is_memory_exhausted() {
+            return Err(MemoryLimitError::Exhausted);
+        }
         let budget = &self.budget;
         let limits = &budget.limits;
         let mut used_bytes = self.used_bytes.lock();
@@ -179,8 +190,9 @@ impl MemoryAccount {
                 let other_bytes = old_burst.max(limits.burst_pool_bytes / UNCONTENDED_POOL_DIVISOR);
                 (new_burst + other_bytes).min(limits.burst_pool_bytes / 2)
             }
+            MemoryPressure::Normal if self.is_throttled() => limits.burst_pool_bytes / 2,
             MemoryPressure::Normal => {
-                limits.burst_pool_bytes / if self.is_throttled() { 2 } else { 1 }
+                limits.burst_pool_bytes + limits.burst_reserve_bytes.saturating_sub(new_burst)
             }
             _ => 0,
         };
@@ -201,6 +213,7 @@ impl MemoryAccount {
                 true => MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit },
                 false => {
                     self.is_contending.store(true, Relaxed);
+                    self.has_new_contention.store(true, Relaxed);
                     MemoryLimitError::Node { pool_bytes: burst_limit }
                 }
             });
@@ -325,7 +338,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: two databases can hold the whole burst pool")]
     fn two_large_transactions_leave_burst_memory_to_others() {
         let budget = MemoryBudget::new(MemoryLimits::default());
         let mut reservations = [(); 3].map(|()| budget.create_account().create_reservation());
@@ -334,8 +346,27 @@ mod tests {
                 && reservation.resize(reservation.get_size() + MIB).is_ok()
             {}
         }
-        let result = reservations[2].resize(4 * MIB);
-        assert!(result.is_ok(), "known issue: two databases can hold the whole burst pool");
+        reservations[2].resize(4 * MIB).unwrap();
+        assert!(reservations[0].resize(195 * MIB).is_err());
+        reservations[2].resize(66 * MIB).unwrap();
+        assert!(reservations[2].resize(67 * MIB).is_err());
+        budget.create_account().create_reservation().resize(34 * MIB).unwrap();
+    }
+
+    #[test]
+    fn other_violations_do_not_renew_the_penalty_for_a_full_pool() {
+        let budget = MemoryBudget::new(MemoryLimits::default());
+        let mut other_reservation = budget.create_account().create_reservation();
+        other_reservation.resize(250 * MIB).unwrap();
+        let account = budget.create_account();
+        assert!(account.create_reservation().resize(200 * MIB).is_err());
+        other_reservation.shrink(50 * MIB);
+        for _ in 0..2 {
+            assert!(account.create_reservation().resize(4 * MIB).is_err());
+            account.record_violation();
+            account.expire_violations();
+        }
+        account.create_reservation().resize(4 * MIB).unwrap();
     }
 
     #[test]

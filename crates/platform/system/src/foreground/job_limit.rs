@@ -3,7 +3,7 @@
 use std::fs::read_to_string;
 use std::path::Path;
 
-/// A thread that has run SQL holds about 1.5 MB of the allocator's pages, which no pool counts.
+/// A thread that has run SQL holds 1.5 to 6 MB of the allocator's pages, which no pool counts.
 const MAX_JOB_COUNT: usize = 1024;
 
 pub fn read_job_limit() -> usize {

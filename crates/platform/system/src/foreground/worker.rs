@@ -8,7 +8,10 @@ use std::task::{Context, Wake, Waker};
 use std::thread::{self, Thread, ThreadId};
 use std::time::{Duration, Instant};
 
-use flotilla_runtime::JobInterruption;
+use flotilla_runtime::{
+    JobInterruption, MemoryPressure, get_memory_pressure, is_memory_exhausted,
+    release_thread_memory,
+};
 use rustix::time::ClockId;
 
 use super::run_queue::Work;
@@ -33,6 +36,9 @@ pub fn get_thread_id() -> ThreadId {
 }
 
 pub fn start_worker(scheduler: Arc<Scheduler>) -> io::Result<()> {
+    if is_memory_exhausted() {
+        return Err(io::ErrorKind::OutOfMemory.into());
+    }
     let builder = thread::Builder::new().name("foreground".into()).stack_size(STACK_BYTES);
     builder.spawn(|| {
         let worker = Worker { scheduler, job: Cell::new(None), interruption: RefCell::new(None) };
@@ -98,6 +104,15 @@ pub fn is_job_interrupted() -> bool {
     WORKER.with(|cell| cell.get().is_some_and(Worker::is_interrupted))
 }
 
+/// No other thread can free what the allocator keeps for this one, which is several MB after a large statement.
+fn release_memory_under_pressure() {
+    if get_memory_pressure() > MemoryPressure::Normal {
+        disable_thread_cache();
+        release_thread_memory();
+        enable_thread_cache();
+    }
+}
+
 fn call_in_job(function: fn(&Worker, JobState) -> JobState) {
     WORKER.with(|cell| {
         if let Some(worker) = cell.get() {
@@ -147,6 +162,7 @@ impl Worker {
         set_job_interruption(None);
         if let Some(job) = self.job.take().filter(|job| job.is_long) {
             self.end_time_slice(job);
+            release_memory_under_pressure();
             set_scheduling_class(SchedulingClass::Interactive);
         }
     }
@@ -171,6 +187,7 @@ impl Worker {
 
     fn suspend_job(&self, job: JobState) -> JobState {
         let job = self.record_if_evictable(job);
+        release_memory_under_pressure();
         // Hundreds of jobs can be blocked, and each has a thread.
         disable_thread_cache();
         self.scheduler.release_slot();
@@ -202,6 +219,7 @@ impl Worker {
             set_scheduling_class(SchedulingClass::Batch);
             metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
         }
+        release_memory_under_pressure();
         let start_time = Instant::now();
         job = self.record_if_evictable(JobState { used_cpu_time, ..job });
         self.scheduler.time_slices.acquire_permit(used_cpu_time, || self.is_interrupted());

@@ -24,6 +24,7 @@ pub(crate) const DRY_RUN_MEMORY_LIMITS: MemoryLimits = MemoryLimits {
     base_bytes_per_database: 512 << 10,
     base_pool_bytes: MAX_DRY_RUNS * (512 << 10),
     burst_pool_bytes: 64 << 20,
+    burst_reserve_bytes: 0,
 };
 
 struct CancelOnDrop(Runtime);

@@ -16,6 +16,7 @@ fn create_client_with_little_memory() -> Client {
     let memory = MemoryLimits {
         max_bytes_per_database: 16 * MIB,
         burst_pool_bytes: 32 * MIB,
+        burst_reserve_bytes: 32 * MIB / 3,
         ..Default::default()
     };
     create_client(EngineConfig { memory, ..Default::default() })
