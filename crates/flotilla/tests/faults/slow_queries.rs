@@ -16,17 +16,9 @@ const QUERY_COUNT: usize = 4 * DATABASE_COUNT;
 /// The limits on first and second runs, and threads for short work.
 const MAX_THREAD_COUNT: f64 = 256.0 + 128.0 + 100.0;
 
-/// On a saturated machine, evicted jobs end late. Their threads then stay idle for 10 s.
-async fn wait_for_thread_count(client: &Client, max_count: f64) -> Result<()> {
-    let check_count = || async {
-        let thread_count = client.get_metrics().await?.get_value("flotilla_sql_threads");
-        ensure!(thread_count <= max_count, "the node has {thread_count} threads");
-        Ok(())
-    };
-    if check_count().await.is_err() {
-        tokio::time::sleep(Duration::from_secs(15)).await;
-        check_count().await?;
-    }
+async fn check_thread_count(client: &Client, max_count: f64) -> Result<()> {
+    let thread_count = client.get_metrics().await?.get_value("flotilla_sql_threads");
+    ensure!(thread_count <= max_count, "the node has {thread_count} threads");
     Ok(())
 }
 
@@ -51,7 +43,7 @@ async fn endless_queries_get_a_bounded_number_of_threads_and_stop_with_their_cli
         })
         .await?;
         client.execute_sql("bystander", &["CREATE TABLE items (value)"]).await?;
-        wait_for_thread_count(client, MAX_THREAD_COUNT).await
+        check_thread_count(client, MAX_THREAD_COUNT).await
     };
     tokio::select! {
         (result, ..) = select_all(queries) => bail!("an endless query ended first: {result:?}"),
@@ -109,7 +101,7 @@ async fn short_transaction_commits_during_endless_queries_in_other_transactions(
         for sql in ["BEGIN", "SELECT 1", "CREATE TABLE items (value)", "COMMIT"] {
             baton = run_statement("bystander", baton, sql).await?;
         }
-        wait_for_thread_count(client, MAX_THREAD_COUNT).await
+        check_thread_count(client, MAX_THREAD_COUNT).await
     };
     tokio::select! {
         results = join_all(queries) => bail!("the endless queries ended first: {:?}", results[0]),

@@ -158,6 +158,20 @@ fn jobs_that_never_yield_lose_their_slots() {
     });
 }
 
+/// To the scheduler, these jobs equal those that wait for a core. At most 34 start in each 250 ms.
+#[test]
+fn jobs_without_progress_get_further_threads_slowly() {
+    run_test(async |runtime| {
+        let (barrier, start_time) = (Arc::new(Barrier::new(110)), Instant::now());
+        let jobs = (0..110).map(|_| {
+            let barrier = barrier.clone();
+            runtime.run_blocking(move || barrier.wait())
+        });
+        join_all(jobs).await;
+        assert!(start_time.elapsed() >= Duration::from_millis(750));
+    });
+}
+
 #[test]
 fn short_jobs_never_inherit_a_low_priority() {
     run_test(async |runtime| {

@@ -27,8 +27,13 @@ impl EvictableJobs {
     }
 
     /// Adds or updates the calling job. Above `max_count`, it interrupts the job that has computed longest.
-    /// Among equals that is the caller, which has waited least.
-    pub fn record_job(&self, token: &CancellationToken, used_cpu_time: Duration) {
+    /// Among equals that is the caller, which has waited least. `on_eviction` gets its thread first.
+    pub fn record_job(
+        &self,
+        token: &CancellationToken,
+        used_cpu_time: Duration,
+        on_eviction: impl FnOnce(ThreadId),
+    ) {
         let (mut entries, own_id) = (self.entries.lock(), get_thread_id());
         if token.is_cancelled() {
             return;
@@ -43,6 +48,7 @@ impl EvictableJobs {
             entries.iter().max_by_key(|(id, entry)| (entry.used_cpu_time, **id == own_id));
         let evicted_id = largest.map_or(own_id, |(id, _)| *id);
         if let Some(entry) = entries.remove(&evicted_id) {
+            on_eviction(evicted_id);
             // Under the lock, so that the job cannot add itself again. This only unparks its thread.
             entry.token.cancel();
             entry.thread.unpark();

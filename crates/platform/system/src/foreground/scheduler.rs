@@ -31,6 +31,11 @@ const MAX_BYPASSED_DELAY: Duration = Duration::from_millis(2);
 const SLOTS_PER_LOCK_CHAIN: usize = 4;
 /// A job that neither ends, blocks nor yields for this long loses its slot.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
+/// No job starts beside this many surplus jobs. On a saturated machine they mostly wait for a core, and each
+/// replacement would add a thread and lengthen that wait.
+const MAX_SURPLUS_JOB_COUNT: usize = 32;
+/// A surplus job is no longer counted after this time, since it may be blocked in the kernel.
+const SURPLUS_JOB_TIMEOUT: Duration = Duration::from_millis(250);
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
 /// The supervisor stops its timer once no work has started for this long.
 const SUPERVISOR_IDLE_TIMEOUT: Duration = Duration::from_millis(4);
@@ -64,6 +69,9 @@ struct Slot {
 struct State {
     queue: RunQueue,
     slots: Vec<Slot>,
+    /// The jobs that run without a slot or a time slice, because they have passed `SLOT_TIMEOUT` or have been
+    /// evicted, with the time of that.
+    surplus_jobs: Vec<(ThreadId, Instant)>,
     /// A stack: the most recently used thread has warm caches, and surplus threads time out.
     idle_threads: Vec<Thread>,
     poller: Option<ThreadId>,
@@ -96,7 +104,13 @@ impl State {
     }
 
     fn allows_jobs(&self) -> bool {
-        self.job_count < self.max_job_count && self.has_spare_thread()
+        self.job_count < self.max_job_count
+            && self.has_spare_thread()
+            && self.surplus_jobs.len() < MAX_SURPLUS_JOB_COUNT
+    }
+
+    fn remove_surplus_job(&mut self, thread_id: ThreadId) {
+        self.surplus_jobs.retain(|(id, _)| *id != thread_id);
     }
 
     fn allows_thread_start(&self, now: Instant) -> bool {
@@ -162,6 +176,7 @@ impl Scheduler {
         let state = State {
             queue: RunQueue::default(),
             slots: Vec::new(),
+            surplus_jobs: Vec::new(),
             idle_threads: Vec::new(),
             poller: None,
             poller_waker: None,
@@ -207,10 +222,22 @@ impl Scheduler {
         }
     }
 
-    /// Called by a job that blocks or has become long.
-    pub fn release_slot(self: &Arc<Self>) {
+    pub fn record_eviction(&self, thread_id: ThreadId) {
+        let mut state = self.state.lock();
+        state.remove_surplus_job(thread_id);
+        state.surplus_jobs.push((thread_id, Instant::now()));
+        if std::mem::take(&mut state.is_supervisor_idle) {
+            self.supervisor_signal.notify_one();
+        }
+    }
+
+    /// Called by a job that blocks or has become long. One that `is_interrupted` runs on to its end instead.
+    pub fn release_slot(self: &Arc<Self>, is_interrupted: bool) {
         let now = Instant::now();
         let mut state = self.state.lock();
+        if !is_interrupted {
+            state.remove_surplus_job(get_thread_id());
+        }
         let next_work = state.remove_slot(get_thread_id());
         state.push_work(next_work, now);
         self.wake_thread_if_needed(state, now);
@@ -266,6 +293,7 @@ impl Scheduler {
                 run_work(work);
                 state = self.state.lock();
                 state.job_count -= usize::from(is_job);
+                state.remove_surplus_job(get_thread_id());
             } else if !self.wait_for_wake_up(&mut state) {
                 break;
             }
@@ -301,9 +329,11 @@ impl Scheduler {
             let is_overdue =
                 |slot: &Slot| slot.job_start_time.is_some_and(|time| now >= time + SLOT_TIMEOUT);
             while let Some(index) = state.slots.iter().position(is_overdue) {
-                let next_work = state.slots.swap_remove(index).next_work;
+                let Slot { thread_id, next_work, .. } = state.slots.swap_remove(index);
+                state.surplus_jobs.push((thread_id, now));
                 state.push_work(next_work, now);
             }
+            state.surplus_jobs.retain(|(_, time)| now < *time + SURPLUS_JOB_TIMEOUT);
             self.wake_thread_if_needed(state, now);
             let mut state = self.state.lock();
             if state.is_stopped {
@@ -320,6 +350,7 @@ impl Scheduler {
                 previous_start_time.elapsed()
             );
             state.is_supervisor_idle = state.slots.is_empty()
+                && state.surplus_jobs.is_empty()
                 && state.poller_waker.is_some()
                 && state.has_spare_thread()
                 && now >= state.last_start_time + SUPERVISOR_IDLE_TIMEOUT;

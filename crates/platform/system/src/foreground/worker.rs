@@ -179,7 +179,12 @@ impl Worker {
         if let Some(JobInterruption { token, eviction_class: Some(class) }) =
             &*self.interruption.borrow()
         {
-            self.scheduler.get_evictable_jobs(*class).record_job(token, job.used_cpu_time);
+            let on_eviction = |thread_id| self.scheduler.record_eviction(thread_id);
+            self.scheduler.get_evictable_jobs(*class).record_job(
+                token,
+                job.used_cpu_time,
+                on_eviction,
+            );
             job.is_recorded_as_evictable = true;
         }
         job
@@ -190,7 +195,7 @@ impl Worker {
         release_memory_under_pressure();
         // Hundreds of jobs can be blocked, and each has a thread.
         disable_thread_cache();
-        self.scheduler.release_slot();
+        self.scheduler.release_slot(self.is_interrupted());
         self.end_time_slice(job)
     }
 
@@ -214,14 +219,14 @@ impl Worker {
             self.scheduler.check_backlog();
             return job;
         }
+        job = self.record_if_evictable(JobState { used_cpu_time, ..job });
         if !std::mem::replace(&mut job.is_long, true) {
-            self.scheduler.release_slot();
+            self.scheduler.release_slot(self.is_interrupted());
             set_scheduling_class(SchedulingClass::Batch);
             metrics::counter!("flotilla_sql_long_jobs_total").increment(1);
         }
         release_memory_under_pressure();
         let start_time = Instant::now();
-        job = self.record_if_evictable(JobState { used_cpu_time, ..job });
         self.scheduler.time_slices.acquire_permit(used_cpu_time, || self.is_interrupted());
         job.waiting_time += start_time.elapsed();
         JobState { slice_deadline: Some(Instant::now() + TIME_SLICE), ..job }
