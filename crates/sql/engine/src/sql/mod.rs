@@ -16,5 +16,6 @@ pub(crate) fn contains_write(sql: &str) -> bool {
 }
 
 pub fn ends_transaction(statement: &str) -> bool {
-    matches!(StatementKind::classify(statement), StatementKind::Commit | StatementKind::Rollback)
+    let kind = split_statements(statement).next().map(StatementKind::classify);
+    matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
 }
