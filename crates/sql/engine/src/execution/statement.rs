@@ -56,7 +56,15 @@ impl Execution<'_> {
         if self.is_cancelled && matches!(result, Err(Failure::Sqlite(SqliteError::Timeout))) {
             return Err(self.report_cancellation());
         }
-        let result = result.map_err(|failure| self.explain_timeout(failure));
+        let result = result.map_err(|failure| match failure {
+            // The statements behind it would autocommit, or run with other settings.
+            Failure::Sqlite(SqliteError::MemoryLimit(error))
+                if self.stream.is_autocommit() && kind.configures_stream(sql) =>
+            {
+                Failure::Request(error.into())
+            }
+            failure => self.explain_timeout(failure),
+        });
         self.update_transaction(kind, result.as_ref().err());
         result.map_err(|failure| explain_vacuum_failure(kind, failure))
     }

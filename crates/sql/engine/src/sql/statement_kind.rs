@@ -73,6 +73,13 @@ impl StatementKind {
         matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Commit | Rollback | Savepoint)
     }
 
+    /// Returns whether `statement`, which has this kind, may change how later statements run.
+    pub fn configures_stream(self, statement: &str) -> bool {
+        use StatementKind::*;
+        matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Savepoint)
+            || self == Other && Lexer::new(statement).accept(&["PRAGMA"])
+    }
+
     /// Returns whether a compiled statement of this kind may run again.
     pub fn is_cacheable(self) -> bool {
         self == Self::Query || self.changes_rows() || self.is_transaction_control()

@@ -32,6 +32,25 @@ fn send_until_timeout(client: &mut Client, statements: &[&str]) -> Response {
 }
 
 #[test]
+fn statements_do_not_run_behind_a_begin_or_pragma_without_memory() {
+    for first_sql in ["BEGIN", "SAVEPOINT a", "PRAGMA foreign_keys = OFF"] {
+        let mut client = create_client_with_little_memory();
+        // The database is throttled, and its idle connection needs burst memory for its statements.
+        client.execute_error("SELECT length(randomblob(20000000))");
+        for index in 0..30 {
+            client.execute(&format!("SELECT {index}, {} FROM items", ["*"; 1500].join(",")));
+        }
+        for database_id in [2, 3] {
+            let sql = "CREATE TABLE t AS SELECT zeroblob(100000) FROM generate_series(1, 110)";
+            client.open_database(database_id).execute_all(&["BEGIN", sql]);
+        }
+        let result = client.try_send(build_requests(&[first_sql, INSERT]));
+        assert_eq!(client.execute(COUNT), "0", "{first_sql}");
+        assert_eq!(get_refusal(result), "OUT_OF_MEMORY");
+    }
+}
+
+#[test]
 fn database_cannot_grow_past_its_size() {
     let mut client = Client::with_table();
     client.volume.set_max_size(MIB as u64);
