@@ -10,7 +10,8 @@
 **Fix.** While a stream of the socket waits for its next request inside a transaction, the socket is read up to 4,096 unanswered requests. Each one above 256 reserves
 4 KiB for its response in the database's buffers. Without such a stream the limit stays, since it slows a bulk load that the buffers would refuse.
 
-**Remaining.** Behind 4,096 waiting requests, or without a free buffer, the holder still times out. Every bound on memory has such a point.
+**Remaining.** Behind 4,096 waiting requests, or without a free buffer, the holder still times out. Every bound on memory has such a point:
+to reach the `COMMIT`, a node must keep or refuse each request before it. Refusing would fail any number of writes to save one transaction.
 `commit_behind_the_limit_of_unanswered_requests_succeeds` is the expected failure.
 
 **Test.** "ws: requests that wait for a transaction's lock do not block its COMMIT" in `libsql-client.test.ts`, which failed before.

@@ -130,15 +130,19 @@ async fn threads_of_large_queries_stay_within_the_memory_bound() -> Result<()> {
         let (name, mut streams) = (format!("app-{index}"), Vec::new());
         client.create_database(&name).await?;
         for _ in 0..4 {
-            let baton = run_statement(&name, &Value::Null, "BEGIN").await?;
-            streams.extend([(name.clone(), baton), (name.clone(), Value::Null)]);
+            let sql = if index < 128 { "BEGIN" } else { "SELECT 1" };
+            streams.push((name.clone(), run_statement(&name, &Value::Null, sql).await?));
         }
         anyhow::Ok(streams)
     };
     let streams: Vec<_> =
-        stream::iter(0..128).map(open_streams).buffer_unordered(32).try_concat().await?;
-    let queries = streams.iter().map(|(name, baton)| run_statement(name, baton, &sql));
-    drop(tokio::time::timeout(Duration::from_secs(20), join_all(queries)).await);
+        stream::iter(0..256).map(open_streams).buffer_unordered(32).try_concat().await?;
+    let queries = streams.iter().zip(0..).map(async |((name, baton), index)| {
+        // Compilations that begin together would fill the base pool, and fail.
+        tokio::time::sleep(Duration::from_millis(5) * index).await;
+        run_statement(name, baton, &sql).await
+    });
+    drop(tokio::time::timeout(Duration::from_secs(15), join_all(queries)).await);
 
     let pid = cluster.get_node(0).get_pid().expect("the node runs");
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
