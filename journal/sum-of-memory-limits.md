@@ -9,6 +9,7 @@ A model developer then filled several pools of one node.
 | The same, and 13,000 connections with 60 KB of incomplete headers | 4.2 GB | 3.3 GB |
 | 1,000 endless queries with 400 common table expressions each | 5.3 GB | 3.2 GB |
 | Similar queries beside full client buffers and WebSockets | | 3.6 GB |
+| Full buffers, 12,500 incomplete headers, and 1,000 queries with deep stacks | | 3.82 GB |
 
 **Cause.** The excess was in no pool, so one account for all pools would not have seen it. The queries had 230 MB in their accounts, but the allocator kept about 6 MB for each of their threads.
 Half of that was never touched, and resident only as a part of a huge page. The monitor's purge cannot reach another thread's pages. A connection's header buffer is not counted either.
