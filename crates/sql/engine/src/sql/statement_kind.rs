@@ -154,10 +154,14 @@ fn classify_begin(mut lexer: Lexer) -> StatementKind {
 }
 
 /// SQLite does not compile the ROLLBACK of an aborted transaction, and so cannot refuse further tokens.
-fn classify_rollback(mut lexer: Lexer) -> StatementKind {
-    let is_valid =
-        !lexer.accept(&["TRANSACTION"]) || lexer.next().is_none_or(|name| name.may_be_name());
-    if is_valid && lexer.next().is_none() { StatementKind::Rollback } else { StatementKind::Other }
+fn classify_rollback(lexer: Lexer) -> StatementKind {
+    let is_valid = match Vec::from_iter(lexer.take_while(|token| !token.is(";")).take(3))[..] {
+        [] => true,
+        [keyword] => keyword.is("TRANSACTION"),
+        [keyword, name] => keyword.is("TRANSACTION") && name.may_be_name(),
+        _ => false,
+    };
+    if is_valid { StatementKind::Rollback } else { StatementKind::Other }
 }
 
 fn classify_pragma(mut lexer: Lexer) -> StatementKind {
