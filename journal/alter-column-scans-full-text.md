@@ -7,8 +7,7 @@ A content view with `random()` made it refuse a column that the view does not re
 
 **Cause.** `FullTextGuard` compares the content of each full-text table that has options, before and after the conversion.
 
-**Fix, in part.** An empty table has no value to convert, so it gets no guard. `alter_column_of_an_empty_table_scans_no_full_text_table` failed before.
+**Fix.** An empty table has no value to convert, so it gets no guard. After 0.4.0, the guard also reads only the full-text tables whose definition mentions the table, directly or through views, indexes and children.
+With a temporary trigger, which can write any table, it reads all.
 
-**Open** for a table with rows. The statement fails without effect; copying the rows to a new table avoids it. The first scan precedes the schema's edit, so skipping it
-needs the new affinity and collation in advance, or the content's dependencies. A mistake in either leaves an outdated index, and neither was tried in the remaining time.
-The expected failure is `alter_column_scans_no_unrelated_full_text_table`.
+**Tests.** `alter_column_of_an_empty_table_scans_no_full_text_table` and `alter_column_scans_no_unrelated_full_text_table` failed before. `alter_column_protects_the_full_text_index_of_a_child` checks the search.

@@ -16,6 +16,8 @@ A table `WITHOUT ROWID` was compared by the number of its orphans.
 **Tests.** `older_orphans_are_identified_by_their_rows`, `older_orphans_are_identified_by_their_columns_and_values`,
 `key_without_a_unique_index_hides_no_orphan_of_another_key` and `rebuild_of_a_temporary_parent_leaves_no_orphan`. All failed before.
 
-**Cost.** An older orphan fails the `COMMIT` if the same transaction drops a parent and also renames the orphan's table, its parent or its key's column. 0.3.0 refused that only if the transaction had a
-deferred violation at or after the drop. `older_orphan_of_a_renamed_table_fails_no_commit` is the expected failure. Neither the root page nor the rowid in `sqlite_master` tells a rename from a drop
-and a creation, and a log of the renames would have to follow savepoints and rebuilds, where a mistake accepts an orphan. Each orphan also takes its record's size in memory during the check.
+**Cost.** Each orphan takes its record's size in memory during the check.
+
+**Renames.** In 0.4.0 an older orphan failed the `COMMIT` if the transaction also renamed its table, its parent or its key's column. The connection now logs up to 1,024 renames of a transaction, and both lists
+treat the two names of each as one. So the log need not follow savepoints or rebuilds. An orphan passes only in place of an older one with the same rowid and values, under names that a rename has joined.
+`older_orphan_of_a_renamed_table_fails_no_commit` and `rename_exempts_only_older_orphans` failed before.

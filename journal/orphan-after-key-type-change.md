@@ -12,5 +12,5 @@
 
 **Test.** `older_orphans_are_identified_independently_of_the_parent_key` and `older_orphans_are_identified_independently_of_the_child_type` failed before.
 
-**Open.** A second tester found that a rebuild of the child from `REAL` to an integer type still fails, since `9.0` and `9` differ as text. Numeric affinity before the conversion fixed that, but failed the second test above.
-`older_orphan_survives_a_rebuild_from_floats_to_integers` is expected to fail.
+**Floats.** A second tester found that a rebuild of the child from `REAL` to an integer type failed in 0.4.0, since `9.0` and `9` differ as text. `flotillaNormalizeKey` now makes 9, 9.0 and `'9.0'` equal, but not `'09'`.
+`older_orphan_survives_a_rebuild_from_floats_to_integers` and `older_orphan_survives_each_conversion_of_its_type` failed before.

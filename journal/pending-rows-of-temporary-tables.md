@@ -21,7 +21,7 @@ A savepoint makes virtual tables write their pending rows before the schema is d
 
 `schema_change_of_another_stream_hides_no_pending_row_of_a_temporary_table`.
 
-## Open: `query_only`
+## `query_only`
 
-An independent model tester of the upgrade set `PRAGMA query_only = ON` while such rows were pending. They then cannot be written, so the statement after the schema change fails.
-Skipping the savepoint would hide the rows again, so the error stays. `query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change` is the expected failure.
+An independent model tester of the upgrade set `PRAGMA query_only = ON` while such rows were pending. In 0.4.0 they could not be written, so the statement after the schema change failed.
+The pragma is now suspended for that savepoint. `query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change` failed before.

@@ -20,7 +20,6 @@ a database moves between nodes of both releases.
 | `json_each` copied its argument on each call | The arguments of a virtual table have their own registers |
 | An older orphan failed a rebuild that changed the child's type | [Its values are compared as text](orphan-after-key-type-change.md) |
 
-**Tests.** Each of `sqlite_defects/compatibility.rs` failed before. `known_issues.rs` has an expected failure for each undone patch.
+**Tests.** Each of `sqlite_defects/compatibility.rs` failed before. Narrower patches [followed 0.4.0](sqlite-wrong-answers.md#after-040).
 
-**Cost.** The right term of such an `EXCEPT` is read in full. A statement that writes an FTS5 table, and scans its vocabulary without `term =` inside a loop over that vocabulary,
-fails with `SQLITE_ABORT`. In 0.3.0 such a scan could read freed memory.
+**Cost.** The right term of such an `EXCEPT` is read in full.

@@ -32,21 +32,28 @@ SQLite's own tests of the affected areas, 282,000 cases, ran once with assertion
 
 **Cost**, not measured: a seek for each value of `IN`, and a sort of a materialized subquery that was already sorted. An index that is already wrong needs `REINDEX`.
 
+## After 0.4.0
+
+Earlier patches of these [changed stored values](sqlite-correction-regressions.md), or were incomplete. Each test failed before. JSON has [its own entry](json-in-schema-expressions.md).
+
+| How it showed | Fix |
+|---|---|
+| * `-0.0` stayed a float in an `INTEGER` column, and a `STRICT` table refused it | `INSERT` and `UPDATE` convert an assigned value before any key is computed. A stored one stays |
+| `CREATE TABLE AS` with `CAST` in a compound stored floats that the next `UPDATE` made integers | The column is `REAL` if all terms are, and has no type if only some are, the first among them. Otherwise it is `NUM` and converts at once |
+| `USING` and `*` read the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The merged column precedes that column. SQLite's later fix would reorder `*` in other joins too |
+| `RETURNING id` was NULL for a generated id of an R-Tree, like `docid` of FTS4 | It reads a copy of the row that has the id |
+| An `INSERT` into an FTS5 table from its `fts5vocab` read its own rows, or failed in a self-join | It first collects its rows. `vocabulary_is_scanned_repeatedly_while_its_table_is_written` had expected the former |
+
 ## Open
 
 `sqlite_defects/known_issues.rs` has the expected failures.
 
 | Defect | Why it stays |
 |---|---|
-| * `-0.0` stays a float in an `INTEGER` column, and a `STRICT` table refuses it | Its patch [changed index keys](sqlite-correction-regressions.md) |
-| * An index on `jsonb(doc)` lacks a row after `json_set` | The same |
-| `start of day` ignores the zone of a time without a date | The same |
-| An index or a stored column with `json_array(doc)` disagrees with a row that was inserted with `json(...)` | Its patch changed stored values, and missed older rows and `REAL` columns |
-| `CREATE TABLE AS` with `CAST` in a compound stores floats that the next `UPDATE` makes integers | Its patch rounded large integers. Any other changes the column's type or its values too |
+| `-0.0` stays a float in a generated `INTEGER` column, and in `CREATE TABLE AS` | Every release must compute the same index keys from a stored row. The latter was not tried |
+| `start of day` ignores the zone of a time without a date | Its patch changed index keys. Correcting only queries would make an answer depend on its index |
 | `matchinfo` counts too few rows for a `NEAR` of deferred tokens | Exact counts need the index entries that [deferring](matchinfo-crash.md) avoids |
-| A virtual generated column is JSON inside `json_object`, but a string if an index supplies it | Clearing the subtype would change today's usual answer. A patch that computed the column fixed a plain query, but not one with `GROUP BY`, and cost a row lookup. It was dropped |
-| `USING` reads the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The fix changes how `*` expands in every parenthesized join. No patch was built |
-| `RETURNING id` is NULL for a generated id of an R-Tree, like `docid` of FTS4 | A patch that stored the id in the column's register broke inserts of several rows, which share that register's NULL. `RETURNING rowid` works |
+| A virtual JSON column is a string inside `json_object` after the sort of `GROUP BY` | The sorter stores no subtypes. No patch was built. `json(column)` works |
 
 SQLite's history has further fixes that were not tried here: for deliberately corrupt files, and for sorts of over 120 indexed expressions, which did not reproduce.
 An upgrade to the next release of SQLite should bring them.

@@ -33,6 +33,11 @@ the seeded `table_with_a_failing_column_restores_exactly`; `dump_restores_whatev
 
 `table_with_a_virtual_column_whose_name_is_not_utf8_is_dumped`, `dump_restores_failing_expressions_beside_types_and_collations` and `row_that_exceeds_the_limit_by_its_header_fails_the_dump` failed before.
 
-**Open.** A unique partial index with `LIKE` can be filled under `case_sensitive_like` with rows that violate it under the default. SQLite calls that file corrupt, and neither export
-can be imported until the index is dropped. Checking under both settings fails for a table with rows of each, and an index that ignored the pragma would miss rows in queries.
-`dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like` is expected to fail.
+## `case_sensitive_like`
+
+A unique partial index with `LIKE` can be filled under that pragma with rows that violate it under the default. In 0.4.0 neither export could be imported. A file with such an index may now pass its check under
+either setting. A dump creates the index first, and inserts the rows under the pragma, which costs up to two checks of that table.
+The tests are `dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like` and `unique_index_that_was_filled_under_case_sensitive_like_is_imported`.
+
+**Open.** An index that was filled under both settings is corrupt under each, and one that ignored the pragma would miss rows in queries.
+`dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like` is expected to fail.

@@ -4,7 +4,8 @@
 use std::path::Path;
 use std::ptr;
 
-use rusqlite::{ErrorCode, OpenFlags, ffi};
+use flotilla_sqlite::lexer::{Lexer, quote_identifier};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
 use crate::TransferError;
 use crate::sandbox::{Supervisor, run_in_sandbox};
@@ -34,6 +35,11 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
         .concat();
         match String::from_utf8_lossy(&report).lines().last() {
             Some("ok") => Ok(()),
+            _ if !list_unique_like_indexes(connection, "1")?.is_empty()
+                && passes_with_case_sensitive_like(connection, "PRAGMA integrity_check(1)")? =>
+            {
+                Ok(())
+            }
             problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
         }
     })
@@ -49,4 +55,40 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
 pub(crate) fn is_expression_error(error: &rusqlite::Error) -> bool {
     matches!(error, rusqlite::Error::SqlInputError { .. })
         || matches!(error.sqlite_error_code(), Some(ErrorCode::Unknown | ErrorCode::TooBig))
+}
+
+/// Returns the definitions of the unique indexes with LIKE that satisfy `condition`. Their rows may be unique only under
+/// `PRAGMA case_sensitive_like`.
+pub(crate) fn list_unique_like_indexes(
+    connection: &Connection,
+    condition: &str,
+) -> rusqlite::Result<Vec<Vec<u8>>> {
+    let query = format!(
+        "SELECT CAST(sql AS TEXT) FROM sqlite_schema WHERE sql GLOB 'CREATE UNIQUE *' AND {condition} ORDER BY rowid"
+    );
+    let mut definitions = query_texts(connection, &query)?;
+    definitions
+        .retain(|sql| Lexer::new(&String::from_utf8_lossy(sql)).any(|token| token.is("LIKE")));
+    Ok(definitions)
+}
+
+pub(crate) fn passes_with_case_sensitive_like(
+    connection: &Connection,
+    check: &str,
+) -> rusqlite::Result<bool> {
+    connection.pragma_update(None, "case_sensitive_like", true)?;
+    let result = passes_check(connection, check);
+    connection.pragma_update(None, "case_sensitive_like", false)?;
+    result
+}
+
+pub(crate) fn passes_check(connection: &Connection, check: &str) -> rusqlite::Result<bool> {
+    match query_texts(connection, check) {
+        Err(error) if is_expression_error(&error) => Ok(false),
+        result => Ok(result? == [b"ok"]),
+    }
+}
+
+pub(crate) fn build_table_check(table_name: &str) -> String {
+    format!("PRAGMA integrity_check({})", quote_identifier(table_name))
 }

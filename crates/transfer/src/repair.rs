@@ -4,11 +4,13 @@
 use std::path::Path;
 
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
+use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::TransferError;
-use crate::integrity::check_integrity;
+use crate::dump::definition::quote_defaults;
+use crate::integrity::{build_table_check, check_integrity, passes_check};
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 
@@ -20,11 +22,10 @@ pub(crate) fn rebuild_stale_indexes(
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
         connection.pragma_update(None, "journal_mode", "off")?;
         connection.pragma_update(None, "synchronous", "off")?;
-        connection.execute_batch("REINDEX EXPRESSIONS")?;
-        for (name, sql) in list_definitions(connection, "type = 'index'")? {
-            if Lexer::new(&sql).any(|token| token.is("WHERE")) {
-                connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name)))?;
-            }
+        connection.pragma_update(None, "ignore_check_constraints", true)?;
+        rebuild_expression_indexes(connection)?;
+        for (name, sql) in list_definitions(connection, "type = 'table' AND rootpage > 0")? {
+            store_old_defaults(connection, &name, &sql)?;
         }
         for (name, sql) in
             list_definitions(connection, "type = 'table' AND ifnull(rootpage, 0) = 0")?
@@ -38,6 +39,65 @@ pub(crate) fn rebuild_stale_indexes(
         Ok(())
     })?;
     check_integrity(path, supervisor)
+}
+
+fn rebuild_expression_indexes(connection: &Connection) -> rusqlite::Result<()> {
+    connection.execute_batch("REINDEX EXPRESSIONS")?;
+    for (name, sql) in list_definitions(connection, "type = 'index'")? {
+        if Lexer::new(&sql).any(|token| token.is("WHERE")) {
+            connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name)))?;
+        }
+    }
+    Ok(())
+}
+
+/// A row from before `ADD COLUMN c TEXT DEFAULT 0.50` stores no value. SQLite 3.40 reads '0.50', and this version '0.5'.
+/// If the table's indexes agree only with the former, that value is stored.
+fn store_old_defaults(connection: &Connection, name: &str, sql: &str) -> rusqlite::Result<()> {
+    let query_column = |expression: &str| {
+        let query = format!(
+            "SELECT {expression} FROM temp.pragma_table_xinfo('{}')",
+            name.replace('\'', "''")
+        );
+        let texts = query_texts(connection, &query)?.into_iter();
+        Ok::<_, rusqlite::Error>(texts.map(|text| String::from_utf8_lossy(&text).into_owned()))
+    };
+    // The definition is not UTF-8, so it could not be restored.
+    if sql.contains(char::REPLACEMENT_CHARACTER)
+        || !Lexer::new(sql).any(|token| token.is("DEFAULT"))
+    {
+        return Ok(());
+    }
+    let defaults = query_column(
+        "iif(type NOT LIKE '%INT%' AND (type LIKE '%CHAR%' OR type LIKE '%CLOB%' OR type LIKE '%TEXT%'), ifnull(dflt_value, ''), '')",
+    )?;
+    let is_number = |literal: &str| literal.parse::<f64>().is_ok_and(f64::is_finite);
+    let defaults: Vec<_> = defaults.enumerate().filter(|(_, literal)| is_number(literal)).collect();
+    let check = build_table_check(name);
+    if defaults.is_empty() || passes_check(connection, &check)? {
+        return Ok(());
+    }
+    let set_definition = |sql: &str| {
+        connection.pragma_update(None, "writable_schema", true)?;
+        connection.execute(
+            "UPDATE sqlite_schema SET sql = ?2 WHERE type = 'table' AND name = ?1",
+            [name, sql],
+        )?;
+        connection.pragma_update(None, "writable_schema", "RESET")?;
+        rebuild_expression_indexes(connection)
+    };
+    set_definition(&quote_defaults(sql, &defaults))?;
+    if passes_check(connection, &check)? {
+        // An UPDATE of one column stores them all.
+        let column =
+            quote_identifier(&query_column("name")?.nth(defaults[0].0).unwrap_or_default());
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+        connection.execute_batch(&format!(
+            "UPDATE OR ABORT main.{} SET {column} = {column}",
+            quote_identifier(name)
+        ))?;
+    }
+    set_definition(sql)
 }
 
 /// Returns the name and the text of the objects for which `condition` holds.

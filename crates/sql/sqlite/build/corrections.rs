@@ -3,7 +3,7 @@
 
 use crate::patch::{Patch, patch, patch_unique};
 
-pub const CORRECTIONS: &[&[Patch]] = &[QUERIES, WRITES, VIRTUAL_TABLES];
+pub const CORRECTIONS: &[&[Patch]] = &[QUERIES, WRITES, SCHEMA_EXPRESSIONS, VIRTUAL_TABLES];
 
 const QUERIES: &[Patch] = &[
     // A loop that steps between the values of IN, instead of seeking each, ignores NULLS LAST, which `min` needs.
@@ -92,6 +92,23 @@ const QUERIES: &[Patch] = &[
         "sqlite3WalkSelect(pWalker, pSel); $0",
     ),
     patch("static void sqlite3SelectAddTypeInfo(", "sqlite3SelectWalkNoop", "flotillaAddSourceTypes"),
+    // In a parenthesized join, the merged column of USING must precede the others of its name. SQLite adds it before
+    // the adjacent table. It moves only where that is wrong, since its position shows in `*`.
+    patch_unique(
+        "const char *zUName = pUsing->a[ii].zName;",
+        "$0 if( flotillaFindDistantUsing(pTabList, zUName)>=0 ) continue;",
+    ),
+    patch_unique(
+        "tableSeen = 1;",
+        r#"$0 if( (selFlags & SF_NestedFrom) && j<pTab->nCol && flotillaFindDistantUsing(pTabList, zName)==i ){
+             pNew = sqlite3ExprListAppend(pParse, pNew, sqlite3Expr(db, TK_ID, zName));
+             if( pNew==0 ) break;
+             pX = &pNew->a[pNew->nExpr-1];
+             pX->zEName = sqlite3MPrintf(db, "..%s", zName);
+             pX->fg.eEName = ENAME_TAB;
+             pX->fg.bUsingTerm = 1;
+           }"#,
+    ),
 ];
 
 const REQUIRE_NO_FILTER: &str = "$0 && (pAggInfo->aFunc[0].pFExpr->flags & EP_WinFunc)==0";
@@ -118,9 +135,112 @@ const WRITES: &[Patch] = &[
         "if( pPart->op==TK_AND ){",
         "if( DbMaskNonZero(sqlite3ParseToplevel(pParse)->writeMask) ) return; $0",
     ),
+    // An INTEGER column keeps -0.0 as a float. Only an assigned value is converted, since a stored one can be in index keys.
+    patch_unique(
+        "endOfLoop = sqlite3VdbeMakeLabel(pParse);",
+        "for(i=0; i<pTab->nCol; i++){ flotillaCodeZeroConversion(pParse, pTab, i, regData); } $0",
+    ),
+    patch(
+        "sqlite3ExprCode(pParse, pChanges->a[j].pExpr, k);",
+        "}",
+        "$0 flotillaCodeZeroConversion(pParse, pTab, i, regNew);",
+    ),
+    // CREATE TABLE AS declares a CAST in a compound as NUM, but stores whole floats, which any UPDATE then converts.
+    patch_unique(
+        "p->nCol = p->nNVCol = pSelTab->nCol;",
+        "flotillaResolveCompoundTypes(pSelTab, pSelect); $0",
+    ),
+];
+
+const CODE_INDEX_CONDITION: &str =
+    "FLOTILLA_CODE_EXPRESSION(pIdx->pPartIdxWhere, FLOTILLA_RECOMPUTED_EXPRESSION, $0)";
+
+/// Each use changes the next of the two calls in UPDATE.
+const KEEP_STORED_COLUMNS: Patch = patch(
+    "aXRef[i] = 99999;",
+    "sqlite3ComputeGeneratedColumns(pParse, regNew, pTab);",
+    "for(i=0; i<pTab->nCol; i++){
+       if( !(pTab->aCol[i].colFlags & COLFLAG_STORED) || aXRef[i]>=0 ) continue;
+       sqlite3ExprCodeGetColumnOfTable(v, pTab, iDataCur, i, regNew + sqlite3TableColumnToStorage(pTab, i));
+     }
+     pParse->flotillaChangedColumns = aXRef;
+     sqlite3ComputeGeneratedColumns(pParse, (regNew), pTab);
+     pParse->flotillaChangedColumns = 0;",
+);
+
+/// See schema_expressions.c.
+const SCHEMA_EXPRESSIONS: &[Patch] = &[
+    patch_unique("int iSelfTab; ", "$0 int flotillaExpressionKind; int *flotillaChangedColumns;"),
+    patch_unique("unsigned nProgressOps;", "$0 u64 flotillaJsonEpoch;"),
+    patch_unique("struct JsonParse {", "$0 u64 flotillaExpiryEpoch;"),
+    patch_unique(
+        "sqlite3ExprCodeCopy(pParse, pIdx->aColExpr->a[iIdxCol].pExpr, regOut);",
+        "FLOTILLA_CODE_EXPRESSION(pIdx->aColExpr->a[iIdxCol].pExpr, FLOTILLA_RECOMPUTED_EXPRESSION, $0)",
+    ),
+    patch_unique(
+        "sqlite3ExprCodeCopy(pParse, pIdx->aColExpr->a[i].pExpr, regIdx+i);",
+        "FLOTILLA_CODE_EXPRESSION(pIdx->aColExpr->a[i].pExpr, FLOTILLA_RECOMPUTED_EXPRESSION, $0)",
+    ),
+    patch_unique(
+        "sqlite3ExprIfFalseDup(pParse, pIdx->pPartIdxWhere, *piPartIdxLabel,\n                            SQLITE_JUMPIFNULL);",
+        CODE_INDEX_CONDITION,
+    ),
+    patch_unique(
+        "sqlite3ExprIfFalseDup(pParse, pIdx->pPartIdxWhere, addrUniqueOk,\n                            SQLITE_JUMPIFNULL);",
+        CODE_INDEX_CONDITION,
+    ),
+    patch_unique(
+        "sqlite3ExprCodeCopy(pParse, sqlite3ColumnExpr(pTab,pCol), regOut);",
+        "FLOTILLA_CODE_EXPRESSION(sqlite3ColumnExpr(pTab, pCol),
+           (pCol->colFlags & COLFLAG_STORED) ? FLOTILLA_STORED_EXPRESSION : FLOTILLA_RECOMPUTED_EXPRESSION, $0)",
+    ),
+    patch_unique(
+        "iSrc = sqlite3TableColumnToStorage(pTab, iCol) - pParse->iSelfTab;",
+        "$0 if( flotillaCodeNewColumn(pParse, pTab, pCol, iSrc, target) ) return target;",
+    ),
+    patch_unique(
+        "pParse->zJson = sqlite3RCStrRef(p->zBuf);",
+        "$0 pParse->flotillaExpiryEpoch = sqlite3_context_db_handle(ctx)->flotillaJsonEpoch + 1;",
+    ),
+    patch_unique(
+        "pFromCache = jsonCacheSearch(ctx, pArg);",
+        "if( (flgs & JSON_EDITABLE) || (SQLITE_PTR_TO_INT(sqlite3_user_data(ctx)) & JSON_BLOB) ){
+           flotillaDiscardExpiredEdits(ctx);
+         } $0",
+    ),
+    // UPDATE recomputes a stored column whose inputs are unchanged, now without their subtypes, and not its index entries.
+    KEEP_STORED_COLUMNS,
+    KEEP_STORED_COLUMNS,
+    patch_unique(
+        "pTab->aCol[i].colFlags |= COLFLAG_NOTAVAIL;",
+        "if( !pParse->flotillaChangedColumns || pParse->flotillaChangedColumns[i]>=0
+          || (pTab->aCol[i].colFlags & COLFLAG_VIRTUAL) ) $0",
+    ),
+    // An index has the value of a virtual column, but not its subtype.
+    patch_unique(
+        "iReg = sqlite3ExprCodeGetColumn(pParse, pExpr->y.pTab,",
+        "IndexedExpr *indexedExpressions = pParse->pIdxEpr;
+         if( flotillaNeedsColumnSubtype(pExpr) ) pParse->pIdxEpr = 0; $0",
+    ),
+    patch("iReg = sqlite3ExprCodeGetColumn(pParse, pExpr->y.pTab,", "return iReg;", "pParse->pIdxEpr = indexedExpressions; $0"),
+    patch_unique(
+        "if( pExpr->iTable!=pCk->iTabCur ) return WRC_Continue;",
+        "$0 if( flotillaNeedsColumnSubtype(pExpr) ){ pCk->bUnidx = 1; return WRC_Abort; }",
+    ),
 ];
 
 const VIRTUAL_TABLES: &[Patch] = &[
+    // A write of one row has no statement journal, so nothing would undo the module's earlier changes.
+    patch_unique(
+        "sqlite3VdbeAddOp4(v, OP_VBegin, 0, 0, 0, vtab, P4_VTAB);",
+        "$0 if( flotillaHasShadowConstraints(db, pParse->apVtabLock[i]) ) pParse->isMultiWrite = pParse->mayAbort = 1;",
+    ),
+    // INSERT ... SELECT first collects its rows if it reads its own table, as it may through these modules.
+    patch_unique(
+        "pOp->opcode==OP_VOpen && pOp->p4.pVtab==pVTab",
+        r#"($0) || (pOp->opcode==OP_VOpen
+             && sqlite3StrICmp(pOp->p4.pVtab->pMod->zName, pVTab ? "fts5vocab" : "vector_top_k")==0)"#,
+    ),
     // A module is not reentrant, so no foreign key or trigger runs when it writes its index. Applications do
     // refer to the rows of a virtual table through the shadow tables that have its rowids.
     patch_unique(
@@ -183,6 +303,7 @@ const VIRTUAL_TABLES: &[Patch] = &[
         "$0 if( pParse->bReturning ){
            sqlite3VdbeAddOp2(v, OP_Copy, regIns + 1, regRowid);
            sqlite3TableAffinity(v, pTab, regData);
+           regData = flotillaCodeReturnedRow(pParse, pTab, regRowid);
          }",
     ),
     // The module converts the types of its arguments, so it gets copies of the values that RETURNING reads.

@@ -6,12 +6,15 @@
 struct sqlite3;
 struct sqlite3_context;
 struct sqlite3_module;
+struct sqlite3_value;
+struct Column;
 struct Expr;
 struct FKey;
 struct ExprList;
 struct Module;
 struct Parse;
 struct Select;
+struct SrcList;
 struct Table;
 struct Walker;
 struct yyStackEntry;
@@ -71,6 +74,7 @@ static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *nam
 static struct Expr *flotillaRestrictVectorIndex(struct Parse*, struct Table*, struct ExprList*, struct Expr*);
 static int flotillaIsPartialIndex(const struct Expr *condition);
 static int flotillaSkipForeignKeys(struct sqlite3 *db);
+static void flotillaEndDeferral(struct sqlite3 *db);
 static int flotillaOmitsKey(struct Parse *parse, struct FKey *key, struct Table *parent);
 static void flotillaIdentifyViolation(struct Parse *parse, struct FKey *key, int resultRegister);
 static int flotillaMatchRandomRowid(const char *sql);
@@ -80,6 +84,29 @@ static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr
 static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 static int flotillaAddSourceTypes(struct Walker *walker, struct Select *select);
 static int flotillaReadsMixedAffinity(struct Expr *condition, struct Select *term);
+static int flotillaFindDistantUsing(struct SrcList *sources, const char *name);
+static int flotillaBeginExpression(struct Parse *parse, struct Expr *expression, int kind);
+static int flotillaCodeNewColumn(struct Parse*, struct Table*, struct Column*, int sourceRegister, int targetRegister);
+static void flotillaDiscardExpiredEdits(struct sqlite3_context *call);
+static int flotillaNeedsColumnSubtype(struct Expr *expression);
+static void flotillaRunOperation(struct sqlite3 *db, int operation, struct sqlite3_value *value);
+static void flotillaCodeZeroConversion(struct Parse *parse, struct Table *table, int columnIndex, int firstRegister);
+static void flotillaResolveCompoundTypes(struct Table *table, struct Select *select);
+static int flotillaHasShadowConstraints(struct sqlite3 *db, struct Table *table);
+static int flotillaCodeReturnedRow(struct Parse *parse, struct Table *table, int rowidRegister);
+
+/* The operations of `flotillaRunOperation`. SQLite does not use P2 of this opcode. */
+enum { FLOTILLA_EXPIRE_JSON_EDITS = 1, FLOTILLA_CONVERT_ZERO, FLOTILLA_NORMALIZE_KEY };
+#define FLOTILLA_ADD_OPERATION(vdbe, operation, valueRegister) sqlite3VdbeAddOp2(vdbe, OP_ClrSubtype, valueRegister, operation)
+
+/* A stored column is computed once. An index key, an index's condition or a virtual column is recomputed from its row. */
+enum { FLOTILLA_STORED_EXPRESSION = 1, FLOTILLA_RECOMPUTED_EXPRESSION };
+/* Runs `statement`, which compiles `expression` of the schema: see schema_expressions.c. */
+#define FLOTILLA_CODE_EXPRESSION(expression, kind, statement) { \
+    int previousKind = flotillaBeginExpression(pParse, expression, kind); \
+    statement \
+    pParse->flotillaExpressionKind = previousKind; \
+  }
 
 #define FLOTILLA_HAS_VIOLATIONS(db) ((db)->nDeferredCons || (db)->nDeferredImmCons)
 
@@ -97,6 +124,7 @@ static int flotillaReadsMixedAffinity(struct Expr *condition, struct Select *ter
 #include "depth.c"
 #include "fingerprint.c"
 #include "libsql.c"
+#include "schema_expressions.c"
 
 /* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
 static int flotillaCheckProgress(sqlite3 *db){
@@ -142,6 +170,108 @@ static int flotillaReadsMixedAffinity(Expr *condition, Select *term){
   return sqlite3WalkExpr(&walker, condition)==WRC_Abort;
 }
 
+/*
+** In a RIGHT or FULL join, returns the index of the first source with the column `name`, if another source separates
+** it from the first USING of that name. Otherwise returns -1.
+*/
+static int flotillaFindDistantUsing(SrcList *sources, const char *name){
+  if( !(sources->a[0].fg.jointype & JT_LTORJ) ) return -1;
+  for(int index = 1; index < sources->nSrc; index++){
+    SrcItem *source = &sources->a[index];
+    int firstIndex = -1;
+    if( !source->fg.isUsing || sqlite3IdListIndex(source->u3.pUsing, name)<0 ) continue;
+    tableAndColumnIndex(sources, 0, index - 2, name, &firstIndex, &(int){0}, source->fg.isSynthUsing);
+    return firstIndex;
+  }
+  return -1;
+}
+
+/* Converts 9, 9.0 and '9.0', between which a rebuild of a table can convert, to '9'. */
+static void flotillaNormalizeKey(sqlite3 *db, Mem *value){
+  if( sqlite3_value_type(value)==SQLITE_TEXT ){
+    Mem number;
+    sqlite3VdbeMemInit(&number, db, MEM_Null);
+    if( sqlite3VdbeMemCopy(&number, value)==SQLITE_OK ) applyNumericAffinity(&number, 0);
+    if( (number.flags & MEM_Real) && sqlite3VdbeMemStringify(&number, ENC(db), 1)==SQLITE_OK
+     && sqlite3MemCompare(&number, value, 0)==0 ){
+      applyAffinity(value, SQLITE_AFF_NUMERIC, ENC(db));
+    }
+    sqlite3VdbeMemRelease(&number);
+  }else{
+    applyAffinity(value, SQLITE_AFF_NUMERIC, ENC(db));
+  }
+  applyAffinity(value, SQLITE_AFF_TEXT, ENC(db));
+}
+
+static void flotillaRunOperation(sqlite3 *db, int operation, Mem *value){
+  switch( operation ){
+    case FLOTILLA_EXPIRE_JSON_EDITS:
+      db->flotillaJsonEpoch++;
+      break;
+    case FLOTILLA_CONVERT_ZERO:
+      if( (value->flags & MEM_Real) && value->u.r==0 ) sqlite3VdbeMemSetInt64(value, 0);
+      break;
+    case FLOTILLA_NORMALIZE_KEY:
+      flotillaNormalizeKey(db, value);
+      break;
+  }
+}
+
+/* Converts -0.0 to 0 in a column of a new row, if that column stores other whole floats as integers. */
+static void flotillaCodeZeroConversion(Parse *parse, Table *table, int columnIndex, int firstRegister){
+  Column *column = &table->aCol[columnIndex];
+  if( !IsOrdinaryTable(table) || columnIndex==table->iPKey || (column->colFlags & COLFLAG_GENERATED) ) return;
+  if( column->affinity!=SQLITE_AFF_INTEGER && column->affinity!=SQLITE_AFF_NUMERIC ) return;
+  int valueRegister = firstRegister + sqlite3TableColumnToStorage(table, columnIndex);
+  FLOTILLA_ADD_OPERATION(parse->pVdbe, FLOTILLA_CONVERT_ZERO, valueRegister);
+}
+
+/* Replaces FLEXNUM, which no declared type has, in the columns of CREATE TABLE AS. */
+static void flotillaResolveCompoundTypes(Table *table, Select *select){
+  for(int index = 0; index < table->nCol; index++){
+    int isFirstReal = 0, areAllReal = 1;
+    if( table->aCol[index].affinity!=SQLITE_AFF_FLEXNUM ) continue;
+    for(Select *term = select; term; term = term->pPrior){
+      char affinity = sqlite3ExprAffinity(term->pEList->a[index].pExpr);
+      /* A compound in a subquery may have floats too. */
+      isFirstReal = affinity>=SQLITE_AFF_REAL;
+      areAllReal &= affinity==SQLITE_AFF_REAL;
+    }
+    /* Only a column without a type keeps both whole floats and large integers. */
+    table->aCol[index].affinity = areAllReal ? SQLITE_AFF_REAL : isFirstReal ? SQLITE_AFF_BLOB : SQLITE_AFF_NUMERIC;
+  }
+}
+
+/* Returns whether a foreign key or a trigger can fail a write of the virtual table `table` to its shadow tables. */
+static int flotillaHasShadowConstraints(sqlite3 *db, Table *table){
+  static const char *const suffixes[] = {"content", "docsize", "rowid"};
+  for(int index = 0; index < ArraySize(suffixes); index++){
+    char *name = sqlite3MPrintf(db, "%s_%s", table->zName, suffixes[index]);
+    Table *shadow = name ? sqlite3HashFind(&table->pSchema->tblHash, name) : 0;
+    sqlite3DbFree(db, name);
+    if( shadow && (sqlite3FkReferences(shadow) || shadow->pTrigger || tempTriggersExist(db)) ) return 1;
+  }
+  return 0;
+}
+
+/*
+** Returns the register of the first column for RETURNING, after an insert into the virtual table `table`. The generated
+** rowid replaces a NULL in the module's alias of it. That needs a copy, since the next row can reuse the NULL's register.
+*/
+static int flotillaCodeReturnedRow(Parse *parse, Table *table, int rowidRegister){
+  Vdbe *vdbe = parse->pVdbe;
+  const sqlite3_module *module = sqlite3GetVTable(parse->db, table)->pMod->pModule;
+  if( module!=&rtreeModule && module!=&fts3Module ) return rowidRegister + 1;
+  int firstRegister = parse->nMem + 2;
+  /* The last columns of FTS3 are `docid` and the language. */
+  int aliasRegister = firstRegister + (module==&rtreeModule ? 0 : table->nCol - 2);
+  parse->nMem += table->nCol + 1;
+  sqlite3VdbeAddOp3(vdbe, OP_Copy, rowidRegister, firstRegister - 1, table->nCol);
+  sqlite3VdbeAddOp2(vdbe, OP_NotNull, aliasRegister, sqlite3VdbeCurrentAddr(vdbe) + 2);
+  sqlite3VdbeAddOp2(vdbe, OP_SCopy, rowidRegister, aliasRegister);
+  return firstRegister;
+}
+
 /* Records the use of any module but those whose rows depend only on their arguments. */
 static void flotillaOpenVirtualTable(const sqlite3_module *module){
   if( module==&jsonEachModule ) return;
@@ -158,6 +288,15 @@ static int flotillaSkipForeignKeys(sqlite3 *db){
     state->hasCountedViolations = FLOTILLA_HAS_VIOLATIONS(db);
   }
   return state->hasDefaultForeignKeys;
+}
+
+/* Clears `defer_foreign_keys`. Running statements continue, and each is compiled again before its next run. */
+static void flotillaEndDeferral(sqlite3 *db){
+  if( !(db->flags & SQLITE_DeferFKs) ) return;
+  db->flags &= ~(u64)SQLITE_DeferFKs;
+  for(Vdbe *statement = db->pVdbe; statement; statement = statement->pVNext){
+    if( !statement->expired ) statement->expired = 2;
+  }
 }
 
 /* Returns whether `PRAGMA foreign_key_check` omits `key`: see src/deferred_keys.rs. `parent` can be null. */
@@ -177,8 +316,8 @@ static int flotillaOmitsKey(Parse *parse, FKey *key, Table *parent){
 }
 
 /*
-** During a recount, replaces `fkid` in a row of `PRAGMA foreign_key_check` by a record of the child table, the rowid,
-** the parent table, the names of the key's columns, and their values, whose registers follow the four of the row.
+** During a recount, replaces `fkid` in a row of `PRAGMA foreign_key_check` by the quoted names of the key's columns, and
+** the rowid by a record of it and their values, whose registers follow the four of the row.
 ** In a table WITHOUT ROWID, a record of the primary key replaces the rowid.
 */
 static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegister){
@@ -190,8 +329,7 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
     names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
     /* The pragma has left the values in the order and with the affinities of the parent's index. */
     sqlite3ExprCodeGetColumnOfTable(vdbe, key->pFrom, 0, key->aCol[index].iFrom, resultRegister + 4 + index);
-    /* A rebuild of the child can convert a number to text. */
-    sqlite3VdbeAddOp4(vdbe, OP_Affinity, resultRegister + 4 + index, 1, 0, (char[]){SQLITE_AFF_TEXT}, 1);
+    FLOTILLA_ADD_OPERATION(vdbe, FLOTILLA_NORMALIZE_KEY, resultRegister + 4 + index);
   }
   if( !HasRowid(key->pFrom) ){
     Index *primaryKey = sqlite3PrimaryKeyIndex(key->pFrom);
@@ -204,9 +342,10 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
     sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, firstRegister, primaryKey->nKeyCol, resultRegister + 1);
   }
   recordRegister = ++parse->nMem;
+  sqlite3VdbeAddOp2(vdbe, OP_Copy, resultRegister + 1, resultRegister + 3);
+  sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, resultRegister + 3, 1 + key->nCol, recordRegister);
+  sqlite3VdbeAddOp2(vdbe, OP_Copy, recordRegister, resultRegister + 1);
   sqlite3VdbeAddOp4(vdbe, OP_String8, 0, resultRegister + 3, 0, names, P4_DYNAMIC);
-  sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, resultRegister, 4 + key->nCol, recordRegister);
-  sqlite3VdbeAddOp2(vdbe, OP_Copy, recordRegister, resultRegister + 3);
 }
 
 FlotillaState *flotilla_get_state(sqlite3 *db){
@@ -251,6 +390,18 @@ int flotilla_is_nested_call(sqlite3_stmt *statement){
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
   db->nChange = changeCount;
   db->nTotalChange = totalChangeCount;
+}
+
+/* Returns the previous value. Unlike the pragma, it expires no statement, since only a running one reads the flag. */
+int flotilla_replace_query_only(sqlite3 *db, int isQueryOnly){
+  int wasQueryOnly = (db->flags & SQLITE_QueryOnly)!=0;
+  db->flags = (db->flags & ~(u64)SQLITE_QueryOnly) | (isQueryOnly ? SQLITE_QueryOnly : 0);
+  return wasQueryOnly;
+}
+
+/* Makes the next commit count the deferred violations from the rows, if the transaction has any now. */
+void flotilla_invalidate_violation_count(sqlite3 *db){
+  if( FLOTILLA_HAS_VIOLATIONS(db) ) db->flotilla.hasSkippedForeignKeys = db->flotilla.hasCountedViolations = 1;
 }
 
 void flotilla_set_violation_count(sqlite3 *db, i64 violationCount){

@@ -13,6 +13,15 @@ const COUNT_REPLACED_ROW: &str = "$0 sqlite3VdbeAddOp3(v, OP_FkCounter, 0, 0, 1)
 
 pub const PATCHES: &[Patch] = &[
     patch_unique("unsigned nProgressOps;", "$0 FlotillaState flotilla; int flotillaDepth;"),
+    patch(
+        "\ncase OP_ClrSubtype:",
+        "pIn1->flags &=",
+        "if( pOp->p2 ){
+           flotillaRunOperation(db, pOp->p2, pIn1);
+           if( db->mallocFailed ) goto no_mem;
+           break;
+         } $0",
+    ),
     // Interruption. SQLite calls the progress handler only at jumps, by the count of opcodes, and also after
     // a commit. We call it before any opcode, by the amount of work. The first opcode after an interrupted
     // loop fails, so nothing uses that loop's incomplete result.
@@ -158,6 +167,31 @@ pub const PATCHES: &[Patch] = &[
         "nNew++;",
         "$0 if( !flotillaHooks.recordWork(nNew) ){ p->aiException = aNew; return SQLITE_NOMEM; }",
     ),
+    // The compiler compares each pair of these terms, without an allocation.
+    patch(
+        "static int resolveOrderGroupBy(",
+        "for(j=0; j<pSelect->pEList->nExpr; j++){",
+        "$0 if( FLOTILLA_CHARGE(pParse->db, 64) ){ sqlite3OomFault(pParse->db); return 1; }",
+    ),
+    patch_unique(
+        "if( NEVER(pItem->pFExpr==pExpr) ) break;",
+        "$0 if( FLOTILLA_CHARGE(pParse->db, 64) ){ sqlite3OomFault(pParse->db); break; }",
+    ),
+    // A rename searches a list of all tokens for each name.
+    patch(
+        "static RenameToken *renameTokenFind(",
+        "if( (*pp)->p==pPtr ){",
+        "if( FLOTILLA_CHARGE(pParse->db, 4) ){ return 0; } $0",
+    ),
+    patch(
+        "void sqlite3RenameTokenRemap(Parse *pParse, const void *pTo, const void *pFrom){",
+        "if( p->p==pFrom ){",
+        "if( FLOTILLA_CHARGE(pParse->db, 4) ){ break; } $0",
+    ),
+    patch_unique(
+        "while( pRename->pList ){",
+        "$0 if( FLOTILLA_CHARGE(db, 8*(i64)pRename->nList + nSql/8) ){ rc = SQLITE_INTERRUPT; break; }",
+    ),
     // A compound that ends in VALUES is exempt from SQLite's limit on terms, and compiles in quadratic time.
     patch_unique(
         "if( (p->selFlags & (SF_MultiValue|SF_Values))==0",
@@ -242,6 +276,9 @@ pub const PATCHES: &[Patch] = &[
         "sqlite3VdbeAddOp0(v, OP_Expire);",
         "if( db->flags!=previousFlags ) sqlite3ExpirePreparedStatements(db, 0);",
     ),
+    // A statement that was compiled under `defer_foreign_keys` neither undoes a violation nor obeys RESTRICT.
+    patch_unique("db->flags &= ~(u64)SQLITE_DeferFKs;", "flotillaEndDeferral(db);"),
+    patch_unique("db->flags &= ~(u64)(SQLITE_DeferFKs|", "flotillaEndDeferral(db); $0"),
     // A schema that is parsed inside a transaction may have uncommitted objects, so a rollback must discard it.
     patch(
         "case PragTyp_FLAG: {",
@@ -250,6 +287,18 @@ pub const PATCHES: &[Patch] = &[
     ),
     // See src/transaction_state.rs. SQLite's rollback hook omits some rollbacks of read transactions.
     patch_unique("if( db->xRollbackCallback && (inTrans", "db->flotilla.rollbackCount++; $0"),
+    // SQLite ignores the errors of some nested statements, such as those that load statistics. If one has rolled back
+    // the transaction, the enclosing write must not succeed.
+    patch("struct Vdbe {", "AuxData *pAuxData;", "$0 i64 flotillaInitialRollbackCount;"),
+    patch_unique("db->nVdbeActive++;\n      if( p->readOnly==0 )", "p->flotillaInitialRollbackCount = db->flotilla.rollbackCount; $0"),
+    patch(
+        "int sqlite3VdbeHalt(Vdbe *p){",
+        "closeAllCursors(p);",
+        "if( p->rc==SQLITE_OK && !p->readOnly && p->flotillaInitialRollbackCount!=db->flotilla.rollbackCount ){
+           p->rc = SQLITE_ABORT_ROLLBACK;
+           p->errorAction = OE_Rollback;
+         } $0",
+    ),
     // What a statement can show without reading a page that has it.
     patch_unique(
         "sInfo.zDatabase = db->aDb[iDb].zDbSName;",
@@ -314,8 +363,7 @@ pub const PATCHES: &[Patch] = &[
              sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, sqlite3_stricmp(zRight, "resume")==0, (int*)0);
            }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "immediate")==0 ){
              db->flotilla.hasKeptViolations |= (db->flags & SQLITE_DeferFKs) && FLOTILLA_HAS_VIOLATIONS(db);
-             db->flags &= ~(u64)SQLITE_DeferFKs;
-             sqlite3VdbeAddOp0(v, OP_Expire);
+             flotillaEndDeferral(db);
            }else if( pPragma->iArg==SQLITE_ForeignKeys && sqlite3_stricmp(zRight, "verify")==0 ){
              sqlite3VdbeAddOp2(v, OP_FkIfZero, 1, sqlite3VdbeCurrentAddr(v)+2);
              sqlite3HaltConstraint(pParse, SQLITE_CONSTRAINT_FOREIGNKEY, OE_Abort, 0, P4_STATIC, P5_ConstraintFK);

@@ -13,6 +13,8 @@ use rusqlite::types::{Value, ValueRef};
 use crate::authorizer::{HEADER_PRAGMAS, Mode};
 use crate::context::Context;
 use crate::handle::open_handle;
+use crate::meter::Charge;
+use crate::renames::Rename;
 use crate::session::{
     CASE_SENSITIVE_LIKE, CONNECTION_PRAGMA_BITS, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS,
     SETTING_NAMES, build_setting_query,
@@ -57,6 +59,9 @@ pub struct Connection {
     /// Outdated while the authorizer `has_changed_settings`: use `read_settings`.
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
+    pub(crate) renames: RefCell<Vec<Rename>>,
+    /// The results of `query` during `run_with_metered_results`.
+    result_charge: RefCell<Option<Charge>>,
 }
 
 // SAFETY: SQLite connections may move between threads. The statements and the context are reachable
@@ -94,6 +99,8 @@ impl Connection {
             initial_fingerprint: 0,
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
+            renames: RefCell::default(),
+            result_charge: RefCell::default(),
         };
         connection.initialize_reuse();
         Ok(connection)
@@ -239,7 +246,13 @@ impl Connection {
         let mut rows = Vec::new();
         while statement.step()? {
             let get_value = |index| {
-                Ok(match statement.get_value(index)? {
+                let value = statement.get_value(index)?;
+                if let Some(charge) = &mut *self.result_charge.borrow_mut() {
+                    charge.add_bytes(
+                        2 * size_of::<Value>() + value.as_bytes().map_or(0, <[u8]>::len),
+                    )?;
+                }
+                Ok(match value {
                     ValueRef::Null => Value::Null,
                     ValueRef::Integer(integer) => Value::Integer(integer),
                     ValueRef::Real(float) => Value::Real(float),
@@ -252,6 +265,22 @@ impl Connection {
             );
         }
         Ok(rows)
+    }
+
+    /// Runs `function`, until whose end each result of `query` counts against the memory limit.
+    pub fn run_with_metered_results<T>(&self, function: impl FnOnce() -> T) -> T {
+        self.result_charge.replace(Some(Charge::new(self.context.meter.clone())));
+        let output = function();
+        self.result_charge.take();
+        output
+    }
+
+    /// Yields, and fails after the deadline or a cancellation. It is for long computations between statements.
+    pub fn check_progress(&self) -> Result<(), Error> {
+        match self.context.check_progress() {
+            true => Ok(()),
+            false => Err(self.context.take_cause().unwrap_or(Error::Timeout)),
+        }
     }
 
     /// Runs `function`, whose statements may edit `sqlite_master` and use every pragma.
@@ -273,6 +302,15 @@ impl Connection {
         self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
         let output = function();
         self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true)?;
+        Ok(output)
+    }
+
+    /// Runs `function`, whose statements check no foreign key and run no action.
+    pub fn run_without_foreign_keys<T>(&self, function: impl FnOnce() -> T) -> Result<T, Error> {
+        let was_enabled = self.handle.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)?;
+        self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        let output = function();
+        self.handle.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, was_enabled)?;
         Ok(output)
     }
 
@@ -394,6 +432,11 @@ impl Connection {
         self.handle.last_insert_rowid()
     }
 
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: The handle is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.get_handle(), rowid) };
+    }
+
     /// Returns the number of rows that the last INSERT, UPDATE or DELETE changed.
     pub fn get_change_count(&self) -> u64 {
         self.handle.changes()
@@ -490,6 +533,9 @@ impl Connection {
         }
         let rowid = self.get_last_insert_rowid();
         let (count, total) = (self.handle.changes() as i64, self.handle.total_changes() as i64);
+        // The rows precede `PRAGMA query_only`.
+        // SAFETY: The handle is open.
+        let is_query_only = unsafe { extension::flotilla_replace_query_only(self.get_handle(), 0) };
         let result =
             ["SAVEPOINT flotilla_flush", "RELEASE flotilla_flush"].iter().try_for_each(|sql| {
                 Statement::new(self, RawStatement::prepare(self, sql)?, None).step().map(drop)
@@ -497,6 +543,7 @@ impl Connection {
         // The modules' statements are not the client's.
         // SAFETY: The handle is open.
         unsafe {
+            extension::flotilla_replace_query_only(self.get_handle(), is_query_only);
             ffi::sqlite3_set_last_insert_rowid(self.get_handle(), rowid);
             extension::flotilla_set_change_counts(self.get_handle(), count, total);
         }

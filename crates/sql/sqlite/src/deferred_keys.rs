@@ -7,14 +7,13 @@ use std::sync::Arc;
 
 use rusqlite::types::Value;
 
+use crate::lexer::Lexer;
 use crate::meter::Charge;
+use crate::renames::NameIds;
 use crate::statement::{RawStatement, Statement};
 use crate::{Connection, Error, MemoryAccount, Schema, extension};
 
-/// The column of `PRAGMA foreign_key_check` that has the record of `flotillaIdentifyViolation`.
-const IDENTITY_COLUMN: usize = 3;
-
-/// A violation's schema name and record. It consists of names and values, since SQLite reuses rowids and root pages.
+/// A violation's schema, tables, columns, rowid and values. Root page and rowid would not suffice, since SQLite reuses both.
 type Identity = Box<[u8]>;
 
 struct Violations {
@@ -40,10 +39,17 @@ impl Connection {
         Ok(())
     }
 
+    /// Call it before editing the definition of a key or its columns.
+    pub fn invalidate_violation_count(&self) {
+        // SAFETY: The handle is open.
+        unsafe { extension::flotilla_invalidate_violation_count(self.get_handle()) };
+    }
+
     fn list_violations(&self, omits_unresolved_keys: bool) -> Result<Violations, Error> {
         let schemas = self.query("PRAGMA database_list", &[])?;
         let mut violations =
             Violations { identities: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
+        let name_ids = NameIds::from_renames(&self.renames.borrow());
         let mut read_identities = || -> Result<(), Error> {
             let mut size_bytes = 0;
             for schema in &schemas {
@@ -51,11 +57,10 @@ impl Connection {
                 let sql = format!("PRAGMA {name}.foreign_key_check");
                 let mut statement = Statement::new(self, RawStatement::prepare(self, &sql)?, None);
                 while statement.step()? {
-                    let record = statement.get_value(IDENTITY_COLUMN)?;
-                    let record = record.as_blob().expect("the identity is a record");
-                    size_bytes += name.len() + record.len() + 2 * size_of::<Identity>();
+                    let identity = build_identity(name, &statement, &name_ids)?;
+                    size_bytes += identity.len() + 2 * size_of::<Identity>();
                     violations.charge.grow(size_bytes)?;
-                    violations.identities.push([name.as_bytes(), record].concat().into());
+                    violations.identities.push(identity);
                 }
             }
             Ok(())
@@ -99,6 +104,7 @@ impl Connection {
         let connection = Self::open(runtime, account, page_size, snapshot, schema)?;
         connection.set_deadline(self.context.deadline.get());
         connection.query("BEGIN", &[])?;
+        connection.renames.replace(self.renames.borrow().clone());
         if self.context.with_state(|state| state.has_kept_violations != 0)
             || self.query("PRAGMA defer_foreign_keys", &[])? == [[Value::Integer(1)]]
         {
@@ -110,9 +116,26 @@ impl Connection {
     /// Call it before each statement, so that a new transaction starts with a reliable count.
     pub(crate) fn clear_skipped_foreign_keys(&self) {
         if self.is_autocommit() {
+            self.renames.take();
             self.context.with_state(|state| {
                 (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
             });
         }
     }
+}
+
+/// `row` is that of `flotillaIdentifyViolation`.
+fn build_identity(schema: &str, row: &Statement, name_ids: &NameIds) -> Result<Identity, Error> {
+    let get_bytes =
+        |index| Ok::<_, Error>(row.get_value(index)?.as_bytes().expect("a name or a record"));
+    let get_text = |index| get_bytes(index).map(String::from_utf8_lossy);
+    let child_id = name_ids.get_table_id(&get_text(0)?);
+    let mut identity = Vec::from(schema);
+    identity.extend(child_id.to_le_bytes());
+    identity.extend(name_ids.get_table_id(&get_text(2)?).to_le_bytes());
+    for column in Lexer::new(&get_text(3)?).filter(|token| !token.is(",")) {
+        identity.extend(name_ids.get_column_id(child_id, &column.get_name()).to_le_bytes());
+    }
+    identity.extend(get_bytes(1)?);
+    Ok(identity.into())
 }

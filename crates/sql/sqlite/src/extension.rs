@@ -63,6 +63,11 @@ unsafe extern "C" {
     pub(crate) fn flotilla_get_savepoint_count(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_is_nested_call(statement: *mut ffi::sqlite3_stmt) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);
+    pub(crate) fn flotilla_replace_query_only(
+        handle: *mut ffi::sqlite3,
+        is_query_only: c_int,
+    ) -> c_int;
+    pub(crate) fn flotilla_invalidate_violation_count(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_get_connection_pragmas(handle: *mut ffi::sqlite3) -> u64;
     pub(crate) fn flotilla_set_connection_pragmas(handle: *mut ffi::sqlite3, bits: u32);

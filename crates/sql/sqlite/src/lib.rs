@@ -28,6 +28,7 @@ mod regexp;
 mod regexp_cost;
 #[allow(unsafe_code)]
 mod relocation;
+mod renames;
 #[allow(unsafe_code)]
 mod reuse;
 mod schema;

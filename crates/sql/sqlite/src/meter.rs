@@ -93,6 +93,10 @@ impl Charge {
         Ok(())
     }
 
+    pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), MemoryLimitError> {
+        self.grow(self.size_bytes + size_bytes)
+    }
+
     pub fn shrink(&mut self, size_bytes: usize) {
         if size_bytes < self.size_bytes {
             self.meter.release(self.size_bytes - size_bytes);

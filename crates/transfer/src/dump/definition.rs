@@ -53,6 +53,23 @@ pub(super) fn list_stored_expressions(sql: &str) -> Vec<(&str, &str)> {
     split_items(sql).iter().filter_map(find_expression).collect()
 }
 
+/// Returns `sql` with quotes around the default of each column in `defaults`, which has its index and its number literal.
+pub(crate) fn quote_defaults(sql: &str, defaults: &[(usize, String)]) -> String {
+    let (items, mut text) = (split_items(sql), sql.to_owned());
+    for (index, literal) in defaults.iter().rev() {
+        let tokens = items.get(*index).into_iter().flatten();
+        if let Some(token) = tokens.skip_while(|token| !token.is("DEFAULT")).nth(1)
+            && sql[token.start..].starts_with(literal)
+        {
+            text.replace_range(
+                token.start..token.start + literal.len(),
+                &format!("'{}'", literal.trim_start_matches('+')),
+            );
+        }
+    }
+    text
+}
+
 fn starts_stored_expression(tokens: &[Token]) -> bool {
     matches!(tokens, [keyword, open, _, kind, ..] if keyword.is("AS") && open.is("(") && kind.is("STORED"))
 }

@@ -3,7 +3,7 @@
 mod authorizer;
 mod collations;
 mod decode;
-mod definition;
+pub(crate) mod definition;
 mod literal;
 mod restore;
 mod splitter;

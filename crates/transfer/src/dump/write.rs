@@ -1,5 +1,6 @@
 //! Writes a SQLite file as SQL that `restore_dump` and the `sqlite3` shell both accept.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use std::string::FromUtf8Error;
@@ -14,7 +15,10 @@ use super::definition::{has_random_rowid, list_stored_expressions, remove_expres
 use super::literal::write_literal;
 use super::restore::SEQUENCE_TABLE_SQL;
 use crate::TransferError;
-use crate::integrity::is_expression_error;
+use crate::integrity::{
+    build_table_check, is_expression_error, list_unique_like_indexes, passes_check,
+    passes_with_case_sensitive_like,
+};
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 use crate::vector::find_graph_tables;
@@ -36,12 +40,15 @@ pub fn write_dump(
                 writeln!(output, "PRAGMA {pragma}={value};")?;
             }
         }
-        write_tables(connection, output)?;
+        let early_indexes = find_case_sensitive_indexes(connection)?;
+        write_tables(connection, output, &early_indexes)?;
         write_virtual_tables(connection, output)?;
         // Triggers follow the rows, so that they do not fire. A trigger may belong to a view.
         for kind in ["index", "view", "trigger"] {
             for sql in query_schema(connection, "sql", &format!("type = '{kind}'"))? {
-                write_definition(output, &sql)?;
+                if !early_indexes.values().any(|definitions| definitions.contains(&sql)) {
+                    write_definition(output, &sql)?;
+                }
             }
         }
         output.write_all(b"PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n")?;
@@ -109,7 +116,33 @@ fn write_definition(output: &mut impl Write, sql: &[u8]) -> Result<(), TransferE
     Ok(writeln!(output, "{terminator}")?)
 }
 
-fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), TransferError> {
+/// The definitions of indexes, by the name of their table.
+type IndexesByTable = BTreeMap<String, Vec<Vec<u8>>>;
+
+/// Returns the unique indexes that were filled under `PRAGMA case_sensitive_like`. SQLite refuses to create them under
+/// that pragma, so they precede their rows.
+fn find_case_sensitive_indexes(connection: &Connection) -> Result<IndexesByTable, TransferError> {
+    let mut indexes = IndexesByTable::new();
+    let query = "SELECT DISTINCT CAST(tbl_name AS TEXT) FROM sqlite_schema WHERE sql LIKE 'CREATE UNIQUE %LIKE%'";
+    for name in decode_names(query_texts(connection, query)?)? {
+        let definitions =
+            list_unique_like_indexes(connection, &format!("tbl_name = {}", quote_text(&name)))?;
+        let check = build_table_check(&name);
+        if !definitions.is_empty()
+            && !passes_check(connection, &check)?
+            && passes_with_case_sensitive_like(connection, &check)?
+        {
+            indexes.insert(name, definitions);
+        }
+    }
+    Ok(indexes)
+}
+
+fn write_tables(
+    connection: &Connection,
+    output: &mut impl Write,
+    early_indexes: &IndexesByTable,
+) -> Result<(), TransferError> {
     let condition = r"rootpage > 0 AND name NOT LIKE 'sqlite\_%' ESCAPE '\'";
     let tables = query_tables(connection, condition)?;
     let has_sequence_table = connection.table_exists(None, "sqlite_sequence")?;
@@ -122,7 +155,13 @@ fn write_tables(connection: &Connection, output: &mut impl Write) -> Result<(), 
         writeln!(output, "{SEQUENCE_TABLE_SQL}")?;
     }
     for (name, sql) in &tables {
-        write_table(connection, output, name, sql)?;
+        write_table(
+            connection,
+            output,
+            name,
+            sql,
+            early_indexes.get(name).map_or(&[], Vec::as_slice),
+        )?;
     }
     if has_sequence_table {
         output.write_all(b"DELETE FROM sqlite_sequence;\n")?;
@@ -141,7 +180,17 @@ fn write_table(
     output: &mut impl Write,
     name: &str,
     sql: &[u8],
+    early_indexes: &[Vec<u8>],
 ) -> Result<(), TransferError> {
+    let write_content = |output: &mut _, options| {
+        if early_indexes.is_empty() {
+            return write_rows(connection, output, name, options);
+        }
+        early_indexes.iter().try_for_each(|sql| write_definition(output, sql))?;
+        write_definition(output, b"PRAGMA case_sensitive_like=ON")?;
+        write_rows(connection, output, name, options)?;
+        write_definition(output, b"PRAGMA case_sensitive_like=OFF")
+    };
     let options = RowOptions {
         has_random_rowid: has_random_rowid(&String::from_utf8_lossy(sql)),
         has_stored_columns: false,
@@ -152,11 +201,11 @@ fn write_table(
         && !has_stale_values(connection, name, sql)?
     {
         write_definition(output, sql)?;
-        return write_rows(connection, output, name, options);
+        return write_content(output, options);
     }
     let text = &decode_names(vec![sql.to_vec()])?[0];
     write_definition(output, remove_expressions(text, &failing_columns).as_bytes())?;
-    write_rows(connection, output, name, RowOptions { has_stored_columns: true, ..options })?;
+    write_content(output, RowOptions { has_stored_columns: true, ..options })?;
     output.write_all(b"PRAGMA writable_schema=ON;\nUPDATE sqlite_schema SET sql=")?;
     write_literal(output, ValueRef::Text(sql), sql.len())?;
     output.write_all(b" WHERE type='table' AND name=")?;

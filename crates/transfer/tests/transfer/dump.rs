@@ -158,14 +158,13 @@ fn row_that_exceeds_the_limit_by_its_header_fails_the_dump() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an index that depends on a pragma")]
 fn dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like() {
     let original = create_database(
         "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%';
          PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
     );
     let dump = dump_database(original.path());
-    restore_database(dump.as_bytes()).expect("known issue: an index that depends on a pragma");
+    assert_eq!(dump_database(restore_database(dump.as_bytes()).unwrap().path()), dump);
 }
 
 #[test]
@@ -329,4 +328,16 @@ fn ignored_statement_without_its_semicolon_fails_the_import() {
             assert_eq!(restore_database(dump.as_bytes()).is_ok(), is_valid, "{dump}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an index that was filled under both settings")]
+fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like() {
+    let original = create_database(
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%'; INSERT INTO t VALUES ('XY');
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+    );
+    let dump = dump_database(original.path());
+    restore_database(dump.as_bytes())
+        .expect("known issue: an index that was filled under both settings");
 }

@@ -542,7 +542,6 @@ fn exports_leave_a_slot_to_the_imports_that_read_them() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an index on a float default of an older SQLite")]
 fn index_on_a_float_default_of_an_older_version_is_imported() {
     // SQLite 3.40 reads this default as '0.50', which the index holds.
     let bytes = create_file_bytes(
@@ -556,7 +555,21 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
             result = Some(fixture.import_bytes("app", &bytes, Default::default()).await)
         },
     );
-    result.unwrap().expect("known issue: an index on a float default of an older SQLite");
+    result.unwrap().unwrap();
+}
+
+#[test]
+fn unique_index_that_was_filled_under_case_sensitive_like_is_imported() {
+    let bytes = create_file_bytes(
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%';
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+    );
+    run_test(
+        |_| {},
+        async |fixture| {
+            fixture.import_bytes("app", &bytes, Default::default()).await.unwrap();
+        },
+    );
 }
 
 /// Zeroes part of an overflow page in the largest temporary file, which leaves its structure valid.

@@ -20,14 +20,18 @@ const STRUCTURE_QUERIES: [&str; 2] = [
      pragma_index_xinfo(list.name, 'main') AS info WHERE list.origin != 'c'",
 ];
 
+/// What determines the values of a column and their parents.
+const KEY_QUERIES: [&str; 2] = [
+    "SELECT upper(type) FROM pragma_table_xinfo(?1, 'main') WHERE name = ?2 COLLATE NOCASE",
+    "SELECT lower(\"table\"), lower(\"to\") FROM pragma_foreign_key_list(?1, 'main') WHERE \"from\" = ?2 COLLATE NOCASE",
+];
+
 pub(super) fn alter_column(connection: &Connection, sql: &str) -> Result<(), Failure> {
     let alteration = ColumnAlteration::parse(sql).expect("the statement was classified");
-    if alteration.schema.as_ref().is_some_and(|schema| !schema.eq_ignore_ascii_case("main")) {
-        return Err(create_error("ALTER COLUMN supports only tables of the main schema"));
-    }
     let was_autocommit = connection.is_autocommit();
     connection.query("SAVEPOINT alter_column", &[])?;
-    let result = apply_alteration(connection, &alteration)
+    let result = connection
+        .run_with_metered_results(|| apply_alteration(connection, &alteration))
         .and_then(|()| Ok(connection.query("RELEASE alter_column", &[]).map(drop)?));
     if result.is_err() {
         let undo = || {
@@ -46,6 +50,16 @@ pub(super) fn alter_column(connection: &Connection, sql: &str) -> Result<(), Fai
 
 fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> Result<(), Failure> {
     let ColumnAlteration { table, column, definition, .. } = alteration;
+    let is_main = match &alteration.schema {
+        Some(schema) => schema.eq_ignore_ascii_case("main"),
+        None => {
+            let query = format!("PRAGMA table_list({})", quote_identifier(&alteration.table));
+            connection.query(&query, &[])?.iter().all(|row| row[0] != Value::Text("temp".into()))
+        }
+    };
+    if !is_main {
+        return Err(create_error("ALTER COLUMN supports only tables of the main schema"));
+    }
     check_definition(connection, definition)?;
     let table_name = ValueRef::Text(table.as_bytes());
     let rows = connection.query(
@@ -79,9 +93,19 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     let count_inexact_keys = || count_inexact_keys(connection, alteration);
     let inexact_key_count = count_inexact_keys()?;
     let full_text_guard = FullTextGuard::create(connection, &alteration.table)?;
+    let get_key_definition = || {
+        let names = [table_name, ValueRef::Text(alteration.column.as_bytes())];
+        KEY_QUERIES
+            .iter()
+            .map(|query| connection.query(query, &names))
+            .collect::<Result<Vec<_>, _>>()
+    };
+    let old_key_definition = get_key_definition()?;
+    connection.invalidate_violation_count();
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
-        connection.query(&format!("UPDATE OR ABORT {table} SET {column} = {column}"), &[])?;
+        let rewrite = format!("UPDATE OR ABORT {table} SET {column} = {column}");
+        rewrite_rows(connection, &rewrite)?;
         connection.run_with_writable_schema(|| {
             connection.query(
                 "UPDATE main.sqlite_master SET sql = ?2 WHERE type = 'table' AND name = ?1 COLLATE NOCASE",
@@ -102,7 +126,17 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         // The first REINDEX applies a new collation, and the second the converted values.
         let reindex = format!("REINDEX {table}");
         connection.query(&reindex, &[])?;
-        let has_cascaded = convert_rows(connection, &conversion)?;
+        // A collation can change a generated column, which may be a key.
+        let has_collation = [old_sql, &new_sql].iter().any(|sql| Lexer::new(sql).any(|token| token.is("COLLATE")));
+        let has_generated_column = Lexer::new(old_sql).any(|token| token.is("AS"));
+        let keeps_values = !(has_collation && has_generated_column) && get_key_definition()? == old_key_definition;
+        let has_cascaded = match keeps_values {
+            true => rewrite_rows(connection, &rewrite).map(|()| false)?,
+            false => convert_rows(connection, &conversion)?,
+        };
+        if Lexer::new(definition).any(|token| token.is("AUTOINCREMENT")) {
+            raise_sequence(connection, table_name, &format!("(SELECT max({column}) FROM {table})"))?;
+        }
         connection.query(&reindex, &[])?;
         check_rows(connection, table_name)?;
         if count_inexact_keys()? != inexact_key_count {
@@ -135,6 +169,35 @@ fn check_definition(connection: &Connection, definition: &str) -> Result<(), Fai
         }
     }
     Ok(())
+}
+
+/// Runs `update`, which assigns a column to itself. SQLite would count each older orphan as a new violation.
+fn rewrite_rows(connection: &Connection, update: &str) -> Result<(), SqliteError> {
+    let run_update = || connection.query(update, &[]).map(drop);
+    // A temporary trigger can change other rows.
+    match connection.has_temporary_state()? {
+        true => run_update(),
+        false => connection.run_without_foreign_keys(run_update)?,
+    }
+}
+
+/// Makes the table's row of `sqlite_sequence` at least the value of the expression `max_id`.
+fn raise_sequence(
+    connection: &Connection,
+    table_name: ValueRef,
+    max_id: &str,
+) -> Result<(), SqliteError> {
+    const INSERT_ROW: &str =
+        "INSERT INTO main.sqlite_sequence SELECT name, 0 FROM main.sqlite_master AS master
+         WHERE type = 'table' AND name = ?1 COLLATE NOCASE
+             AND NOT EXISTS (SELECT 1 FROM main.sqlite_sequence WHERE name = master.name)";
+    let rowid = connection.get_last_insert_rowid();
+    connection.query(INSERT_ROW, &[table_name])?;
+    connection.set_last_insert_rowid(rowid);
+    let update = format!(
+        "UPDATE main.sqlite_sequence SET seq = {max_id} WHERE name = ?1 COLLATE NOCASE AND seq < {max_id}"
+    );
+    connection.query(&update, &[table_name]).map(drop)
 }
 
 /// Returns the UPDATE that applies the new type. Call it while `column` has its old type.

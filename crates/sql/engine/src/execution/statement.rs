@@ -150,6 +150,11 @@ impl Execution<'_> {
                 connection.recount_deferred_violations(account)?;
                 step_statement(connection, output, sql, kind, request)
             }
+            StatementKind::OtherWrite => {
+                step_statement(connection, output, sql, kind, request)?;
+                connection.record_rename(sql);
+                Ok(())
+            }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
             _ => {

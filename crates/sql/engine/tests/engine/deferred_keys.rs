@@ -267,15 +267,13 @@ fn rebuild_of_a_temporary_parent_leaves_no_orphan() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an older orphan counts as new after a rename")]
 fn older_orphan_of_a_renamed_table_fails_no_commit() {
     let setup = [&format!("CREATE TABLE child(parent_id {KEY})"), "INSERT INTO child VALUES (9)"];
     let has_committed = commit_after_drop(&setup, &["ALTER TABLE child RENAME TO renamed"]);
-    assert!(has_committed, "known issue: an older orphan counts as new after a rename");
+    assert!(has_committed);
 }
 
 #[test]
-#[should_panic(expected = "FOREIGN KEY constraint failed")]
 fn older_orphan_survives_a_rebuild_from_floats_to_integers() {
     let mut client = Client::new();
     let key = "REFERENCES users DEFERRABLE INITIALLY DEFERRED";
@@ -295,4 +293,128 @@ fn older_orphan_survives_a_rebuild_from_floats_to_integers() {
         "ALTER TABLE new_posts RENAME TO posts",
         "COMMIT",
     ]);
+}
+
+#[test]
+fn older_orphan_survives_each_conversion_of_its_type() {
+    const TYPES: [&str; 3] = ["INT", "REAL", "TEXT"];
+    for (old_type, new_type) in
+        TYPES.iter().flat_map(|old_type| TYPES.map(|new_type| (old_type, new_type)))
+    {
+        let setup = [
+            &format!("CREATE TABLE child(parent_id {old_type} {KEY})"),
+            "INSERT INTO child VALUES (9), (8.0), (7.5), (1e18), ('a')",
+        ];
+        let rebuild = [
+            &format!("CREATE TABLE copy(parent_id {new_type} {KEY})"),
+            "INSERT INTO copy SELECT * FROM child",
+            "DROP TABLE child",
+            "ALTER TABLE copy RENAME TO child",
+        ];
+        assert!(commit_after_drop(&setup, &rebuild), "{old_type} to {new_type}");
+    }
+}
+
+#[test]
+fn rename_exempts_only_older_orphans() {
+    let setup = [
+        &format!("CREATE TABLE child(a {KEY}, b {KEY})"),
+        "CREATE TABLE unrelated(a)",
+        "INSERT INTO child VALUES (9, NULL)",
+    ];
+    for renames in [
+        &["ALTER TABLE main.[Parent] RENAME TO 'new parent'"][..],
+        &["ALTER TABLE child RENAME COLUMN A TO \"c',\"", "ALTER TABLE child RENAME TO renamed"],
+        &[
+            "ALTER TABLE child RENAME TO x",
+            "ALTER TABLE x RENAME a TO c",
+            "ALTER TABLE x RENAME TO y",
+        ],
+        &["SAVEPOINT point", "ALTER TABLE child RENAME TO renamed", "ROLLBACK TO point"],
+        &[
+            "ALTER TABLE child RENAME TO old",
+            setup[0],
+            "INSERT INTO child SELECT * FROM old",
+            "DROP TABLE old",
+        ],
+        &["ALTER TABLE unrelated RENAME a TO b"],
+    ] {
+        assert!(commit_after_drop(&setup, renames), "{renames:?}");
+        for write in ["UPDATE child SET a = 7", "UPDATE child SET a = NULL, b = 9", setup[2]] {
+            assert!(
+                !commit_after_drop(&setup, &[&[write], renames].concat()),
+                "{write} {renames:?}"
+            );
+        }
+    }
+    assert!(!commit_after_drop(&setup, &["ALTER TABLE child RENAME TO old", setup[0], setup[2]]));
+}
+
+#[test]
+fn cached_statement_checks_its_keys_after_the_deferral_has_ended() {
+    const DELETE_NODES: &str = "DELETE FROM nodes";
+    for ending in
+        [&["COMMIT"][..], &["ROLLBACK"], &["EXPLAIN PRAGMA foreign_keys = IMMEDIATE", "COMMIT"]]
+    {
+        let mut client = Client::new();
+        client.execute_all(&[
+            CREATE_PARENT,
+            "CREATE TABLE child(id, parent_id REFERENCES parent)",
+            "CREATE TABLE nodes(id INTEGER PRIMARY KEY, parent_id REFERENCES nodes ON DELETE RESTRICT)",
+        ]);
+        client.execute_all(&[
+            "BEGIN",
+            "PRAGMA defer_foreign_keys = ON",
+            INSERT_ORPHAN,
+            DELETE_NODES,
+            "DELETE FROM child",
+        ]);
+        client.execute_all(ending);
+        client.execute_all(&["BEGIN", "INSERT INTO nodes VALUES (1, NULL), (2, 1)"]);
+        client.execute_error(INSERT_ORPHAN);
+        assert_eq!(client.execute("SELECT * FROM child"), "", "{ending:?}");
+        client.execute_error(DELETE_NODES);
+    }
+}
+
+#[test]
+fn alter_column_keeps_the_count_of_violations_exact() {
+    for (alteration, is_success_expected) in [
+        ("items ALTER code TO code INTEGER REFERENCES codes DEFERRABLE INITIALLY DEFERRED", false),
+        ("child ALTER parent_id TO parent_id INTEGER", true),
+    ] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            CREATE_PARENT,
+            &format!("CREATE TABLE child(id, parent_id {KEY})"),
+            "CREATE TABLE codes(code TEXT PRIMARY KEY)",
+            "CREATE TABLE items(code TEXT)",
+            "INSERT INTO codes VALUES ('7')",
+            "INSERT INTO items VALUES ('007')",
+        ]);
+        client.execute_all(&["BEGIN", INSERT_ORPHAN, &format!("ALTER TABLE {alteration}")]);
+        let result = &client.send_statements(&["COMMIT"]).results[0];
+        assert_eq!(result["type"] == "ok", is_success_expected, "{alteration}");
+    }
+}
+
+#[test]
+fn older_orphan_fails_no_alteration_that_keeps_its_type_and_key() {
+    for key in [KEY, "REFERENCES parent"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            CREATE_PARENT,
+            "CREATE TABLE other(id INTEGER PRIMARY KEY)",
+            &format!("CREATE TABLE child(id, parent_id INT {key})"),
+            "PRAGMA foreign_keys = SUSPEND",
+            INSERT_ORPHAN,
+            "PRAGMA foreign_keys = RESUME",
+        ]);
+        let alteration =
+            format!("ALTER TABLE child ALTER parent_id TO parent_id INT NOT NULL {key}");
+        client.execute(&alteration);
+        for sql in [&alteration.replace("REFERENCES parent", "REFERENCES other"), INSERT_ORPHAN] {
+            assert_starts_with(client.execute_error(sql), "SQLITE_CONSTRAINT");
+        }
+    }
 }

@@ -216,3 +216,29 @@ fn loops_of_json_labels_and_full_text_tables_stop_at_the_timeout() {
     }
     assert_eq!(completed_statements, [""; 0]);
 }
+
+/// Each takes quadratic time without an allocation, so only a progress check in its loop can stop it.
+#[test]
+fn comparisons_of_terms_and_renames_check_their_progress() {
+    let count_yields = |template: &str, term: &str, term_count: usize| {
+        let mut client = Client::new();
+        let terms =
+            Vec::from_iter((0..term_count).map(|index| term.replace('#', &index.to_string())));
+        let sql = template.replace('@', &terms.join(", "));
+        client.execute("CREATE TABLE t(a)");
+        client.execute_all(&Vec::from_iter(sql.split(';')));
+        client.platform.get_yield_count()
+    };
+    for (template, term) in [
+        ("SELECT @ FROM t ORDER BY @", "a + #"),
+        ("SELECT @ FROM t", "sum(a + #)"),
+        ("CREATE VIEW v AS SELECT 1 IN (@, @, @) FROM t; ALTER TABLE t RENAME a TO b", "a"),
+    ] {
+        let [small_count, large_count] =
+            [500, 2000].map(|count| count_yields(template, term, count));
+        assert!(
+            large_count > 8 * small_count,
+            "{template}: {small_count} and {large_count} checks"
+        );
+    }
+}

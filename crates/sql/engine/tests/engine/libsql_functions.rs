@@ -258,3 +258,34 @@ fn vector_index_is_partial_only_with_a_where_clause() {
     let rows = client.execute("SELECT name, partial FROM pragma_index_list('t') ORDER BY 1");
     assert_eq!(rows, "complete,0;filtered,1;plain,1");
 }
+
+fn create_client_with_text_keys() -> Client {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE notes(id TEXT PRIMARY KEY, embedding F32_BLOB(2)) WITHOUT ROWID",
+        "CREATE INDEX by_embedding ON notes(libsql_vector_idx(embedding, 'metric=l2'))",
+        "INSERT INTO notes VALUES ('a', vector('[1,0]')), ('b', vector('[2,0]'))",
+    ]);
+    client
+}
+
+#[test]
+fn full_join_keeps_the_nearest_rows_with_text_keys() {
+    let sql = "SELECT id FROM (SELECT 'a' AS id) FULL JOIN vector_top_k('by_embedding', '[1,0]', 2) USING (id)";
+    assert_eq!(create_client_with_text_keys().execute(sql), "a;b");
+}
+
+#[test]
+fn insert_does_not_search_its_own_rows() {
+    let sql = "INSERT INTO notes SELECT (SELECT id FROM vector_top_k('by_embedding', value, 1)) || key, vector(value)
+               FROM json_each('[[8,0], [9,0]]') RETURNING id";
+    assert_eq!(create_client_with_text_keys().execute(sql), "b0;b1");
+}
+
+#[test]
+fn series_has_its_defaults_in_its_hidden_columns() {
+    assert_eq!(
+        Client::new().execute("SELECT start, stop, step FROM generate_series(3) LIMIT 1"),
+        "3,4294967295,1"
+    );
+}

@@ -299,3 +299,17 @@ fn timeout_of_a_query_ends_with_it_after_a_write_to_an_rtree() {
     client.execute("COMMIT");
     assert_eq!(client.execute("SELECT id FROM boxes"), "1");
 }
+
+#[test]
+fn alter_column_counts_the_rows_of_its_queries_as_memory() {
+    let memory = MemoryLimits { max_bytes_per_database: 16 * MIB, ..Default::default() };
+    let mut client = create_client(EngineConfig { memory, ..Default::default() });
+    let table = "t".repeat(50_000);
+    client.execute_all(&[
+        &format!("CREATE TABLE {table}(x)"),
+        // The alteration reads this name, and returns `table` for each row.
+        "CREATE VIEW pragma_foreign_keys AS SELECT 1 AS foreign_keys FROM generate_series(1, 500)",
+    ]);
+    let error = client.execute_error(&format!("ALTER TABLE {table} ALTER x TO x TEXT"));
+    assert_starts_with(error, "SQLITE_NOMEM");
+}

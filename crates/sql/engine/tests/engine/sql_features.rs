@@ -313,16 +313,12 @@ fn alter_column_of_an_empty_table_scans_no_full_text_table() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ALTER COLUMN scans an unrelated full-text table")]
 fn alter_column_scans_no_unrelated_full_text_table() {
     let mut client = create_client_with_random_content();
     client.execute("INSERT INTO settings VALUES ('a')");
     let response =
         client.send_statements(&["ALTER TABLE settings ALTER value TO value TEXT NOT NULL"]);
-    assert_eq!(
-        response.results[0]["type"], "ok",
-        "known issue: ALTER COLUMN scans an unrelated full-text table"
-    );
+    assert_eq!(response.results[0]["type"], "ok");
 }
 
 #[test]
@@ -350,7 +346,10 @@ fn alter_column_resets_no_reference_to_a_converted_key() {
 fn alter_column_orphans_no_reference() {
     for (index, expected_error) in [
         ("parent(id)", "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed"),
-        ("parent(id COLLATE NOCASE)", "SQLITE_ERROR: foreign key mismatch"),
+        (
+            "parent(id COLLATE NOCASE)",
+            "SQLITE_CONSTRAINT: FOREIGN KEY constraint failed: table child would have a foreign key",
+        ),
     ] {
         let mut client = Client::new();
         client.execute_all(&[
@@ -447,5 +446,72 @@ fn rollback_without_its_semicolon_ends_no_aborted_transaction() {
             assert_starts_with(error, "STREAM_EXPIRED");
         }
         client.execute(rollback);
+    }
+}
+
+#[test]
+fn alter_column_protects_the_full_text_index_of_a_child() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE parent(id TEXT UNIQUE)",
+        "CREATE TABLE [Child's rows](id REFERENCES PARENT(id) ON UPDATE CASCADE)",
+        "CREATE VIRTUAL TABLE search USING fts5(id, content = 'child''s rows')",
+        "INSERT INTO parent VALUES ('007')",
+        "INSERT INTO [Child's rows] VALUES ('007')",
+    ]);
+    let error = client.execute_error("ALTER TABLE parent ALTER id TO id INT UNIQUE");
+    assert!(error.contains("virtual table search"), "{error}");
+}
+
+/// A cubic search for dependent views takes minutes here.
+#[test]
+fn alter_column_finishes_beside_many_views() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(code TEXT)",
+        "CREATE TABLE sales(code TEXT)",
+        "CREATE VIRTUAL TABLE search USING fts5(text)",
+        "INSERT INTO items VALUES ('007')",
+    ]);
+    for table in ["sales", "items"] {
+        let views = Vec::from_iter((0..1000).map(|index| format!("CREATE VIEW {table}{index} AS SELECT code, count(*) AS total FROM {table} WHERE rowid = {index} GROUP BY code")));
+        client.execute_all(&Vec::from_iter(views.iter().map(String::as_str)));
+    }
+    client.execute("ALTER TABLE items ALTER code TO code INTEGER");
+}
+
+#[test]
+fn alter_column_of_a_temporary_table_converts_no_main_table() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE addresses AS SELECT '00501' AS zip",
+        "CREATE TEMP TABLE Addresses AS SELECT * FROM main.addresses",
+    ]);
+    let error = client.execute_error("ALTER TABLE addresses ALTER zip TO zip INTEGER");
+    assert!(error.contains("only tables of the main schema"), "{error}");
+    assert_eq!(client.execute("SELECT zip FROM main.addresses"), "00501");
+    client.execute("ALTER TABLE main.addresses ALTER zip TO zip INTEGER");
+}
+
+#[test]
+fn added_autoincrement_reuses_no_id() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE others(id INTEGER PRIMARY KEY AUTOINCREMENT)",
+        "CREATE TABLE Users(id INTEGER PRIMARY KEY)",
+    ]);
+    let alteration = "ALTER TABLE users ALTER id TO id INTEGER PRIMARY KEY";
+    for id in [5, 9] {
+        client.execute_all(&[
+            alteration,
+            &format!("INSERT INTO users VALUES ({id})"),
+            &format!("{alteration} AUTOINCREMENT"),
+            "DELETE FROM users",
+            &format!("{alteration} AUTOINCREMENT NOT NULL"),
+        ]);
+        assert_eq!(
+            client.execute("INSERT INTO users DEFAULT VALUES RETURNING id - 1"),
+            id.to_string()
+        );
     }
 }

@@ -138,3 +138,30 @@ fn conflict_clause_of_a_single_statement_cursor_aborts_its_transaction() {
     client.baton = entries.next().unwrap().unwrap()["baton"].take();
     assert_transaction_is_aborted(&mut client, "SQLITE_CONSTRAINT");
 }
+
+#[test]
+fn alteration_fails_if_loading_the_statistics_rolls_it_back() {
+    for column_count in (700..1100).step_by(25) {
+        let mut client = Client::with_table();
+        for index in 0..30 {
+            client.execute_all(&[
+                &format!("CREATE TABLE table{index}(a UNIQUE, b UNIQUE)"),
+                &format!("INSERT INTO table{index} SELECT value, hex(sha256(value)) FROM generate_series(1, 100)"),
+            ]);
+        }
+        let columns = (0..column_count).map(|index| {
+            format!("answer_to_question_{index:04} TEXT NOT NULL DEFAULT 'unanswered'")
+        });
+        client.execute_all(&[
+            &format!("CREATE TABLE surveys({})", Vec::from_iter(columns).join(", ")),
+            "ANALYZE",
+        ]);
+        let page_count: u64 = client.execute("PRAGMA page_count").parse().unwrap();
+        client.volume.set_max_size((page_count + 3) * 4096);
+        let result = &client.send_statements(&["ALTER TABLE surveys ADD remark TEXT"]).results[0];
+        match result["type"] == "ok" {
+            true => drop(client.execute("SELECT remark FROM surveys")),
+            false => assert_starts_with(format_error(result), "SQLITE_FULL"),
+        }
+    }
+}

@@ -103,7 +103,6 @@ fn schema_change_of_another_stream_changes_no_counter() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: query_only refuses to write the pending rows")]
 fn query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change() {
     let mut client = Client::with_table();
     client.execute("CREATE VIRTUAL TABLE temp.documents USING fts5(body)");
@@ -114,6 +113,7 @@ fn query_only_stream_with_pending_temporary_rows_reads_after_a_schema_change() {
     ]);
     client.open_stream().execute("CREATE TABLE other(value)");
     let result = &client.send_statements(&["SELECT count(*) FROM documents('term')"]).results[0];
-    assert_eq!(result["type"], "ok", "known issue: query_only refuses to write the pending rows");
+    assert_eq!(result["type"], "ok");
     assert_eq!(format_rows(result), "1");
+    assert_starts_with(client.execute_error("DELETE FROM documents"), "SQLITE_READONLY");
 }

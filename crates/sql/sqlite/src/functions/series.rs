@@ -7,6 +7,7 @@ pub(super) const FUNCTION: TableFunction = TableFunction {
     name: "generate_series",
     declaration: c"CREATE TABLE x(value, start HIDDEN, stop HIDDEN, step HIDDEN)",
     min_argument_count: 1,
+    default_arguments: &[DEFAULT_STOP, 1],
     estimated_row_count: 1000,
     open: open_series,
 };

@@ -14,6 +14,8 @@ pub(super) struct TableFunction {
     /// Has the output column, then a hidden column for each parameter.
     pub declaration: &'static CStr,
     pub min_argument_count: usize,
+    /// The values of the hidden columns after the first `min_argument_count`, if they have no argument.
+    pub default_arguments: &'static [i64],
     pub estimated_row_count: i64,
     pub open: fn(&Call) -> CallResult<Box<dyn Rows>>,
 }
@@ -42,13 +44,15 @@ struct Cursor {
     base: ffi::sqlite3_vtab_cursor,
     /// `None` after the last row.
     rows: Option<Box<dyn Rows>>,
+    /// The number of the current row, from 1.
+    row_number: i64,
     /// Copies, or null.
     arguments: [*mut ffi::sqlite3_value; PARAMETER_COUNT],
 }
 
 impl Cursor {
     fn reset(&mut self) {
-        self.rows = None;
+        (self.rows, self.row_number) = (None, 0);
         for argument in std::mem::take(&mut self.arguments) {
             // SAFETY: The value is our copy, or null.
             unsafe { ffi::sqlite3_value_free(argument) };
@@ -58,6 +62,7 @@ impl Cursor {
     fn step(&mut self) -> CallResult<()> {
         if let Some(mut rows) = self.rows.take() {
             self.rows = rows.step()?.then_some(rows);
+            self.row_number += 1;
         }
         Ok(())
     }
@@ -164,7 +169,7 @@ unsafe extern "C" fn open_cursor(
     output: *mut *mut ffi::sqlite3_vtab_cursor,
 ) -> c_int {
     let base = ffi::sqlite3_vtab_cursor { pVtab: table };
-    let cursor = Cursor { base, rows: None, arguments: Default::default() };
+    let cursor = Cursor { base, rows: None, row_number: 0, arguments: Default::default() };
     // SAFETY: `output` is writable.
     unsafe { output.write(Box::into_raw(Box::new(cursor)).cast()) };
     ffi::SQLITE_OK
@@ -224,6 +229,11 @@ unsafe extern "C" fn read_column(
         let cursor = &*cursor.cast::<Cursor>();
         let output = match column {
             0 => cursor.rows.as_ref().map(|rows| rows.get_output()),
+            _ if cursor.arguments[column as usize - 1].is_null() => {
+                let function = (*cursor.base.pVtab.cast::<Table>()).function;
+                let index = (column as usize - 1).checked_sub(function.min_argument_count);
+                index.map(|index| Output::Integer(function.default_arguments[index]))
+            }
             _ => Some(Output::Raw(cursor.arguments[column as usize - 1])),
         };
         match output {
@@ -237,17 +247,18 @@ unsafe extern "C" fn read_column(
     ffi::SQLITE_OK
 }
 
-/// The rowid equals the output column. LangChain joins on it.
+/// The rowid equals an integer output, since LangChain joins on it. A RIGHT JOIN needs a unique one for other outputs too.
 unsafe extern "C" fn read_rowid(cursor: *mut ffi::sqlite3_vtab_cursor, output: *mut i64) -> c_int {
     // SAFETY: The cursor is ours, and `output` is writable.
     unsafe {
-        output.write(
-            match (*cursor.cast::<Cursor>()).rows.as_ref().map(|rows| rows.get_output()) {
-                Some(Output::Integer(integer)) => integer,
-                Some(Output::Raw(value)) => ffi::sqlite3_value_int64(value),
-                None => 0,
-            },
-        );
+        let cursor = &*cursor.cast::<Cursor>();
+        output.write(match cursor.rows.as_ref().map(|rows| rows.get_output()) {
+            Some(Output::Integer(integer)) => integer,
+            Some(Output::Raw(value)) if ffi::sqlite3_value_type(value) == ffi::SQLITE_INTEGER => {
+                ffi::sqlite3_value_int64(value)
+            }
+            _ => i64::MIN + cursor.row_number,
+        });
     }
     ffi::SQLITE_OK
 }

@@ -1,5 +1,6 @@
 //! Keeps `ALTER COLUMN`, which fires no triggers, from changing a text that a full-text table has indexed.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 
 use flotilla_sqlite::lexer::{Lexer, Token};
@@ -9,11 +10,13 @@ use crate::sql::quote_identifier;
 
 const FULL_TEXT_MODULES: [&str; 3] = ["fts3", "fts4", "fts5"];
 
-/// A full-text table, a view or a trigger.
+/// An object of a schema.
 struct Definition {
     schema: String,
     name: String,
+    /// In lower case.
     sql: String,
+    is_trigger: bool,
 }
 
 /// The name of each column of a table, and a digest of its rows' text.
@@ -25,7 +28,8 @@ pub(super) struct FullTextGuard<'a> {
     table: &'a str,
     hasher: RandomState,
     table_digests: Digests,
-    full_text_tables: Vec<(Definition, Digests)>,
+    /// A table whose content cannot depend on `table` has no digests.
+    full_text_tables: Vec<(Definition, Option<Digests>)>,
 }
 
 impl<'a> FullTextGuard<'a> {
@@ -41,8 +45,11 @@ impl<'a> FullTextGuard<'a> {
         let (hasher, table_digests, full_text_tables) = Default::default();
         let mut guard = Self { connection, table, hasher, table_digests, full_text_tables };
         guard.table_digests = guard.compute_table_digests()?;
+        let dependent_names = find_dependent_names(connection, table)?;
         for definition in definitions {
-            let digests = guard.compute_content_digests(&definition)?;
+            let is_dependent = dependent_names.contains(&definition.name);
+            let digests =
+                is_dependent.then(|| guard.compute_content_digests(&definition)).transpose()?;
             guard.full_text_tables.push((definition, digests));
         }
         Ok(Some(guard))
@@ -53,9 +60,13 @@ impl<'a> FullTextGuard<'a> {
     pub fn find_outdated_table(&self, has_cascaded: bool) -> Result<Option<&str>, Error> {
         let triggers = self.find_dependent_triggers(has_cascaded)?;
         for (table, digests) in &self.full_text_tables {
-            if triggers.iter().any(|trigger| trigger.contains_name(&table.name))
-                || self.compute_content_digests(table)? != *digests
-            {
+            for trigger in &triggers {
+                self.connection.check_progress()?;
+                if trigger.contains_name(&table.name) {
+                    return Ok(Some(&table.name));
+                }
+            }
+            if digests.is_some() && Some(self.compute_content_digests(table)?) != *digests {
                 return Ok(Some(&table.name));
             }
         }
@@ -69,27 +80,31 @@ impl<'a> FullTextGuard<'a> {
         if changed_columns.is_empty() {
             return Ok(Vec::new());
         }
-        let is_dependent = |definition: &Definition, views: &[Definition]| {
-            has_cascaded
-                || changed_columns
-                    .iter()
-                    .any(|(name, _)| definition.may_read_column(self.table, name))
-                || views.iter().any(|view| definition.contains_name(&view.name))
-        };
-        let mut other_views = read_definitions(self.connection, "type = 'view'")?;
-        let mut other_triggers = read_definitions(self.connection, "type = 'trigger'")?;
-        let (mut views, mut triggers) = (Vec::new(), Vec::new());
-        loop {
-            triggers.extend(other_triggers.extract_if(.., |trigger| is_dependent(trigger, &views)));
-            // A trigger that writes to a view passes its values to the triggers of that view.
-            let Some(index) = other_views.iter().position(|view| {
-                is_dependent(view, &views)
-                    || triggers.iter().any(|trigger| trigger.contains_name(&view.name))
-            }) else {
-                return Ok(triggers);
-            };
-            views.push(other_views.swap_remove(index));
+        let connection = self.connection;
+        let mut candidates = read_definitions(connection, "type IN ('view', 'trigger')")?;
+        let mut pending_definitions = Vec::new();
+        for (column, _) in &changed_columns {
+            pending_definitions.extend(extract_definitions(
+                connection,
+                &mut candidates,
+                |candidate| has_cascaded || candidate.may_read_column(self.table, column),
+            )?);
         }
+        let mut triggers = Vec::new();
+        while let Some(source) = pending_definitions.pop() {
+            let is_dependent = |candidate: &Definition| match source.is_trigger {
+                // A trigger that writes to a view passes its values to the triggers of that view.
+                true => !candidate.is_trigger && source.contains_name(&candidate.name),
+                false => candidate.contains_name(&source.name),
+            };
+            pending_definitions.extend(extract_definitions(
+                connection,
+                &mut candidates,
+                is_dependent,
+            )?);
+            triggers.extend(source.is_trigger.then_some(source));
+        }
+        Ok(triggers)
     }
 
     fn compute_table_digests(&self) -> Result<Digests, Error> {
@@ -154,18 +169,71 @@ impl Definition {
     }
 
     fn contains_name(&self, name: &str) -> bool {
-        Lexer::new(&self.sql).any(|token| token.get_name().eq_ignore_ascii_case(name))
+        // The search for a substring is only a shortcut. The text may double a quote.
+        let prefix = name.split(['"', '\'', '`']).next().unwrap_or_default().to_ascii_lowercase();
+        self.sql.contains(&prefix)
+            && Lexer::new(&self.sql).any(|token| token.get_name().eq_ignore_ascii_case(name))
     }
+}
+
+/// Returns `table` and each object whose text mentions one of the results, as a child, a view or a full-text table does.
+/// It compares words, since each module has its own syntax for names.
+fn find_dependent_names(connection: &Connection, table: &str) -> Result<BTreeSet<String>, Error> {
+    let mut candidates = read_definitions(connection, "1")?;
+    // The conversion fires temporary triggers, which can write any table.
+    if candidates.iter().any(|candidate| candidate.is_trigger && candidate.schema == "temp") {
+        return Ok(candidates.into_iter().map(|candidate| candidate.name).collect());
+    }
+    candidates.retain(|candidate| !candidate.is_trigger);
+    let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
+    let (mut names, mut pending_names) = (BTreeSet::new(), vec![table.to_owned()]);
+    while let Some(name) = pending_names.pop() {
+        let word = name
+            .split(is_separator)
+            .max_by_key(|word| word.len())
+            .unwrap_or_default()
+            .to_ascii_lowercase();
+        let dependents =
+            extract_definitions(connection, &mut candidates, |Definition { sql, .. }| {
+                word.is_empty()
+                    || sql.contains(&word) && sql.split(is_separator).any(|other| other == word)
+            })?;
+        pending_names.extend(dependents.into_iter().map(|dependent| dependent.name));
+        names.insert(name);
+    }
+    Ok(names)
+}
+
+/// Removes and returns the `definitions` that satisfy `predicate`, which may take as long as reading a definition.
+fn extract_definitions(
+    connection: &Connection,
+    definitions: &mut Vec<Definition>,
+    predicate: impl Fn(&Definition) -> bool,
+) -> Result<Vec<Definition>, Error> {
+    let mut matches = Vec::new();
+    for index in (0..definitions.len()).rev() {
+        connection.check_progress()?;
+        if predicate(&definitions[index]) {
+            matches.push(definitions.swap_remove(index));
+        }
+    }
+    Ok(matches)
 }
 
 fn read_definitions(connection: &Connection, condition: &str) -> Result<Vec<Definition>, Error> {
     let mut definitions = Vec::new();
     for row in connection.query("PRAGMA database_list", &[])? {
         let Value::Text(schema) = &row[1] else { unreachable!("a schema has a name") };
-        let query = format!("SELECT name, sql FROM {schema}.sqlite_master WHERE {condition}");
+        let query = format!(
+            "SELECT name, sql, type = 'trigger' FROM {schema}.sqlite_master WHERE {condition}"
+        );
         for row in connection.query(&query, &[])? {
-            if let Ok([Value::Text(name), Value::Text(sql)]) = <[Value; 2]>::try_from(row) {
-                definitions.push(Definition { schema: schema.clone(), name, sql });
+            if let Ok([Value::Text(name), Value::Text(mut sql), is_trigger]) =
+                <[Value; 3]>::try_from(row)
+            {
+                sql.make_ascii_lowercase();
+                let is_trigger = is_trigger == Value::Integer(1);
+                definitions.push(Definition { schema: schema.clone(), name, sql, is_trigger });
             }
         }
     }

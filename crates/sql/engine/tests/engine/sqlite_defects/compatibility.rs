@@ -9,9 +9,15 @@ use crate::support::*;
 fn negative_zero_keeps_its_index_key() {
     let mut client = Client::new();
     client.execute_all(&[
-        "CREATE TABLE balances(cents INTEGER)",
-        "INSERT INTO balances VALUES (-1 * 0.0)",
+        // This stores the float, as an INSERT of 0.4.0 does.
+        "CREATE TABLE empty(cents INTEGER, note)",
+        "CREATE TABLE balances AS SELECT * FROM empty UNION ALL SELECT -1 * 0.0, NULL",
+        "CREATE INDEX by_text ON balances(CAST(cents AS TEXT))",
+        "UPDATE balances SET note = 1",
+        "VACUUM",
     ]);
+    assert_eq!(client.execute("SELECT type FROM pragma_table_info('balances') LIMIT 1"), "INT");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
     assert_eq!(
         client.execute("SELECT CAST(cents AS TEXT) = CAST(-1 * 0.0 AS TEXT) FROM balances"),
         "1"

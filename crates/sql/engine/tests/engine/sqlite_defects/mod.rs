@@ -3,5 +3,6 @@
 mod compatibility;
 mod known_issues;
 mod queries;
+mod schema_expressions;
 mod virtual_tables;
 mod writes;

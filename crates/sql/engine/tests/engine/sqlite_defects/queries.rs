@@ -188,3 +188,45 @@ fn correlated_subquery_in_from_keeps_affinity_and_collation() {
          FROM users)";
     assert_eq!(client.execute(sql), "2");
 }
+
+#[test]
+fn using_reads_the_merged_column_of_a_parenthesized_join() {
+    let mut client = Client::new();
+    client.execute_all(&["CREATE TABLE items(id)", "CREATE TABLE empty(id)", INSERT]);
+    let sql = "SELECT count(*) FROM items
+               JOIN (empty JOIN (SELECT 0 AS other) FULL JOIN items AS copy USING (id)) USING (id)";
+    assert_eq!(client.execute(sql), "1");
+}
+
+#[test]
+fn parenthesized_join_agrees_with_its_subquery() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE product AS SELECT value AS id FROM generate_series(1, 4)",
+        "CREATE TABLE stock AS SELECT value AS id FROM generate_series(1, 2)",
+        "CREATE TABLE price AS SELECT value AS id FROM generate_series(2, 3)",
+        "CREATE TABLE shop AS SELECT 'Oslo' AS city",
+    ]);
+    for kind in ["FULL", "RIGHT", "LEFT", "INNER"] {
+        let join = format!("stock JOIN shop {kind} JOIN price USING (id)");
+        for join in [&join, &format!("(SELECT 1 AS other) JOIN ({join})")] {
+            for source in [
+                "product JOIN (@) USING (id)",
+                "(SELECT 1) JOIN (@) JOIN product USING (id)",
+                "product NATURAL FULL JOIN (@)",
+            ] {
+                let [rows, expected_rows] = ["", "SELECT * FROM "].map(|prefix| {
+                    let source = source.replace('@', &format!("{prefix}{join}"));
+                    client.execute(&format!("SELECT product.id, city FROM {source} ORDER BY 1, 2"))
+                });
+                assert_eq!(rows, expected_rows, "{source}: {join}");
+            }
+        }
+    }
+}
+
+#[test]
+fn asterisk_has_the_merged_column_of_a_parenthesized_join() {
+    let sql = "SELECT * FROM (SELECT 0) JOIN ((SELECT 1 AS id) JOIN (SELECT 'a') FULL JOIN (SELECT 2 AS id) USING (id))";
+    assert_eq!(Client::new().execute(sql), "0,1,a;0,2,null");
+}

@@ -123,7 +123,7 @@ fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
         "INSERT INTO repetitions VALUES (1), (2)",
         "INSERT INTO notes SELECT 'a b c', doc FROM repetitions CROSS JOIN terms",
     ]);
-    assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,4,4,4");
+    assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,1,1,1");
 }
 
 #[test]
@@ -244,4 +244,85 @@ fn split_of_an_rtree_node_deletes_no_children() {
     assert_eq!(client.execute("SELECT count(*) FROM links"), "40");
     client.execute("DELETE FROM boxes WHERE id % 8");
     assert_eq!(client.execute("SELECT count(*), rtreecheck('boxes') FROM links"), "5,ok");
+}
+
+#[test]
+fn insert_returns_the_generated_id_of_an_rtree() {
+    let mut client = Client::new();
+    client.execute("CREATE VIRTUAL TABLE boxes USING rtree(id, low, high)");
+    let sql = "INSERT INTO boxes VALUES (NULL, 1, 2) RETURNING id";
+    assert_eq!(client.execute(sql), "1");
+}
+
+#[test]
+fn delete_that_a_key_to_a_shadow_table_refuses_has_no_effect() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE TABLE links(note_id REFERENCES notes_docsize)",
+        "INSERT INTO notes VALUES ('apple')",
+        "INSERT INTO links VALUES (1)",
+        "BEGIN",
+    ]);
+    client.execute_error("DELETE FROM notes WHERE rowid = 1");
+    client.execute("COMMIT");
+    let row_count = client.execute("SELECT count(*) FROM notes('apple')");
+    assert_eq!(row_count, "1");
+}
+
+#[test]
+fn full_text_table_is_written_from_a_self_join_of_its_vocabulary() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body)",
+        "CREATE VIRTUAL TABLE instances USING fts5vocab(notes, instance)",
+        "INSERT INTO notes VALUES ('a b'), ('a c'), ('d')",
+        "INSERT INTO notes SELECT x.term || y.term FROM instances x, instances y
+         WHERE x.doc = y.doc AND x.offset + 1 = y.offset",
+    ]);
+    assert_eq!(client.execute("SELECT body FROM notes WHERE rowid > 3"), "ab;ac");
+}
+
+#[test]
+fn insert_returns_the_generated_id_of_each_row() {
+    for (module, id) in [("rtree(id, low, high)", "id"), ("fts4(low, high)", "docid")] {
+        let mut client = Client::new();
+        client.execute(&format!("CREATE VIRTUAL TABLE items USING {module}"));
+        let sql = format!("INSERT INTO items(low, high) VALUES (1, 2), (3, 4) RETURNING {id}");
+        assert_eq!(client.execute(&sql), "1;2");
+        let sql = format!(
+            "INSERT INTO items({id}, low, high) VALUES (7, 1, 2), (NULL, 3, 4) RETURNING {id}"
+        );
+        assert_eq!(client.execute(&sql), "7;8");
+    }
+}
+
+#[test]
+fn write_that_a_shadow_table_refuses_has_no_effect() {
+    for (module, shadow) in
+        [("fts5", "docsize"), ("fts5", "content"), ("fts4", "docsize"), ("rtree", "rowid")]
+    {
+        for constraint in [
+            format!("CREATE TABLE links(id DEFAULT 1 REFERENCES items_{shadow})"),
+            format!(
+                "CREATE TRIGGER keep BEFORE DELETE ON items_{shadow} BEGIN SELECT RAISE(ABORT, 'kept'); END"
+            ),
+        ] {
+            let mut client = Client::new();
+            client.execute(&format!("CREATE VIRTUAL TABLE items USING {module}(id, low, high)"));
+            if client.send_statements(&[&constraint]).results[0]["type"] != "ok" {
+                continue;
+            }
+            client.execute_all(&[
+                "CREATE TABLE IF NOT EXISTS links(id)",
+                "BEGIN",
+                "INSERT INTO items VALUES (1, 3, 4)",
+                "INSERT INTO links DEFAULT VALUES",
+            ]);
+            client.execute_error("DELETE FROM items WHERE rowid = 1");
+            client.execute_all(&["INSERT INTO items VALUES (2, 5, 6)", "COMMIT"]);
+            assert_eq!(client.execute("SELECT id FROM items"), "1;2", "{module}: {constraint}");
+            assert_eq!(client.execute("PRAGMA integrity_check"), "ok", "{module}: {constraint}");
+        }
+    }
 }

@@ -58,3 +58,39 @@ fn update_through_a_partial_index_reads_what_a_trigger_changed() {
     ]);
     assert_eq!(client.execute("SELECT is_equal FROM jobs"), "1;1");
 }
+
+#[test]
+fn integer_column_stores_negative_zero_as_an_integer() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE balances(cents INTEGER)",
+        "INSERT INTO balances VALUES (-1 * 0.0)",
+    ]);
+    let sql = "SELECT typeof(cents) FROM balances";
+    assert_eq!(client.execute(sql), "integer");
+}
+
+#[test]
+fn table_from_a_compound_stores_values_of_its_declared_type() {
+    let mut client = Client::new();
+    client.execute(
+        "CREATE TABLE rates AS SELECT CAST(3 AS REAL) AS rate UNION ALL SELECT CAST(5 AS REAL)",
+    );
+    let sql = "SELECT rate / 2 FROM rates";
+    let expected_rows = client.execute(sql);
+    client.execute("UPDATE rates SET rate = rate");
+    assert_eq!(client.execute(sql), expected_rows);
+}
+
+#[test]
+fn strict_integer_column_accepts_negative_zero() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE balances(label TEXT AS (cents), cents INTEGER) STRICT",
+        "CREATE INDEX by_label ON balances(label)",
+        "INSERT INTO balances VALUES (-1 * 0.0), (-5)",
+        "UPDATE balances SET cents = cents * 0.0",
+    ]);
+    assert_eq!(client.execute("SELECT label FROM balances"), "0;0");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+}

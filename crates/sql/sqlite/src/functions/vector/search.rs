@@ -13,6 +13,7 @@ pub(in super::super) const SEARCH_FUNCTION: TableFunction = TableFunction {
     name: "vector_top_k",
     declaration: c"CREATE TABLE x(id, idx HIDDEN, vector HIDDEN, k HIDDEN)",
     min_argument_count: 3,
+    default_arguments: &[],
     estimated_row_count: 10,
     open: open_search,
 };

@@ -1,0 +1,127 @@
+//! JSON functions in indexes and generated columns (journal/json-in-schema-expressions.md).
+
+use crate::support::*;
+
+#[test]
+fn virtual_column_is_json_with_and_without_an_index() {
+    let mut client = Client::new();
+    client.execute_all(&["CREATE TABLE items(n, list AS (json_array(n)))", INSERT]);
+    let sql = "SELECT json_object('list', list) FROM items WHERE list > ''";
+    let expected_rows = client.execute(sql);
+    client.execute("CREATE INDEX by_list ON items(list)");
+    assert_eq!(client.execute(sql), expected_rows);
+}
+
+#[test]
+fn index_on_jsonb_finds_an_edited_document() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE documents(body TEXT)",
+        "CREATE INDEX by_body ON documents(jsonb(body))",
+        "INSERT INTO documents VALUES (json_array(printf('%200d', 1)))",
+        "UPDATE documents SET body = json_insert(body, '$[#]', 'added')",
+    ]);
+    let result = client.execute("PRAGMA integrity_check");
+    assert_eq!(result, "ok");
+}
+
+#[test]
+fn schema_expression_sees_no_subtype_of_a_new_value() {
+    let results = ["TEXT", "REAL"].map(|column_type| {
+        let mut client = Client::new();
+        client.execute_all(&[
+            &format!("CREATE TABLE documents(body {column_type})"),
+            "CREATE INDEX by_list ON documents(json_array(body))",
+            "INSERT INTO documents VALUES (json_array(7))",
+        ]);
+        client.execute("PRAGMA integrity_check")
+    });
+    assert_eq!(results, ["ok", "ok"]);
+}
+
+#[test]
+fn update_of_another_column_keeps_a_stored_json_column() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(tags TEXT, note, summary AS (json_object('tags', tags)) STORED)",
+        "INSERT INTO posts VALUES (json('[1]'), '')",
+    ]);
+    let expected_summary = client.execute("SELECT summary FROM posts");
+    let summary = client.execute("UPDATE posts SET note = 'read' RETURNING summary");
+    assert_eq!(summary, expected_summary);
+}
+
+#[test]
+fn json_index_agrees_with_its_rows_after_each_kind_of_write() {
+    let edit = "json_insert(json_array(printf('%200d', id)), '$[#]', 'added')";
+    let writes = [
+        format!(
+            "INSERT INTO documents(id, body) SELECT id, {edit} FROM (SELECT value AS id FROM generate_series(1, 3))"
+        ),
+        "UPDATE documents SET note = 1".to_owned(),
+        "UPDATE documents SET body = json_insert(body, '$[#]', 'more')".to_owned(),
+        format!(
+            "INSERT INTO documents(id, body) VALUES (1, json('[]')) ON CONFLICT DO UPDATE SET body = {edit}"
+        ),
+        "REPLACE INTO documents(id, body) VALUES (2, json('[2]'))".to_owned(),
+        "UPDATE documents SET id = id + 10 WHERE edited > ''".to_owned(),
+        format!("DELETE FROM documents WHERE body = {edit}"),
+    ];
+    for suffix in ["", "WITHOUT ROWID"] {
+        for trigger_body in
+            ["", "SELECT new.wrapped", "UPDATE documents SET body = json('[5]') WHERE id = old.id"]
+        {
+            let mut client = Client::new();
+            client.execute(&format!(
+                "CREATE TABLE documents(id INTEGER PRIMARY KEY, alias AS (body), body TEXT, note,
+                 wrapped AS (json_array(alias, id)), edited AS (json_insert(body, '$[#]', 'virtual')),
+                 stored AS (wrapped) STORED, stored_edit AS (edited) STORED) {suffix}"
+            ));
+            for column in ["body", "alias", "wrapped", "edited", "stored", "stored_edit"] {
+                let keys = [
+                    "(@)",
+                    "(json_quote(@))",
+                    "(jsonb(@))",
+                    "(jsonb_set(@, '$[0]', 1))",
+                    "(id) WHERE json_quote(@) = @",
+                ];
+                for (index, key) in keys.iter().enumerate() {
+                    client.execute(&format!(
+                        "CREATE INDEX {column}{index} ON documents{}",
+                        key.replace('@', column)
+                    ));
+                }
+            }
+            if !trigger_body.is_empty() {
+                client.execute(&format!("CREATE TRIGGER early BEFORE UPDATE OF note ON documents BEGIN {trigger_body}; END"));
+            }
+            for sql in &writes {
+                client.execute(sql);
+                assert_eq!(
+                    client.execute("PRAGMA integrity_check"),
+                    "ok",
+                    "{suffix} {trigger_body}: {sql}"
+                );
+                assert_eq!(
+                    client.execute(
+                        "SELECT id FROM documents WHERE stored ->> 0 != body OR stored ->> 1 != id"
+                    ),
+                    ""
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn trigger_and_stored_column_see_the_subtype_beside_an_index() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(tags TEXT, list AS (json_array(tags)), copy AS (trim(list)) STORED)",
+        "CREATE INDEX by_list ON posts(json_array(tags))",
+        "CREATE TABLE audit(entry)",
+        "CREATE TRIGGER log AFTER INSERT ON posts BEGIN INSERT INTO audit VALUES (json_array(new.tags)); END",
+        "INSERT INTO posts VALUES (json('[1]'))",
+    ]);
+    assert_eq!(client.execute("SELECT copy, entry FROM posts, audit"), "[[1]],[[1]]");
+}

@@ -1,0 +1,11 @@
+# Some statements ignored their timeout while they were compiled
+
+**Found by** an independent model tester of the engine, in 0.4.0.
+
+**How it showed.** A query with 2,000 long terms in `ORDER BY` or in aggregates kept its core past the timeout and `cancel`. So did the rename of a column that a view names 400,000 times.
+
+**Cause.** These loops take quadratic time, and neither run an opcode nor allocate.
+
+**Fix.** They check progress. Other loops of the compiler were not searched.
+
+**Test.** `comparisons_of_terms_and_renames_check_their_progress`.
