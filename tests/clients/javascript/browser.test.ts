@@ -8,6 +8,7 @@ import { build } from "esbuild";
 import { chromium } from "playwright-core";
 
 import { createDatabase, getConfig, runProgram, SCHEMES } from "./fixture.ts";
+import { startHaproxy } from "./haproxy.ts";
 
 const bundle = await build({
   entryPoints: ["browser-page.ts"],
@@ -38,5 +39,19 @@ for (const scheme of SCHEMES) {
     ]);
   });
 }
+await test("a browser cannot reuse a connection, on which it would resend a write", async () => {
+  const database = await createDatabase();
+  for (const url of [database.urls[0], await startHaproxy(database)]) {
+    for (const method of ["OPTIONS", "POST"]) {
+      for (const [headers, expected] of [
+        [{ origin: "http://app.test" }, true],
+        [{}, false],
+      ] as const) {
+        const response = await fetch(`${url}v2/pipeline`, { method, headers });
+        assert.equal(response.headers.get("connection") === "close", expected, `${method} ${url}`);
+      }
+    }
+  }
+});
 await browser.close();
 server.close();

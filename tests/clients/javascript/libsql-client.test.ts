@@ -46,6 +46,35 @@ for (const scheme of SCHEMES) {
       assert.deepEqual(await queryColumn(client, "SELECT parent_id FROM child"), [1]);
     });
 
+    test("a statement that is queued behind a conflict clause does not autocommit", async (context) => {
+      const { client } = await createMigratedDatabase(context);
+      const conflict = "INSERT OR ROLLBACK INTO authors VALUES (1, 'a')";
+      for (const earlierStatements of [[], ["SELECT 1"], ["SELECT 1", "SELECT 2"]]) {
+        const transaction = await client.transaction("write");
+        const statements = [...earlierStatements, conflict, "INSERT INTO authors VALUES (2, 'b')"];
+        await assert.rejects(
+          Promise.all(statements.map((sql) => transaction.execute(sql))),
+          /UNIQUE/,
+        );
+        await transaction.rollback();
+        assert.deepEqual(await queryColumn(client, SELECT_NAMES), ["a"]);
+      }
+    });
+
+    test("expected failure: a statement that is queued behind a script's conflict clause does not autocommit", async (context) => {
+      const { client } = await createMigratedDatabase(context);
+      const transaction = await client.transaction("write");
+      await transaction.execute("SELECT 1");
+      await Promise.allSettled([
+        transaction.executeMultiple("INSERT OR ROLLBACK INTO authors VALUES (1, 'a')"),
+        transaction.execute("INSERT INTO authors VALUES (2, 'b')"),
+      ]);
+      const names = await queryColumn(client, SELECT_NAMES);
+      assert.throws(() => {
+        assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
+      }, /known issue/);
+    });
+
     test("a string that is cut inside an emoji is stored with U+FFFD", async (context) => {
       const client = openClient(context, getConfig(await createDatabase(), scheme));
       const text = "a😀".slice(0, 2);

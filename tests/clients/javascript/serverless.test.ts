@@ -200,6 +200,34 @@ test("a batch is atomic after a refused check of autocommit", async (context) =>
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
 });
 
+test("a statement after a refused COMMIT does not autocommit", async () => {
+  const { database, connection, observer } = await createMigratedDatabase();
+  await connection.exec("BEGIN; DELETE FROM authors");
+  await configureDatabase(database, { block_writes: true });
+  await assert.rejects(connection.exec("COMMIT"));
+  await configureDatabase(database, { block_writes: false });
+  await assert.rejects(connection.run("INSERT INTO authors VALUES (2, 'b')"));
+  await connection.exec("ROLLBACK");
+  await connection.run("INSERT INTO authors VALUES (3, 'c')");
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "c"]);
+});
+
+test("a temporary table is not silently lost after an unknown outcome", async (context) => {
+  const { connection, observer } = await createMigratedDatabase();
+  await connection.exec("CREATE TEMP TABLE authors (id)");
+  // A node gives this response if the store does not confirm a request that has run.
+  const reportUnknownOutcome = async (url: string, options: { body: string }) => {
+    await (await ORIGINAL_FETCH(url, options)).arrayBuffer();
+    const entries = [{ baton: JSON.parse(options.body).baton }, UNKNOWN_OUTCOME];
+    return new Response(entries.map((entry) => `${JSON.stringify(entry)}\n`).join(""));
+  };
+  context.mock.method(globalThis, "fetch", reportUnknownOutcome, { times: 1 });
+  await assert.rejects(connection.get("SELECT 1"), { code: "OUTCOME_UNKNOWN" });
+  await assert.rejects(connection.run("DELETE FROM authors"), { code: "BATON_REUSED" });
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
+  await connection.get("SELECT 1");
+});
+
 test("a refused COMMIT keeps pragmas and reports its own error", async () => {
   const { database, connection } = await createMigratedDatabase();
   await connection.exec("PRAGMA foreign_keys = OFF");

@@ -55,6 +55,8 @@ where
             axum::body::Body::new(TrackedBody { body, is_unread: has_unread_body.clone() })
         });
         async {
+            // A browser silently resends a POST if a reused connection ends before the response.
+            let is_browser = request.headers().contains_key(header::ORIGIN);
             let mut response = route_request(state, router, request).await;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 // The next request cannot be found behind an unread body, so the connection must end.
@@ -64,7 +66,7 @@ where
                     true => Phase::Exporting,
                     false => Phase::Idle,
                 };
-                if has_unread_body || state.stop_accepting.is_cancelled() {
+                if has_unread_body || is_browser || state.stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }

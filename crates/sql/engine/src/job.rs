@@ -75,7 +75,6 @@ impl Job {
         // The serverless client ignores an error of this request, so the next one must report the lost stream.
         if let Some(baton) = self.baton.filter(|baton| !baton.has_transaction)
             && matches!(requests[..], [StreamRequest::GetAutocommit])
-            && error.code == ErrorCode::StreamExpired.get_name()
         {
             writer.write_autocommit(true);
             let baton = baton.encode(self.volume.get_id().database_id, self.access);

@@ -123,6 +123,10 @@ impl Plan {
                 if is_transactional_batch(steps))
     }
 
+    pub fn requests_autocommit(&self) -> bool {
+        self.pipeline.requests.iter().any(|request| matches!(request, StreamRequest::GetAutocommit))
+    }
+
     /// Returns whether the same request could write on any stream.
     pub fn may_write(&self) -> bool {
         self.has_write || !self.earlier_sql_ids.is_empty()
@@ -134,6 +138,13 @@ impl Plan {
 pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
     body.len() <= MAX_STREAM_CLOSE_BYTES
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
+}
+
+/// Returns whether each step runs only if the previous one has succeeded.
+pub(crate) fn stops_at_first_error(steps: &[BatchStep]) -> bool {
+    steps.iter().skip(1).zip(0..).all(|(step, previous_index)| {
+        matches!(step.condition, Some(Condition::Ok(index)) if index == previous_index)
+    })
 }
 
 fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {

@@ -108,12 +108,18 @@ pub(crate) fn may_have_baton(body: &[u8]) -> bool {
 /// The transaction of such a request loses no statement, and has none left to autocommit. Its client
 /// must be able to leave the transaction even if every request is refused.
 fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
+    let kind = classify_first_statement(endpoint, body);
+    matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
+}
+
+/// Returns `None` for a long `body`. `close` counts as a ROLLBACK.
+pub(crate) fn classify_first_statement(endpoint: Endpoint, body: &[u8]) -> Option<StatementKind> {
     if body.len() > MAX_TRANSACTION_END_BYTES {
-        return false;
+        return None;
     }
-    let Ok(pipeline) = decode_pipeline(endpoint, body) else { return false };
+    let pipeline = decode_pipeline(endpoint, body).ok()?;
     let source = match pipeline.requests.first() {
-        Some(StreamRequest::Close) => return true,
+        Some(StreamRequest::Close) => return Some(StatementKind::Rollback),
         Some(StreamRequest::Execute(statement)) => Some(&statement.sql),
         Some(StreamRequest::Sequence(source)) => Some(source),
         Some(StreamRequest::Batch(steps)) => {
@@ -121,9 +127,8 @@ fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
         }
         _ => None,
     };
-    let Some(SqlSource::Text(text)) = source else { return false };
-    let kind = split_statements(text).next().map(StatementKind::classify);
-    matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
+    let Some(SqlSource::Text(text)) = source else { return None };
+    split_statements(text).next().map(StatementKind::classify)
 }
 
 /// Returns whether a request inside a transaction may commit. Any second statement may, since a

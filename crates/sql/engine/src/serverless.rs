@@ -1,4 +1,4 @@
-//! The failures that `@tursodatabase/serverless` must get with status 200 (journal/serverless-session-after-refusal.md
+//! The failures that `@tursodatabase/serverless` and its Python port must get with status 200 (journal/serverless-session-after-refusal.md
 //! and journal/serverless-rollback-hides-outcome.md).
 //!
 //! After an HTTP error it silently continues on a new stream. It is recognized by the start and end of its bodies, so that
@@ -9,7 +9,8 @@ use flotilla_sqlite::Session;
 
 use crate::Endpoint;
 use crate::baton::{ABORT_PREFIX, Baton, ROLLBACK_PREFIX};
-use crate::refusal::{BodySummary, write_errors};
+use crate::refusal::{BodySummary, classify_first_statement, write_errors};
+use crate::sql::StatementKind;
 
 const BATON_PREFIX: &[u8] = br#"{"baton":""#;
 /// What follows the baton. The client sends no `execute` request.
@@ -38,14 +39,17 @@ pub fn build_session_response(
         return None;
     }
     let summary = BodySummary::parse(body);
-    if !(body.ends_with(PIPELINE_SUFFIX) || body.ends_with(CURSOR_SUFFIX) || summary.is_truncated) {
+    if !(has_suffix(body, PIPELINE_SUFFIX)
+        || has_suffix(body, CURSOR_SUFFIX)
+        || summary.is_truncated)
+    {
         return None;
     }
     let text = summary.baton.as_deref()?.trim_start_matches(ABORT_PREFIX);
     let build_response = |baton: &str, is_autocommit: bool| {
         // After an error of `get_autocommit` the client keeps its previous answer, and may omit the BEGIN of a batch.
         let reports_autocommit =
-            is_autocommit && endpoint == Endpoint::Pipeline && body.ends_with(PIPELINE_SUFFIX);
+            is_autocommit && endpoint == Endpoint::Pipeline && has_suffix(body, PIPELINE_SUFFIX);
         let error_count = summary.request_count.saturating_sub(reports_autocommit.into());
         let mut writer = write_errors(endpoint, error_count, code.get_name(), message);
         if reports_autocommit {
@@ -58,7 +62,10 @@ pub fn build_session_response(
     }
     let baton = Baton::decode_unchecked(text)?;
     let has_counters = !baton.has_transaction && baton.session != Session::default();
-    if !baton.has_settings() && !has_counters {
+    // On a new stream, a repeated `commit()` would succeed without the writes.
+    let is_commit = baton.has_transaction
+        && classify_first_statement(endpoint, body) == Some(StatementKind::Commit);
+    if !baton.has_settings() && !has_counters && !is_commit {
         return None;
     }
     // The request may have consumed the baton. Only temporary objects need the stream itself.
@@ -89,9 +96,26 @@ pub fn build_rollback_response(body: &[u8]) -> Vec<u8> {
 }
 
 fn has_known_start(body: &[u8]) -> bool {
-    let Some(rest) = body.strip_prefix(BATON_PREFIX) else { return false };
+    let Some(rest) = strip_prefix(body, BATON_PREFIX) else { return false };
     let Some(baton_length) = memchr::memchr(b'"', rest) else { return false };
-    REQUEST_PREFIXES.iter().any(|prefix| rest[baton_length..].starts_with(prefix))
+    REQUEST_PREFIXES.iter().any(|prefix| strip_prefix(&rest[baton_length..], prefix).is_some())
+}
+
+fn strip_prefix<'a>(body: &'a [u8], prefix: &[u8]) -> Option<&'a [u8]> {
+    let mut bytes = body.iter();
+    accept_bytes(&mut bytes, prefix.iter()).then_some(bytes.as_slice())
+}
+
+fn has_suffix(body: &[u8], suffix: &[u8]) -> bool {
+    accept_bytes(&mut body.iter().rev(), suffix.iter().rev())
+}
+
+/// Skips single spaces, which the Python client writes after each comma and colon.
+fn accept_bytes<'a, 'b>(
+    bytes: &mut impl Iterator<Item = &'a u8>,
+    mut expected: impl Iterator<Item = &'b u8>,
+) -> bool {
+    expected.all(|expected| bytes.take(2).find(|&&byte| byte != b' ') == Some(expected))
 }
 
 fn parse_transaction_baton(body_prefix: &[u8]) -> Option<(&str, Baton)> {

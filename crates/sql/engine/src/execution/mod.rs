@@ -28,10 +28,9 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
+use crate::plan::stops_at_first_error;
 use crate::stream::{Stream, Transaction};
-use crate::{
-    Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
-};
+use crate::{Access, Committer, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql};
 
 struct Execution<'a> {
     engine: &'a Engine,
@@ -45,7 +44,9 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
-    /// Whether the request is a cursor of one step, whose client cannot see that a conflict clause has ended its transaction.
+    requests_autocommit: bool,
+    /// Whether the running batch's client cannot see that a conflict clause has ended its transaction. Its later
+    /// statements may already be queued (journal/queued-statement-after-rollback.md).
     hides_autocommit: bool,
     /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
     follows_failed_commit: bool,
@@ -163,8 +164,8 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
-            hides_autocommit: endpoint == Endpoint::Cursor
-                && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
+            requests_autocommit: job.plan.requests_autocommit(),
+            hides_autocommit: false,
             follows_failed_commit,
             omits_close: follows_failed_commit && job.plan.is_balanced_script(),
             aborts_on_step_error: job.plan.aborts_on_step_error(),
@@ -206,6 +207,8 @@ impl<'a> Execution<'a> {
         if self.is_closed {
             return Err(Error::new("STREAM_CLOSED", "an earlier request closed the stream").into());
         }
+        self.hides_autocommit = !self.requests_autocommit
+            && matches!(request, StreamRequest::Batch(steps) if stops_at_first_error(steps));
         match request {
             StreamRequest::Close => {
                 self.is_closed = true;
