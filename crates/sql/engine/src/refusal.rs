@@ -167,7 +167,11 @@ pub(crate) struct BodySummary {
 impl BodySummary {
     pub fn parse(body: &[u8]) -> Self {
         let mut summary = Self::default();
-        let result = serde_json::Deserializer::from_slice(body).deserialize_map(&mut summary);
+        // The parser reports a number that is cut after one of these as invalid.
+        let length =
+            body.iter().rposition(|byte| !b".+-eE".contains(byte)).map_or(0, |index| index + 1);
+        let result =
+            serde_json::Deserializer::from_slice(&body[..length]).deserialize_map(&mut summary);
         summary.is_truncated = result.is_err_and(|error| error.is_eof());
         summary
     }
@@ -237,6 +241,15 @@ mod tests {
         ] {
             assert_eq!(BodySummary::parse(body.as_bytes()).baton.is_some(), expected, "{body}");
             assert_eq!(may_have_baton(body.as_bytes()), expected, "{body}");
+        }
+    }
+
+    #[test]
+    fn every_prefix_of_a_body_is_truncated() {
+        let body = r#"{"baton":"a","requests":[{"args":[-1.5e+21,2E-7,true,null,"é\u00e9"]}]}"#;
+        for length in 0..=body.len() {
+            let summary = BodySummary::parse(&body.as_bytes()[..length]);
+            assert_eq!(summary.is_truncated, length < body.len(), "{length}");
         }
     }
 

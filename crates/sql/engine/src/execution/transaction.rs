@@ -181,11 +181,9 @@ impl Execution<'_> {
             };
             return;
         }
-        // SQLite rolls back the transaction after some errors. The client expects that only of a failed
-        // COMMIT and of its own conflict clauses.
+        // SQLite rolls back the transaction after some errors. The client expects that only of its own conflict clauses.
         self.stream.transaction = Transaction::None;
         match failure {
-            _ if kind == StatementKind::Commit => {}
             Some(Failure::Statement(error)) => {
                 self.stream.abort_transaction(error.code, &error.message)
             }

@@ -23,14 +23,16 @@ fn execute_with_timeout(client: &mut Client, sql: &str, check_index: usize) -> s
 }
 
 #[test]
-fn release_that_fails_to_commit_aborts_its_transaction() {
+fn commit_or_release_that_passes_a_limit_aborts_its_transaction() {
     let mut client = Client::with_table();
     client.execute("CREATE VIRTUAL TABLE documents USING fts5(body, content = '')");
     client.volume.set_max_size(100_000);
-    client.execute_all(&["SAVEPOINT outermost", INSERT, INSERT_DOCUMENT]);
-    assert_starts_with(client.execute_error("RELEASE outermost"), "SQLITE_FULL");
-    assert_transaction_is_aborted(&mut client, "SQLITE_FULL");
-    assert_eq!(client.execute(COUNT), "0");
+    for end in ["RELEASE outermost", "COMMIT"] {
+        client.execute_all(&["SAVEPOINT outermost", INSERT, INSERT_DOCUMENT]);
+        assert_starts_with(client.execute_error(end), "SQLITE_FULL");
+        assert_transaction_is_aborted(&mut client, "SQLITE_FULL");
+        assert_eq!(client.execute(COUNT), "0");
+    }
 }
 
 #[test]
