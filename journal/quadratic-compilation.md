@@ -8,4 +8,7 @@
 
 **Fix.** They check progress. Other loops of the compiler were not searched.
 
-**Test.** `comparisons_of_terms_and_renames_check_their_progress`.
+**Test.** `comparisons_of_terms_and_renames_check_their_progress` counts the checks.
+
+**Open.** A new connection parses its schema before it has a deadline, which took 21 s for a crafted one. No fix was tried: with a deadline, such a database could not even drop its tables.
+`opening_a_connection_stops_at_the_timeout` is expected to fail.

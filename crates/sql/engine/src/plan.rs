@@ -127,6 +127,16 @@ impl Plan {
         self.pipeline.requests.iter().any(|request| matches!(request, StreamRequest::GetAutocommit))
     }
 
+    pub fn starts_with_rollback(&self) -> bool {
+        let first_source = self.pipeline.requests.iter().find_map(|request| match request {
+            StreamRequest::Execute(statement) => Some(&statement.sql),
+            StreamRequest::Sequence(source) => Some(source),
+            StreamRequest::Batch(steps) => steps.first().map(|step| &step.statement.sql),
+            _ => None,
+        });
+        matches!(first_source, Some(SqlSource::Text(text)) if StatementKind::classify(text) == StatementKind::Rollback)
+    }
+
     /// Returns whether the same request could write on any stream.
     pub fn may_write(&self) -> bool {
         self.has_write || !self.earlier_sql_ids.is_empty()

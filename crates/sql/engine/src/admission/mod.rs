@@ -86,7 +86,8 @@ impl Engine {
             return Ok(admission);
         }
         // The statements of an aborted transaction fail without waiting.
-        let is_aborted = matches!(stream.transaction, Transaction::Aborted(_));
+        let is_aborted = matches!(stream.transaction, Transaction::Aborted(_))
+            && !job.plan.starts_with_rollback();
         if is_write && job.access == Access::ReadWrite && !is_aborted {
             if job.begins_write_transaction(stream) {
                 job.volume.confirm_ownership().await;

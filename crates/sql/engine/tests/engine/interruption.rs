@@ -234,11 +234,28 @@ fn comparisons_of_terms_and_renames_check_their_progress() {
         ("SELECT @ FROM t", "sum(a + #)"),
         ("CREATE VIEW v AS SELECT 1 IN (@, @, @) FROM t; ALTER TABLE t RENAME a TO b", "a"),
     ] {
-        let [small_count, large_count] =
-            [500, 2000].map(|count| count_yields(template, term, count));
-        assert!(
-            large_count > 8 * small_count,
-            "{template}: {small_count} and {large_count} checks"
-        );
+        // Without those checks the counts are about 1,000, 2,000 and 200.
+        let yield_count = count_yields(template, term, 2000);
+        assert!(yield_count > 2400, "{template}: {yield_count} checks");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new connection parses its schema without a deadline")]
+fn opening_a_connection_stops_at_the_timeout() {
+    let mut client = Client::new();
+    client.execute(&format!("CREATE VIEW v AS SELECT 0 IN ({})", repeat("1", 500_000, ",")));
+    client.simulate_takeover();
+    let initial_count = client.platform.get_yield_count();
+    client.execute("SELECT 1");
+    let complete_count = client.platform.get_yield_count() - initial_count;
+    client.simulate_takeover();
+    let initial_count = client.platform.get_yield_count();
+    let response = start_statement(&client, "SELECT 1");
+    client.platform.advance_clock(EngineConfig::default().statement_timeout);
+    wait_for(response).unwrap();
+    assert!(
+        client.platform.get_yield_count() - initial_count < complete_count * 9 / 10,
+        "known issue: a new connection parses its schema without a deadline"
+    );
 }

@@ -278,8 +278,10 @@ fn full_join_keeps_the_nearest_rows_with_text_keys() {
 #[test]
 fn insert_does_not_search_its_own_rows() {
     let sql = "INSERT INTO notes SELECT (SELECT id FROM vector_top_k('by_embedding', value, 1)) || key, vector(value)
-               FROM json_each('[[8,0], [9,0]]') RETURNING id";
-    assert_eq!(create_client_with_text_keys().execute(sql), "b0;b1");
+               FROM json_each('[[8,0], [9,0]]')";
+    let mut client = create_client_with_text_keys();
+    client.execute(sql);
+    assert_eq!(client.execute("SELECT id FROM notes"), "a;b;b0;b1");
 }
 
 #[test]

@@ -211,3 +211,18 @@ fn stale_snapshot_error_waits_for_the_commit_that_it_shows() {
     assert_starts_with(format_error(&response.results[0]), "SQLITE_BUSY");
     assert_eq!(get_conditions(response), (2, true));
 }
+
+#[test]
+fn writer_queues_for_the_lock_behind_the_rollback_of_an_aborted_transaction() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.simulate_takeover();
+    let mut other = client.open_stream();
+    other.execute_all(&["BEGIN", INSERT]);
+    let retry = client.start(build_requests(&["ROLLBACK", "BEGIN", COUNT, INSERT, "COMMIT"]));
+    let later_writer = client.open_stream().start(build_requests(&[INSERT]));
+    other.execute("COMMIT");
+    let rows: Vec<_> = wait_for(retry).unwrap().results.iter().map(format_rows).collect();
+    assert_eq!(rows, ["", "", "1", "", ""]);
+    wait_for(later_writer).unwrap();
+}
