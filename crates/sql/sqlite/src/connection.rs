@@ -62,6 +62,8 @@ pub struct Connection {
     pub(crate) renames: RefCell<Vec<Rename>>,
     /// The results of `query` during `run_with_metered_results`.
     result_charge: RefCell<Option<Charge>>,
+    /// Set during `run_in_open_transaction`.
+    requires_transaction: Cell<bool>,
 }
 
 // SAFETY: SQLite connections may move between threads. The statements and the context are reachable
@@ -101,6 +103,7 @@ impl Connection {
             is_schema_verified: Cell::new(true),
             renames: RefCell::default(),
             result_charge: RefCell::default(),
+            requires_transaction: Cell::new(false),
         };
         connection.initialize_reuse();
         Ok(connection)
@@ -272,6 +275,15 @@ impl Connection {
         self.result_charge.replace(Some(Charge::new(self.context.meter.clone())));
         let output = function();
         self.result_charge.take();
+        output
+    }
+
+    /// Runs `function`, whose calls fail once the open transaction has ended. SQLite can roll back for an error that
+    /// it then ignores, and the next statements would autocommit.
+    pub fn run_in_open_transaction<T>(&self, function: impl FnOnce() -> T) -> T {
+        self.requires_transaction.set(true);
+        let output = function();
+        self.requires_transaction.set(false);
         output
     }
 
@@ -485,6 +497,11 @@ impl Connection {
         let cause = self.context.take_cause();
         self.context.check_volume()?;
         if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
+            if self.requires_transaction.get() && self.is_autocommit() {
+                return Err(cause.unwrap_or_else(|| {
+                    Error::new(ffi::SQLITE_ABORT, "SQLite rolled back the transaction")
+                }));
+            }
             return Ok(code);
         }
         // SAFETY: The handle is open.

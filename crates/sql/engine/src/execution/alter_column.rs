@@ -31,7 +31,9 @@ pub(super) fn alter_column(connection: &Connection, sql: &str) -> Result<(), Fai
     let was_autocommit = connection.is_autocommit();
     connection.query("SAVEPOINT alter_column", &[])?;
     let result = connection
-        .run_with_metered_results(|| apply_alteration(connection, &alteration))
+        .run_with_metered_results(|| {
+            connection.run_in_open_transaction(|| apply_alteration(connection, &alteration))
+        })
         .and_then(|()| Ok(connection.query("RELEASE alter_column", &[]).map(drop)?));
     if result.is_err() {
         let undo = || {

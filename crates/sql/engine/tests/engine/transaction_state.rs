@@ -167,3 +167,32 @@ fn alteration_fails_if_loading_the_statistics_rolls_it_back() {
         }
     }
 }
+
+#[test]
+fn alter_column_commits_nothing_after_loading_the_statistics_has_rolled_back() {
+    for row_count in 5..15 {
+        let mut client = Client::with_table();
+        for index in 0..8 {
+            client.execute_all(&[
+                &format!("CREATE TABLE table{index}(a UNIQUE, b UNIQUE)"),
+                &format!("INSERT INTO table{index} SELECT value, hex(sha256(value)) FROM generate_series(1, 100)"),
+            ]);
+        }
+        client.execute_all(&[
+            "CREATE TABLE accounts AS SELECT 9007199254740993 AS number",
+            "ANALYZE",
+        ]);
+        let page_count: u64 = client.execute("PRAGMA page_count").parse().unwrap();
+        client.volume.set_max_size(page_count * 4096);
+        client.send_statements(&[
+            "BEGIN",
+            &format!(
+                "INSERT INTO items SELECT zeroblob(3000) FROM generate_series(1, {row_count})"
+            ),
+            "UPDATE accounts SET number = CAST(number AS TEXT)",
+            "ALTER TABLE accounts ALTER number TO number TEXT",
+            "ROLLBACK",
+        ]);
+        assert_eq!(client.execute("SELECT number FROM accounts"), "9007199254740993");
+    }
+}
