@@ -184,7 +184,7 @@ fn alter_column_commits_nothing_after_loading_the_statistics_has_rolled_back() {
         ]);
         let page_count: u64 = client.execute("PRAGMA page_count").parse().unwrap();
         client.volume.set_max_size(page_count * 4096);
-        client.send_statements(&[
+        let response = client.send_statements(&[
             "BEGIN",
             &format!(
                 "INSERT INTO items SELECT zeroblob(3000) FROM generate_series(1, {row_count})"
@@ -193,6 +193,9 @@ fn alter_column_commits_nothing_after_loading_the_statistics_has_rolled_back() {
             "ALTER TABLE accounts ALTER number TO number TEXT",
             "ROLLBACK",
         ]);
+        if response.results[3]["type"] != "ok" {
+            assert_starts_with(format_error(&response.results[3]), "SQLITE_FULL");
+        }
         assert_eq!(client.execute("SELECT number FROM accounts"), "9007199254740993");
     }
 }
