@@ -200,4 +200,7 @@ pub struct History {
     pub anomalies: Vec<Anomaly>,
     /// The sequence ranges in which no node could reach the store, in order.
     pub store_outages: Vec<Range<u64>>,
+    /// For each execution in which a statement timed out, the writes that succeeded, in order. Only the simulator
+    /// knows these.
+    pub writes_beside_timeouts: Vec<Vec<u64>>,
 }

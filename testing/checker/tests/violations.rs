@@ -205,6 +205,17 @@ fn commits_of_one_pipeline_in_part_or_out_of_order_violate_p3() {
 }
 
 #[test]
+fn statement_timeout_excuses_only_the_writes_that_its_own_request_omitted() {
+    for (write_ids, is_valid) in [(vec![2], true), (vec![7], false), (vec![2, 3], false)] {
+        let mut builder = Builder::new();
+        builder.add_dependent_commits();
+        builder.0.writes_beside_timeouts.push(write_ids.clone());
+        let expected = if is_valid { vec![] } else { vec![Rule::RequestAtomicity] };
+        assert_eq!(builder.check(&build_list(&[2])), expected, "{write_ids:?}");
+    }
+}
+
+#[test]
 fn acknowledgment_by_a_replaced_owner_violates_p4() {
     let (mut builder, list) = (Builder::new(), build_list(&[2]));
     builder.add_commit(&list[1..]);

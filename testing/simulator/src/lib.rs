@@ -12,6 +12,7 @@ mod machine;
 mod runner;
 mod scale;
 mod scenarios;
+mod statement_timeouts;
 mod statistics;
 mod verification;
 

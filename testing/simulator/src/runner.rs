@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::executor::run_to_completion;
 use crate::failure::Failure;
 use crate::scenarios::Scenario;
+use crate::statement_timeouts;
 use crate::statistics::{Statistics, collect_statistics};
 
 /// Everything but the seed that determines a run.
@@ -38,6 +39,7 @@ pub struct Summary {
 impl Experiment {
     pub fn run_seed(self, seed: u64) -> SeedResult {
         set_mutation(self.mutation);
+        statement_timeouts::start_recording();
         let (execution, mut statistics) =
             collect_statistics(|| run_to_completion(seed, self.scenario.run()));
         statistics.add_count("run.steps", execution.step_count);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::{OperationKind, Outcome, Rule};
+use flotilla_checker::{OperationKind, Outcome, check_history};
 use flotilla_node::NodeConfig;
 use futures::future::{join_all, try_join_all};
 
@@ -12,7 +12,8 @@ use crate::cluster::{Cluster, DEFAULT_CLIENT_TIMEOUT};
 use crate::environment::{NetworkProfile, StoreProfile};
 use crate::executor::{self, random, sleep};
 use crate::failure::{Failure, require};
-use crate::statistics::{count_event, count_events, get_statistics};
+use crate::statement_timeouts::get_writes_beside_timeouts;
+use crate::statistics::count_events;
 
 /// How long after the last fault every node must serve every database.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(45);
@@ -111,7 +112,9 @@ impl Cluster {
     }
 
     pub fn check_history(&self) -> Result<(), Failure> {
-        let mut report = self.workload.check();
+        let mut history = self.workload.inspect_history(Clone::clone);
+        history.writes_beside_timeouts = get_writes_beside_timeouts();
+        let report = check_history(&history);
         tracing::info!("{report}");
         count_events("commit.acknowledged", report.acknowledged_commit_count);
         count_events("commit.unacknowledged", report.unacknowledged_commit_count);
@@ -122,17 +125,6 @@ impl Cluster {
         }
         for (code, count) in &report.error_counts {
             count_events(&format!("error.{code}"), *count);
-        }
-        // A request whose later statements time out commits only its earlier transactions.
-        let timeout_count = get_statistics().get_count("job.past_statement_timeout");
-        if report
-            .violation_counts
-            .get(&Rule::RequestAtomicity)
-            .is_some_and(|count| *count <= timeout_count)
-        {
-            count_event("history.prefix_beside_timeout");
-            report.violation_counts.remove(&Rule::RequestAtomicity);
-            report.violations.retain(|violation| violation.rule != Rule::RequestAtomicity);
         }
         let Some(violation) = report.violations.first() else { return Ok(()) };
         Err(Failure {

@@ -7,7 +7,7 @@ use flotilla_engine::{
 };
 use flotilla_format::{DatabaseId, Receipt};
 use flotilla_runtime::CancellationToken;
-use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_runtime::mutation::{Mutation, is_mutated, observe_commit};
 use flotilla_shard::{Commit, CommitTicket, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
@@ -192,6 +192,9 @@ impl Execution {
                 credential.is_still_valid_for(database)
                     && database.settings.restrictions.allows_writes()
             });
+            if result.is_ok() {
+                observe_commit(response);
+            }
             let error = result.as_ref().err().copied().map(convert_commit_error);
             drop(sender.send(result));
             error.map_or(Ok(base_transaction_id + 1), Err)

@@ -28,7 +28,7 @@ pub enum Mutation {
     RecoverPastGap,
     /// Garbage collection deletes seals.
     DeleteSeals,
-    /// A snapshot overwrites the manifest of a later epoch.
+    /// A snapshot overwrites the manifest of a later epoch, and no claim looks for the objects of that epoch.
     IgnoreManifestEpoch,
     /// A claim forgets the logs that the previous owner inherited.
     DropInheritedLogs,
@@ -64,6 +64,14 @@ pub enum Mutation {
 thread_local! {
     /// Each simulation runs on one thread.
     static MUTATION: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
+    /// Gets the response of each request that commits, which its client may never receive.
+    pub static COMMIT_OBSERVER: std::cell::Cell<fn(&[u8])> = const { std::cell::Cell::new(|_| ()) };
+}
+
+#[inline(always)]
+pub fn observe_commit(_response: &[u8]) {
+    #[cfg(feature = "mutations")]
+    COMMIT_OBSERVER.get()(_response);
 }
 
 #[cfg(feature = "mutations")]

@@ -37,7 +37,7 @@ pub fn check_history(history: &History) -> Report {
     for (database, operations) in databases {
         let reporter = &mut Reporter { report: &mut report, database };
         let timelines = timeline::build_timelines(&operations, reporter);
-        let writers = transactions::check_transactions(&operations, &timelines, reporter);
+        let writers = transactions::check_transactions(history, &operations, &timelines, reporter);
         real_time::check_real_time_order(&operations, &timelines, &writers, reporter);
         lifecycle::check_lifecycle(&operations, reporter);
         check_store_outages(history, &operations, reporter);

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use super::Reporter;
 use super::timeline::{KnownEntry, Timelines};
-use crate::{Entry, Operation, OperationKind, Outcome, Rule, Transaction};
+use crate::{Entry, History, Operation, OperationKind, Outcome, Rule, Transaction};
 
 /// The origin of each write, by write id.
 pub(super) type Writers<'a> = BTreeMap<u64, (&'a Operation, &'a Transaction)>;
 
 pub(super) fn check_transactions<'a>(
+    history: &History,
     operations: &[&'a Operation],
     timelines: &Timelines,
     reporter: &mut Reporter,
@@ -26,7 +27,7 @@ pub(super) fn check_transactions<'a>(
     for operation in operations {
         check_read_boundary(operation, &writers, reporter);
         if let Some(generation) = final_generation {
-            check_request_atomicity(operation, &visible_entries, generation, reporter);
+            check_request_atomicity(history, operation, &visible_entries, generation, reporter);
         }
         let mut previous: Option<&Entry> = None;
         let mut is_previous_visible = true;
@@ -57,20 +58,30 @@ pub(super) fn check_transactions<'a>(
     writers
 }
 
-/// The commits of one request become durable together, so an unanswered one never leaves a proper prefix.
-/// All entries are known only of `final_generation`.
+/// The commits of one request become durable together, so an unanswered one never leaves a proper prefix,
+/// unless its other statements timed out. All entries are known only of `final_generation`.
 fn check_request_atomicity(
+    history: &History,
     operation: &Operation,
     visible_entries: &BTreeMap<u64, Entry>,
     final_generation: u64,
     reporter: &mut Reporter,
 ) {
     let find_entry = |transaction: &Transaction| visible_entries.get(&transaction.write_ids.start);
+    let has_left_exactly = |write_ids: &Vec<u64>| {
+        operation
+            .transactions
+            .iter()
+            .filter_map(find_entry)
+            .map(|entry| &entry.write_id)
+            .eq(write_ids)
+    };
     if let [earlier @ .., last] = &operation.transactions[..]
         && last.outcome == Outcome::Unknown
         && find_entry(last).is_none()
         && let Some(entry) = earlier.iter().find_map(find_entry)
         && entry.generation == final_generation
+        && !history.writes_beside_timeouts.iter().any(has_left_exactly)
     {
         reporter.add_violation(
             Rule::RequestAtomicity,

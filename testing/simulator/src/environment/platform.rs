@@ -2,12 +2,10 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
-use flotilla_engine::EngineConfig;
 use flotilla_runtime::{Platform, Pool};
 use futures::future::BoxFuture;
 
 use crate::executor::{self, ProcessId, random};
-use crate::statistics::count_event;
 
 /// The Unix time at which every run starts.
 const START_UNIX_TIME_MS: i64 = 1_800_000_000_000;
@@ -55,15 +53,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let process = self.process;
-        let timed_job = move || {
-            let start_time = process.read_clock();
-            job();
-            if process.read_clock() >= start_time + EngineConfig::default().statement_timeout {
-                count_event("job.past_statement_timeout");
-            }
-        };
-        executor::spawn_job(process, Box::new(timed_job));
+        executor::spawn_job(self.process, job);
     }
 
     fn block_on(&self, future: Pin<&mut (dyn Future<Output = ()> + Send)>) {
