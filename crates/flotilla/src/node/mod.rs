@@ -1,6 +1,7 @@
 //! The `node` command: checks the settings, opens the cluster, and starts the supervisor.
 
 mod arguments;
+mod cache_device;
 mod cache_file;
 mod log_queue;
 mod logging;
@@ -157,7 +158,7 @@ async fn serve_node(
             runtime: runtime.clone(),
             store,
             transport: transport.clone(),
-            cache_device: Arc::new(cache_file),
+            cache_device: Arc::new(cache_device::CacheFile::new(cache_file)?),
             cluster,
         },
         node_config,
