@@ -31,10 +31,9 @@ A node without a majority that has just started, as the first one after all were
 
 **A regression.** The survivor of two nodes never took over while it had a recurring fault, such as a pause of 330 ms every 2.7 s or hanging blob uploads, because it was never stable for 3 s.
 It now wins the tie 3 s after its first read of the heartbeat. `watcher_that_is_never_stable_still_wins_a_tie` failed before. Those two cases take 3.2 s, and 1.1 s before the first fix.
-With stalls of 4 s that are 2.5 s apart, the takeover takes 10.7 s instead of 4.1 s, so that case of the tester's script still fails.
+With stalls of 4 s that are 2.5 s apart, the takeover took 10.7 s instead of 4.1 s.
 
 **Open.** While the store throttles, or in a second short stall, heartbeats stand still although no watcher counts as impaired, and both sides are fenced. Requiring that the watcher's own heartbeats are fast was not built:
 on a slow store, the first node after a failure of all would never take over. `partition_during_throttling_keeps_the_side_with_the_lowest_address` is expected to fail.
 
-A third tester showed that the bounded tie brings back a case of 0.3.0: two nodes fence each other if they are cut 1.5 s into a stall of writes. They rejoin, so the missing takeover was worse.
-`tie_during_a_stall_keeps_the_node_with_the_lowest_address` is expected to fail. Requiring a successful write since the refusal has not been tried.
+A third tester showed that the bounded tie brought back a case of 0.3.0. Both that and the takeover of 10.7 s are [fixed](tie-during-a-stall.md).

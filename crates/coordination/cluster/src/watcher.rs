@@ -5,6 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
+use flotilla_format::keys::format_checkpoint_probe_keys;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
@@ -163,13 +165,9 @@ impl Watcher {
             if votes.reachable_count > 0 {
                 return None;
             }
-            let stable_since = self.health_monitor.health.lock().get_stable_since(now);
-            if watch.detector.lock().wins_tie(votes, stable_since, now) {
-                let own_record = self.directory.read_member(self.directory.own.incarnation);
-                let status = self.runtime.run_with_timeout(CHECK_TIME, own_record).await;
-                if status.flatten() == Some(NodeStatus::Live) {
-                    return Some("the only other member has not fenced this node".to_owned());
-                }
+            let is_tied = watch.detector.lock().is_tied(votes);
+            if is_tied && self.wins_tie(watch).await {
+                return Some("the only other member has not fenced this node".to_owned());
             }
         }
         let send_time = self.runtime.get_monotonic_time();
@@ -180,6 +178,21 @@ impl Watcher {
         let has_failed =
             watch.detector.lock().record_heartbeat(heartbeat, send_time, stable_since, now);
         has_failed.then(|| "its heartbeat stands still".to_owned())
+    }
+
+    /// The probe needs what the member would need to fence this node: a write and a read beside the node records.
+    async fn wins_tie(&self, watch: &Watch) -> bool {
+        let (own, send_time) = (self.directory.own.incarnation, self.runtime.get_monotonic_time());
+        if !watch.detector.lock().is_tie_probe_due(send_time) {
+            return false;
+        }
+        let probe = async {
+            let [_, key] = format_checkpoint_probe_keys(own);
+            self.health_monitor.write_probe_at(key, Bytes::from_static(&[0])).await;
+            self.directory.read_member(own).await
+        };
+        self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.flatten() == Some(NodeStatus::Live)
+            && watch.detector.lock().record_tie_probe(send_time, self.runtime.get_monotonic_time())
     }
 
     /// The check of an impairment takes seconds, and must not delay the vote on a member that stops answering.

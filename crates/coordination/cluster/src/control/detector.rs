@@ -68,6 +68,8 @@ pub(crate) struct FailureDetector {
     last_result: (PingResult, Duration),
     /// The heartbeat during the current symptom, and when it was first read.
     heartbeat: Option<(Option<Heartbeat>, Duration)>,
+    /// When the first probe of the store succeeded in the current tie.
+    first_probe_time: Option<Duration>,
 }
 
 impl FailureDetector {
@@ -77,6 +79,7 @@ impl FailureDetector {
             last_reply_time: now,
             last_result: (PingResult::Reply(None), Duration::ZERO),
             heartbeat: None,
+            first_probe_time: None,
         }
     }
 
@@ -84,7 +87,7 @@ impl FailureDetector {
         if let PingResult::Reply(_) = result {
             self.round_trips.record_delay(now.saturating_sub(send_time), now);
             self.last_reply_time = now;
-            self.heartbeat = None;
+            (self.heartbeat, self.first_probe_time) = (None, None);
         }
         if send_time >= self.last_result.1 && self.last_result.0 != PingResult::Gone {
             self.last_result = (result, send_time);
@@ -115,7 +118,7 @@ impl FailureDetector {
     /// Returns whether the member has failed, after a poll that started at `start_time`.
     pub fn record_votes(&mut self, votes: Votes, start_time: Duration, now: Duration) -> bool {
         if votes.reachable_count > 0 {
-            self.heartbeat = None;
+            (self.heartbeat, self.first_probe_time) = (None, None);
         }
         let is_overdue = self.last_result.0 == PingResult::Refused
             || self.get_silent_time(now) >= self.get_timeout();
@@ -124,17 +127,24 @@ impl FailureDetector {
             && votes.is_majority(votes.unreachable_count)
     }
 
-    /// Returns whether the member, which is the only other voter and has the tie-breaker, has refused connections
-    /// for so long that it would have fenced the watcher if it were running.
-    pub fn wins_tie(&self, votes: Votes, stable_since: Duration, now: Duration) -> bool {
-        // A stall of the store delays the member too, so the time starts with a read that has succeeded.
-        let timeout = match has_recovery_ended(stable_since, now) {
-            true => self.get_timeout() + 2 * PING_INTERVAL,
-            false => MAX_TIMEOUT.max(self.get_timeout() + 2 * PING_INTERVAL),
-        };
-        votes.voter_count == 2
-            && self.last_result.0 == PingResult::Refused
-            && self.heartbeat.as_ref().is_some_and(|(_, first_time)| now >= *first_time + timeout)
+    /// Returns whether the member refuses connections, and is the only other voter.
+    pub fn is_tied(&self, votes: Votes) -> bool {
+        votes.voter_count == 2 && self.last_result.0 == PingResult::Refused
+    }
+
+    /// Records a write and a read of the watcher during a tie, which were sent at `send_time`. Returns whether the store
+    /// has worked for so long that the member, which has the tie-breaker, would have fenced the watcher if it were running.
+    pub fn record_tie_probe(&mut self, send_time: Duration, now: Duration) -> bool {
+        if self.last_reply_time > send_time {
+            return false;
+        }
+        self.first_probe_time.get_or_insert(now);
+        self.is_tie_probe_due(send_time)
+    }
+
+    pub fn is_tie_probe_due(&self, now: Duration) -> bool {
+        self.first_probe_time
+            .is_none_or(|time| now >= time + self.get_timeout() + 2 * PING_INTERVAL)
     }
 
     /// Returns whether the member has failed, after a read of its heartbeat that was sent at
@@ -200,9 +210,8 @@ mod tests {
     fn watcher_that_is_never_stable_still_wins_a_tie() {
         let mut detector = create_detector(0);
         detector.record_ping(PingResult::Refused, at(10_100), at(10_100));
-        detector.record_heartbeat(Some(Heartbeat(1)), at(10_100), at(10_100), at(10_100));
-        let votes = Votes { voter_count: 2, unreachable_count: 1, ..MAJORITY };
-        let results = [13_000, 13_100].map(|time| detector.wins_tie(votes, at(time), at(time)));
+        assert!(!detector.record_tie_probe(at(10_100), at(12_300)));
+        let results = [13_000, 13_100].map(|time| detector.record_tie_probe(at(time), at(time)));
         assert_eq!(results, [false, true]);
     }
 
