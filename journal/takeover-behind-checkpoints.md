@@ -28,5 +28,4 @@ The scenario `takeover-behind-checkpoints`, with random and repetitive rows, and
 
 ## Cost
 
-A full node that succeeds a full node holds up to twice the option, 256 MiB more than before. Large commits wait while the sum is above the old
-limit, and the bound on the resident size is unchanged.
+A full node that succeeded a full node held up to twice the option, 256 MiB more than before. [A later fix](raised-limit-on-inherited-bytes.md) restored the limit.

@@ -78,22 +78,25 @@ impl WriteBudget {
         self.used_bytes.load(SeqCst)
     }
 
+    pub fn get_max_inherited_bytes(&self) -> u64 {
+        self.limits.get_max_inherited_bytes()
+    }
+
     fn get_inherited_bytes(&self) -> u64 {
         self.inherited_bytes.load(SeqCst)
     }
 
-    /// Returns whether a planned move leaves two thirds of the inherited bytes to takeovers, and its databases
+    /// Returns whether a planned move leaves half of the inherited bytes to takeovers, and its databases
     /// could commit.
     pub fn has_capacity_for_move(&self) -> bool {
-        self.get_inherited_bytes() < self.limits.get_max_inherited_bytes() / 3
+        self.get_inherited_bytes() < self.limits.get_max_inherited_bytes() / 2
             && self.get_share_bytes() >= self.limits.get_margin_bytes()
     }
 
     /// Returns the least usage at which an account's small writes can start to wait.
     pub fn get_share_bytes(&self) -> u64 {
         let kept_bytes = self.limits.get_reserve_bytes() + self.limits.get_margin_bytes();
-        let max_used_bytes = self.limits.compute_max_used_bytes(self.get_inherited_bytes());
-        max_used_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
+        self.limits.max_bytes.saturating_sub(self.get_used_bytes() + kept_bytes)
     }
 
     /// Returns the least bytes that must be released before the first waiter is admitted. Those of its
@@ -185,10 +188,7 @@ impl WriteBudget {
             inherited_bytes,
         ) {
             Some(max_bytes) => (max_bytes, bytes),
-            None => (
-                limits.compute_max_used_bytes(inherited_bytes),
-                limits.compute_required_bytes(account_bytes, bytes),
-            ),
+            None => (limits.max_bytes, limits.compute_required_bytes(account_bytes, bytes)),
         };
         let (max_bytes, required_bytes) = match demand {
             Demand::Write => {

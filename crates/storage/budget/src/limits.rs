@@ -7,15 +7,10 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// Returns the separate limit on inherited bytes. A failed node may have held as much, and its successor
-    /// must not wait for a snapshot, whatever its own commits use.
+    /// Returns the separate limit on inherited bytes. Commits are charged at least 3/2 of what their replay takes,
+    /// so the successor of a full node waits for no snapshot, whatever its own commits use.
     pub fn get_max_inherited_bytes(self) -> u64 {
-        self.max_bytes
-    }
-
-    /// Returns the limit on the node's own commits, apart from small ones. They yield to a large takeover.
-    pub fn compute_max_used_bytes(self, inherited_bytes: u64) -> u64 {
-        self.max_bytes.saturating_sub(inherited_bytes.saturating_sub(self.max_bytes / 3 * 2))
+        self.max_bytes / 3 * 2
     }
 
     /// Returns the limit for a small commit of a small account, or `None` for any other. A takeover raises that

@@ -104,15 +104,13 @@ fn claims_and_commits_have_separate_limits() {
     let own_charge = own.force_charge(Kind::Pages, MAX_BYTES);
     let mut claims: Vec<_> =
         std::iter::from_fn(|| inherited.try_admit(Demand::Claim(64 * MIB))).collect();
-    assert_eq!(claims.len(), 12);
+    assert_eq!(claims.len(), 8);
     let mut receiver = queue_demand(&inherited, Demand::Claim(MIB));
     claims.pop();
     budget.admit_waiters();
     assert_eq!(receiver.try_recv().map(|charge| charge.get_bytes()), Ok(MIB));
     assert!(own.try_admit(Demand::Write).is_none());
     drop(own_charge);
-    assert!(budget.get_share_bytes() < WriteBudget::new(MAX_BYTES).get_share_bytes());
-    claims.truncate(8);
     assert_eq!(budget.get_share_bytes(), WriteBudget::new(MAX_BYTES).get_share_bytes());
     assert!(!budget.has_capacity_for_move());
     claims.truncate(3);
@@ -148,13 +146,13 @@ fn a_busy_database_continues_after_a_takeover_by_a_node_at_its_limit() {
 }
 
 #[test]
-fn a_successor_replays_a_whole_budget_and_admits_small_writes() {
+fn a_successor_replays_512_mib_and_admits_small_writes() {
     for own_mib in [0, 500, 672] {
         let budget = WriteBudget::new(MAX_BYTES);
         let _own_charge = budget.create_account().force_charge(Kind::Pages, own_mib * MIB);
         let claims: Vec<_> =
             std::iter::from_fn(|| budget.create_account().try_extend_claim(MIB)).collect();
-        assert_eq!(claims.len() as u64, MAX_BYTES / MIB);
+        assert_eq!(claims.len(), 512);
         assert!(budget.create_account().try_admit(Demand::Write).is_some());
         let _charges: Vec<_> =
             (0..100).map(|_| fill_account(&budget.create_account(), 64 << 10)).collect();

@@ -14,6 +14,8 @@ pub(crate) type RecordCharges = VecDeque<(Sequence, u64, Charge)>;
 pub(crate) struct Backlog {
     records: RecordCharges,
     record_bytes: u64,
+    /// What compressible records are charged beyond their size.
+    excess_charge_bytes: u64,
     /// The sum of every `Database::counted_page_bytes`.
     page_bytes: u64,
 }
@@ -21,7 +23,7 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// Returns the bytes that a snapshot would free, unless readers hold the pages.
     pub fn get_bytes(&self) -> u64 {
-        self.record_bytes + self.page_bytes
+        self.record_bytes + self.excess_charge_bytes + self.page_bytes
     }
 
     /// Returns the bytes that a successor would download.
@@ -31,6 +33,7 @@ impl Backlog {
 
     pub fn add_record(&mut self, sequence: Sequence, bytes: u64, charge: Charge) {
         self.record_bytes += bytes;
+        self.excess_charge_bytes += charge.get_bytes().saturating_sub(bytes);
         self.records.push_back((sequence, bytes, charge));
     }
 
@@ -51,7 +54,10 @@ impl Backlog {
         let removed_count = self.records.partition_point(|(sequence, ..)| *sequence <= checkpoint);
         let later_records = self.records.split_off(removed_count);
         let removed_records = std::mem::replace(&mut self.records, later_records);
-        self.record_bytes -= removed_records.iter().map(|(_, bytes, _)| bytes).sum::<u64>();
+        for (_, bytes, charge) in &removed_records {
+            self.record_bytes -= bytes;
+            self.excess_charge_bytes -= charge.get_bytes().saturating_sub(*bytes);
+        }
         removed_records
     }
 }

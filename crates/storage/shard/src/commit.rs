@@ -55,12 +55,15 @@ impl Shard {
         base.fill_unwritten_pages(page_count, &mut pages);
         let unix_time_ms = self.context.get_unix_time_ms();
         let diffs = self.compute_diffs(&base, &pages);
+        let replay_bytes = base.compute_replay_bytes(&diffs) + receipt_bytes;
         let change = Change::Commit { transaction_id: base_transaction_id + 1, page_count, diffs };
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let bytes = record.encode();
         let mut version = Version::clone(&base);
         version.apply_pages(page_count, pages, &mut reservation);
-        let charge = reservation.split_off(Kind::Records, bytes.len() as u64 + receipt_bytes);
+        // However well the records compress, a successor must replay a full budget within 2/3 of it.
+        let record_charge_bytes = (bytes.len() as u64).max(replay_bytes / 2);
+        let charge = reservation.split_off(Kind::Records, record_charge_bytes + receipt_bytes);
         drop(reservation);
 
         let mut state = self.lock_if_serving()?;
@@ -162,9 +165,10 @@ impl Shard {
         while let Some(commit) = database.unlogged.pop_front_if(|commit| !commit.is_uploading) {
             contents.sequence += 1;
             let lsn = self.append_entry(positions, contents.sequence, commit.payload);
+            let receipt_bytes = commit.receipt.as_ref().map_or(0, |receipt| receipt.response.len());
             contents.backlog.add_record(
                 contents.sequence,
-                commit.charge.get_bytes(),
+                commit.record_bytes + receipt_bytes as u64,
                 commit.charge,
             );
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
