@@ -18,4 +18,5 @@ The scenario `drain-with-damaged-manifest` failed 8 of 8 seeds before. The real 
 A second tester showed that on a slow or stalled store, the drain gave that snapshot only 1.5 s. It now waits for it if the manifest is lost, and spends up to 5 s more on the manifests of shards that it leaves
 to a takeover. `slow-drain-with-damaged-manifest` failed before, and one of its seeds needed the latter. An outage that outlasts the drain still stops the shard.
 
-**Open, and not yet tried.** A third tester showed that the drain does not wait for an outdated manifest of its own epoch, since `has_lost_manifest` compares no versions: `drain_on_a_slow_store_replaces_an_outdated_manifest`.
+A third tester showed that the drain did not wait for an outdated manifest of its own epoch, since `has_lost_manifest` compared epochs. It now compares versions, which every epoch raises too.
+`drain_on_a_slow_store_replaces_an_outdated_manifest` failed before.

@@ -16,11 +16,35 @@ The survivor refused the manifest. But once the killed node restarted, it served
 
 A live giver already keeps its records until the checkpoint has passed them. Packs are swept only by a shard's owner, and a refused shard has none.
 
+## Without a peer that knows the epoch
+
+After a restart of all nodes, the shard was still served from the outdated manifest. The developer of this fix found that a copy of the *same* epoch needed no restart: the kill of an idle owner was enough.
+A claim without a grant now looks in the bucket for an object that the manifest omits. It refuses the manifest only if a second read shows that it is still the stored one.
+
+| Evidence | Read by |
+|---|---|
+| A later record in any log that is not collected, sealed or not | The first claim after a start, once for all shards |
+| A pack of a later epoch | That claim, with one listing for each shard, and `verify` |
+| A pack of the same epoch with a *marker* after the shard's last record | The same. A takeover makes one GET, for the marker of the next snapshot |
+
+A pack that a manifest does not list proves nothing by itself: an interrupted import or compaction leaves one too. So the first pack of each snapshot and compaction has a marker as its id: a hash of the owner
+and the shard, plus the number of a record that was durable before the upload. Ids are opaque to all readers, so the format is unchanged. A random id passes for a marker with a probability of 2^-36.
+
+A first version left the shard out of the hash. The page cache identifies a pack without its shard, and the simulator showed wrong pages at once.
+A takeover does not list packs: a node has 16 listings in flight, so 340 idle shards would take 21 more round trips.
+
+`repair` does not accept an outdated manifest, because it cannot know that the real owner is dead. A live one would fence itself instead of replacing the copy.
+
 ## Still open
 
-After a restart of all nodes, none knows the epoch, and the shard is served from the outdated manifest. `verify` reports that until the shard's new records have passed the old ones. A claim could read the
-indexes of all sealed logs, as `verify` does. That was not built: it would lengthen every cold start, and it sees nothing once the later owner's records are in snapshots.
+The copy is accepted if the bucket has no such object, and then equals a healthy bucket. That is so when the later snapshots of its epoch wrote no page (only creations, imports, deletions or settings), or were written
+by 0.4.0 or earlier. A takeover also accepts it if a compaction has replaced the next snapshot's first pack but none of the copy's. A complete fix needs a second object for each manifest write, and so a new format.
 
 ## Tests and cost
 
-The scenarios `undone-move` and `undone-move-and-restart`. `outdated_manifest_is_an_error_after_all_nodes_have_restarted` is expected to fail. A node that joins while a shard has no live owner makes one more round trip to its peers.
+The scenarios `undone-move*` and `undone-snapshot*`. `manifest_from_before_a_snapshot_without_pages_is_an_error` is expected to fail.
+The check turned the loss under the mutation `ignore-manifest-epoch` into an error, so that mutation disables it too.
+
+A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start lists each shard's packs, 16 at a time on each node, and each node reads the indexes of all logs.
+The takeover of a shard without new records makes one more GET. A snapshot waits for its records before its uploads instead of after them.
+A backup that is copied over a bucket without deleting the newer objects is now refused.

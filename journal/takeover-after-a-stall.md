@@ -8,4 +8,4 @@
 
 **Fix.** The check ends when the member stops answering. It is part of the fix of [a partition after a stall](partition-after-a-stall.md). The tester's script now measures 0.4 s.
 
-**Test.** The scenario `partition-after-stall` has the same trigger. No test measures this takeover by itself.
+**Test.** The scenario `takeover-after-stall` allows 1 s. Without the fix, 12 of 12 seeds fail, with about 5.9 s.

@@ -48,7 +48,12 @@ impl Node {
             let (shard, snapshot_time) =
                 self.shards.find_oldest_snapshot().unwrap_or((ShardId(0), Duration::ZERO));
             let segment_time = self.context.log.get_segment_upload_time();
-            self.cluster.check_checkpoints(shard, snapshot_time.max(segment_time));
+            let download_time = self.context.store.get_download_time();
+            self.cluster
+                .check_checkpoints(shard, snapshot_time.max(segment_time).max(download_time));
+            if self.cluster.is_suspended() {
+                self.context.replay_cancellation.notify_waiters();
+            }
             self.update_warnings();
             self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
             self.remove_unused_replicas();

@@ -1,4 +1,4 @@
-//! Finds that this node's checkpoint uploads hang while a peer's work, and then has it give up its shards.
+//! Finds that this node's checkpoint uploads or its downloads hang while a peer's work, and then has it give up its shards.
 //!
 //! A move needs no upload of the giver, so nobody is fenced. The incarnation stays, and with it the probe
 //! that shows when the fault has ended.
@@ -65,8 +65,8 @@ impl CheckpointMonitor {
         });
     }
 
-    /// Completes once this node has stored an object beside its segments, the packs of `shard`, the manifests and the
-    /// node records.
+    /// Completes once this node has stored and read an object beside its segments and blobs, the packs of `shard`, the
+    /// manifests and the node records.
     pub async fn probe_store(&self, shard: ShardId) {
         let (incarnation, id) =
             (self.directory.own.incarnation, self.runtime.generate_random_u64());
@@ -75,10 +75,17 @@ impl CheckpointMonitor {
         let keys = [
             format_segment_key(incarnation, id),
             format_pack_key(shard, PackId { epoch: 0, id }),
+            self.health_monitor.generate_probe_key(),
             manifest_key,
             node_key,
         ];
-        join_all(keys.map(|key| self.health_monitor.write_probe_at(key, PROBE_BYTES))).await;
+        let store = &self.health_monitor.store;
+        let probe = |key: String| async move {
+            store.put(&key, PROBE_BYTES).await;
+            store.get_sized(&key, None, PROBE_BYTES.len() as u64).await;
+            store.enqueue_deletion(vec![key]);
+        };
+        join_all(keys.map(probe)).await;
     }
 
     /// Runs for as long as this node's probe hangs.

@@ -2,6 +2,7 @@
 //! granted it. The new manifest names the previous owner's log, from which the claim replays.
 
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +13,9 @@ use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
-use futures::future::{join, try_join};
+use futures::future::{Either, join, select, try_join};
 
+use crate::evidence::{Evidence, LogEnds};
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
@@ -31,8 +33,9 @@ pub enum ClaimOutcome {
         owner: IncarnationId,
         epoch: Epoch,
     },
-    /// The write budget has no capacity for the replay. The shard is released, so any node may claim it.
-    Deferred,
+    /// The write budget has no capacity for the replay, or it was cancelled. The shard is released in this epoch,
+    /// so any node may claim it.
+    Deferred(Epoch),
 }
 
 /// Replays the shard up to the end of `log` while another incarnation owns it, which leaves little
@@ -89,11 +92,13 @@ pub async fn prepare_orphan(
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. `min_epoch`
-/// is one that the shard is known to have reached. Call it on `Pool::Background`.
+/// is one that the shard is known to have reached. Pass `log_ends` if no owner has announced the shard to this
+/// incarnation, so that only the store shows its epoch. Call it on `Pool::Background`.
 pub async fn claim_shard(
     context: &Arc<ShardContext>,
     id: ShardId,
     min_epoch: Epoch,
+    log_ends: Option<&LogEnds>,
     replica: Option<Replica>,
     grant: Option<Grant>,
 ) -> Result<ClaimOutcome, PageError> {
@@ -127,6 +132,18 @@ pub async fn claim_shard(
                 log => log,
             },
         };
+        if find_grant(&current.value).is_none()
+            && current.value.owner != Some(context.incarnation)
+            && !is_mutated(Mutation::IgnoreManifestEpoch)
+            && let Err(error) =
+                check_evidence(context, id, &current.value, log.as_ref(), log_ends).await
+        {
+            let previous = std::mem::replace(&mut current, store.read_value(&key).await?);
+            if previous.value == current.value {
+                return Err(error.into());
+            }
+            continue;
+        }
         let claim_time = runtime.get_elapsed_time(start_time);
         let mut manifest = current.value.clone();
         if is_mutated(Mutation::DropInheritedLogs) {
@@ -146,6 +163,12 @@ pub async fn claim_shard(
             replica.take(),
             log.as_ref(),
         );
+        let load = async {
+            match select(pin!(load), pin!(context.replay_cancellation.notified())).await {
+                Either::Left((loaded, _)) => loaded,
+                Either::Right(_) => Ok(None),
+            }
+        };
         let (outcome, loaded) = if current.value.owner.is_some() {
             // All that `current` needs exists as long as it is stored, so neither need await the other.
             join(swap, load).await
@@ -155,7 +178,7 @@ pub async fn claim_shard(
                 Err(error) if store.read_value::<Manifest>(&key).await?.value == current.value => {
                     return Err(error);
                 }
-                Ok(None) => return Ok(ClaimOutcome::Deferred),
+                Ok(None) => return Ok(ClaimOutcome::Deferred(current.value.epoch)),
                 loaded => (swap.await, loaded),
             }
         };
@@ -186,6 +209,25 @@ pub async fn claim_shard(
             }
         }
     }
+}
+
+/// Fails if the store has an object that `manifest` omits. `log` is that of its sealed owner.
+async fn check_evidence(
+    context: &ShardContext,
+    id: ShardId,
+    manifest: &Manifest,
+    log: Option<&InheritedLog>,
+    log_ends: Option<&LogEnds>,
+) -> Result<(), ObjectError> {
+    let (store, owner_sequence) =
+        (&context.log_readers.store, log.map_or(0, |log| log.last_sequence));
+    let evidence = match log_ends {
+        Some(_) => Some(Evidence::list_packs(store, id, log_ends).await),
+        // The replay finds any gap before these records.
+        None if owner_sequence > manifest.get_last_sequence() => None,
+        None => Evidence::find_next_pack(store, id, manifest).await,
+    };
+    evidence.map_or(Ok(()), |evidence| evidence.check_manifest(manifest, owner_sequence))
 }
 
 /// Returns `None` if the log is not sealed.
@@ -233,7 +275,8 @@ async fn load_replica(
         let account = &replica.contents.account;
         // The last records of a prepared replica never wait, since its shard has stopped.
         let reservation = if is_new && !entries.is_empty() {
-            let demand = Demand::Claim(compute_buffer_bytes(&entries).max(min_bytes));
+            let demand =
+                Demand::Claim(compute_buffer_bytes(&entries, &context.budget).max(min_bytes));
             let start_time = runtime.get_monotonic_time();
             let admission = runtime.run_with_timeout(timeout, account.wait_for_admission(demand));
             let Some(charge) = admission.await.flatten() else { return Ok(None) };

@@ -51,7 +51,7 @@ pub async fn collect_sealed_log(
 
 /// Returns the last record of each shard in the readable segments, including the shards that `target` gave
 /// away, and whether damage may hide others.
-async fn read_last_sequences(
+pub(crate) async fn read_last_sequences(
     store: &Store,
     target: IncarnationId,
     record: &NodeRecord,

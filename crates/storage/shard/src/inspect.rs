@@ -8,7 +8,7 @@ use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
 use flotilla_format::{
     ClusterRecord, DatabaseName, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord,
-    Sequence, ShardId,
+    NodeStatus, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use crate::Replica;
 pub use crate::collection::find_outdated_manifests;
 use crate::collection::has_manifest;
+use crate::evidence::Evidence;
 pub use crate::receipts::verify_receipt_files;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
@@ -121,6 +122,27 @@ impl BucketReader {
             {
                 return Err(error);
             }
+        }
+    }
+
+    /// Fails if a pack shows that the manifest of `shard` is an outdated copy.
+    pub async fn check_later_packs(&self, shard: ShardId) -> Result<(), ObjectError> {
+        let evidence = Evidence::list_packs(&self.store, shard, None).await;
+        let key = format_manifest_key(shard);
+        let manifest = self.store.read_value::<Manifest>(&key).await?.value;
+        let check_manifest = async {
+            let Some(owner) = manifest.owner else { return evidence.check_manifest(&manifest, 0) };
+            let reader = self.readers.open_reader(owner);
+            let record = reader.read_record().await?;
+            if record.status != NodeStatus::Sealed {
+                // Its log may still grow, so only the epochs can be compared.
+                return evidence.check_manifest(&Manifest { owner: None, ..manifest.clone() }, 0);
+            }
+            evidence.check_manifest(&manifest, reader.find_last_sequence(record, shard).await?)
+        };
+        match check_manifest.await {
+            Err(_) if self.store.read_value::<Manifest>(&key).await?.value != manifest => Ok(()),
+            result => result,
         }
     }
 

@@ -14,18 +14,26 @@ use flotilla_pages::{PackSet, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, Versioned};
 use futures::{StreamExt, stream};
+use tokio::sync::Semaphore;
 
 use crate::contents::ShardContents;
 
 const MAX_CONCURRENT_BLOB_READS: usize = 32;
 
+/// Limits the blobs that a replay reads ahead, so that their reservation fits beside the pages of a full node.
+fn get_blob_window_bytes(budget: &WriteBudget) -> u64 {
+    (budget.get_max_inherited_bytes() / 8).clamp(1, 256 << 20)
+}
+
 /// Returns the most that the encoded records of `entries` take at once during their replay.
-pub(crate) fn compute_buffer_bytes(entries: &[LogEntry]) -> u64 {
+pub(crate) fn compute_buffer_bytes(entries: &[LogEntry], budget: &WriteBudget) -> u64 {
     let is_blob = |entry: &&LogEntry| matches!(entry.payload, Payload::Blob(_));
     let mut blob_sizes: Vec<_> = entries.iter().filter(is_blob).map(get_max_record_bytes).collect();
     blob_sizes.sort_unstable();
     let inline_sizes = entries.iter().filter(|entry| !is_blob(entry)).map(get_max_record_bytes);
-    inline_sizes.chain(blob_sizes.into_iter().rev().take(MAX_CONCURRENT_BLOB_READS)).sum()
+    let max_blob_bytes = get_blob_window_bytes(budget).max(blob_sizes.last().copied().unwrap_or(0));
+    let blob_bytes: u64 = blob_sizes.iter().rev().take(MAX_CONCURRENT_BLOB_READS).sum();
+    inline_sizes.sum::<u64>() + blob_bytes.min(max_blob_bytes)
 }
 
 /// It fetches no page. Use it on `Pool::Background`, and discard it after an error.
@@ -121,13 +129,24 @@ impl Replica {
         mut reservation: Charge,
     ) -> Result<ControlFlow<u64>, PageError> {
         let store = &self.store;
-        let blobs: Vec<_> = (entries.iter().map(|entry| &entry.payload))
-            .filter(|payload| !matches!(payload, Payload::Inline(_)))
+        let blobs: Vec<_> = (entries.iter())
+            .filter(|entry| !matches!(entry.payload, Payload::Inline(_)))
             .cloned()
             .collect();
+        let window_bytes = get_blob_window_bytes(self.contents.account.get_budget());
+        let window = &Semaphore::new(window_bytes as usize);
         let mut blobs = stream::iter(blobs)
-            .map(|payload| async move { read_record_bytes(store, &payload).await })
-            .buffered(MAX_CONCURRENT_BLOB_READS);
+            .then(|entry| async move {
+                let byte_count = get_max_record_bytes(&entry).min(window_bytes);
+                let permit = window.acquire_many(byte_count as u32).await;
+                (entry, permit)
+            })
+            .map(|(entry, permit)| async move {
+                (read_record_bytes(store, &entry.payload).await, permit)
+            })
+            .buffered(MAX_CONCURRENT_BLOB_READS)
+            .map(|(result, _)| result)
+            .boxed();
         let lost = &self.manifest.value.lost;
         let skip_lost = |sequence: Sequence| lost.skip_from(sequence.saturating_add(1)) - 1;
         self.contents.sequence = skip_lost(self.contents.sequence);

@@ -84,6 +84,8 @@ pub struct Shard {
     pub(crate) state: Mutex<ShardState>,
     /// Held for the whole of a snapshot or a move.
     pub(crate) stored: tokio::sync::Mutex<StoredSnapshot>,
+    /// That of `stored`, for use without its lock.
+    pub(crate) manifest_version: AtomicU64,
     /// Signalled when unlogged commits have entered the log or have been dropped.
     pub(crate) unlogged_signal: Notify,
     /// Cancelled when the shard stops serving.
@@ -127,6 +129,7 @@ impl Shard {
             context,
             packs,
             state: Mutex::new(state),
+            manifest_version: stored.version.into(),
             stored: stored.into(),
             unlogged_signal: Notify::new(),
             stopped: CancellationToken::new(),

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
+use flotilla_format::keys::{
+    format_manifest_key, format_node_key, format_pack_prefix, parse_pack_key,
+};
 use flotilla_format::{
     DatabaseEntry, DatabaseMetadata, DatabaseName, FormatError, Lsn, Manifest, PackId, Sequence,
     StoredFormat,
@@ -17,19 +20,23 @@ use futures::future::join;
 
 use crate::backlog::RecordCharges;
 use crate::compaction::Replacements;
+use crate::evidence::compute_marker_id;
 use crate::receipts::ReceiptCut;
 use crate::{Shard, ShardContext, ShardError};
 
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
+const NODE_RECORD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the owner knows of the manifest that it loaded or last wrote.
 ///
 /// Each write expects exactly this version, so it fails once another node has claimed the shard.
 pub(crate) struct StoredSnapshot {
     object_version: ObjectVersion,
-    version: u64,
+    pub version: u64,
     checkpoint: Sequence,
+    /// The first record that the manifest lacks, until a snapshot has taken its marker.
+    marker_sequence: Option<Sequence>,
     packs: BTreeSet<PackId>,
     snapshots_until_sweep: u32,
     /// Since the claim.
@@ -42,6 +49,7 @@ impl StoredSnapshot {
             object_version: manifest.version.clone(),
             version: manifest.value.version,
             checkpoint: manifest.value.checkpoint,
+            marker_sequence: manifest.value.get_last_sequence().checked_add(1),
             packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
             snapshots_until_sweep,
             maintenance_count: 0,
@@ -123,12 +131,13 @@ impl Shard {
         })
     }
 
-    /// Returns whether the stored manifest is missing, unreadable or of an earlier epoch. Unlike
+    /// Returns whether the stored manifest is missing, unreadable or outdated. Unlike
     /// `has_stored_manifest`, it can run during a snapshot.
     pub async fn has_lost_manifest(&self) -> bool {
+        let min_version = self.manifest_version.load(Ordering::Relaxed);
         let object = self.context.store.get(&format_manifest_key(self.id), None).await;
         let manifest = object.and_then(|object| Manifest::decode(&object.bytes).ok());
-        manifest.is_none_or(|manifest| manifest.epoch < self.epoch)
+        manifest.is_none_or(|manifest| manifest.version < min_version)
     }
 
     /// With `is_forced`, it writes a manifest even if the shard has not changed.
@@ -140,11 +149,15 @@ impl Shard {
         let (context, checkpoint) = (&self.context, stored.checkpoint);
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint, is_forced));
         let Some(mut cut) = cut.await else { return };
-        let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
+        // Before any upload, since a marker states that its record is durable.
+        context.log.wait_until_durable(cut.last_lsn).await;
+        let marker_id = (stored.marker_sequence.take_if(|sequence| *sequence <= cut.sequence))
+            .map(|sequence| compute_marker_id(context.incarnation, self.id, sequence, 0));
+        let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store)
+            .with_first_id(marker_id);
         let layers = write_layers(&cut, &mut writer).await;
         let (flushed_bytes, _) =
             join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
-        context.log.wait_until_durable(cut.last_lsn).await;
 
         let mut manifest = Manifest {
             version: stored.version + 1,
@@ -155,6 +168,7 @@ impl Shard {
         };
         self.describe_receipts(&cut.receipts, &mut manifest);
         let manifest = self.store_manifest(stored, manifest).await;
+        self.manifest_version.store(manifest.value.version, Ordering::Relaxed);
         *stored = StoredSnapshot {
             maintenance_count: stored.maintenance_count,
             ..StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1)
@@ -162,6 +176,7 @@ impl Shard {
         // The replaced pages and layers are freed here, in the background.
         drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
+        self.compaction.lock().set_checkpoint(stored.checkpoint);
         self.start_compaction(flushed_bytes);
         metrics::counter!("flotilla_snapshots_total").increment(1);
     }
@@ -186,7 +201,11 @@ impl Shard {
             };
             let is_damaged = match object.as_ref().map(|object| Manifest::decode(&object.bytes)) {
                 None | Some(Err(FormatError::Corrupt(_))) => true,
-                Some(current) => current.is_ok_and(|current| current.version <= stored.version),
+                Some(Ok(current)) if current.version <= stored.version => {
+                    self.wait_for_node_record().await;
+                    true
+                }
+                Some(_) => false,
             };
             if is_damaged {
                 // A claim needs a seal or a grant. Without either, the damage hides no later manifest.
@@ -201,6 +220,17 @@ impl Shard {
             tracing::error!("replacing object {key}, which is missing, corrupt or outdated");
             metrics::counter!("flotilla_snapshot_errors_total").increment(1);
             expected = object.map(|object| object.version);
+        }
+    }
+
+    /// A bucket without this incarnation's record was restored from before its start. Its manifests are those of
+    /// another cluster, and not outdated copies.
+    async fn wait_for_node_record(&self) {
+        let ShardContext { runtime, store, incarnation, .. } = &*self.context;
+        let key = format_node_key(*incarnation);
+        while store.get(&key, None).await.is_none() {
+            tracing::error!(shard = %self.id, "cannot replace a manifest while object {key} is missing");
+            runtime.sleep(NODE_RECORD_POLL_INTERVAL).await;
         }
     }
 

@@ -47,8 +47,22 @@ pub(crate) struct SharedState {
     throttle: Mutex<Throttle>,
     last_success_time: Mutex<Duration>,
     outage_end_signal: Notify,
+    /// The start times of the GETs in progress.
+    download_times: Mutex<Vec<Duration>>,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
+}
+
+/// Removes a start time from `SharedState::download_times` on drop.
+struct DownloadGuard<'a>(&'a SharedState, Duration);
+
+impl Drop for DownloadGuard<'_> {
+    fn drop(&mut self) {
+        let mut times = self.0.download_times.lock();
+        if let Some(index) = times.iter().position(|time| *time == self.1) {
+            times.swap_remove(index);
+        }
+    }
 }
 
 /// A client whose requests have one `TrafficClass`. Operations never give up; dropping one cancels it.
@@ -73,6 +87,7 @@ impl Store {
             throttle: Mutex::default(),
             last_success_time: runtime.get_monotonic_time().into(),
             outage_end_signal: Notify::new(),
+            download_times: Mutex::default(),
             latencies: Default::default(),
         };
         Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
@@ -243,6 +258,18 @@ impl Store {
             async move { get_if_present(&*backend, &key, range).await }
         })
         .await
+    }
+
+    /// Returns for how long the oldest GET has been running, without its wait in this node's queues.
+    pub fn get_download_time(&self) -> Duration {
+        let start_time = self.shared.download_times.lock().iter().min().copied();
+        start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed_time(time))
+    }
+
+    fn begin_download(&self) -> DownloadGuard<'_> {
+        let now = self.runtime.get_monotonic_time();
+        self.shared.download_times.lock().push(now);
+        DownloadGuard(&self.shared, now)
     }
 
     /// Delays a download of `TrafficClass::Move` or `Deferrable`. It is a step of its own, so that a

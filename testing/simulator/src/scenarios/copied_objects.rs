@@ -8,12 +8,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, Outcome, check_history};
-use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Manifest, StoredFormat};
+use flotilla_format::keys::{format_log_prefix, format_manifest_key};
+use flotilla_format::{Manifest, ShardId, StoredFormat};
 use flotilla_node::Operation;
 use flotilla_peer::{Message, MessageHandler};
 use flotilla_shard::collect_sealed_log;
 use flotilla_shard::inspect::find_outdated_manifests;
+use flotilla_shard::repair::Repairer;
 use parking_lot::Mutex;
 
 use super::script::{run_script, wait_for_condition, wait_for_match};
@@ -171,15 +172,7 @@ pub async fn run_undone_move(restart: Restart) -> Result<(), Failure> {
         cluster.start_machines(2).await?;
     }
     sleep(Duration::from_secs(12)).await;
-    for machine in cluster.get_running_machines() {
-        let target = Target::Only(machine.index);
-        let outcome = cluster.run_operation(target, OperationKind::Read, database).await;
-        let error = cluster.first_server_error.get();
-        let is_key_named = error.is_some_and(|error| error.message.contains(&get_key(database)));
-        require(outcome != Outcome::Succeeded && is_key_named, || {
-            format!("a read has the outcome {outcome:?} and the error {error:?}")
-        })?;
-    }
+    require_refused_manifest(&cluster, database).await?;
 
     let record = cluster.read_node_record(receiver).ok_or("no node record".to_owned())?;
     let tool = async move |store: flotilla_store::Store| {
@@ -190,6 +183,24 @@ pub async fn run_undone_move(restart: Restart) -> Result<(), Failure> {
     require(error_count == 1, || format!("{error_count} manifests are outdated, expected 1"))?;
     collection.map_err(|error| error.to_string())?;
     cluster.store.replace_object(&get_key(database), latest_manifest);
+    require_all_commits(&cluster).await
+}
+
+async fn require_refused_manifest(cluster: &Rc<Cluster>, database: usize) -> Result<(), Failure> {
+    let key = format_manifest_key(cluster.get_shard(database));
+    for machine in cluster.get_running_machines() {
+        let target = Target::Only(machine.index);
+        let outcome = cluster.run_operation(target, OperationKind::Read, database).await;
+        let error = cluster.first_server_error.get();
+        let is_key_named = error.is_some_and(|error| error.message.contains(&key));
+        require(outcome != Outcome::Succeeded && is_key_named, || {
+            format!("a read has the outcome {outcome:?} and the error {error:?}")
+        })?;
+    }
+    Ok(())
+}
+
+async fn require_all_commits(cluster: &Rc<Cluster>) -> Result<(), Failure> {
     sleep(Duration::from_secs(5)).await;
     cluster.workload.read_back(&cluster.create_client(Target::Any)).await;
     let mut history = cluster.workload.inspect_history(Clone::clone);
@@ -197,4 +208,143 @@ pub async fn run_undone_move(restart: Restart) -> Result<(), Failure> {
     history.anomalies.clear();
     let report = check_history(&history);
     require(report.violation_counts.is_empty(), || report.to_string())
+}
+
+/// What an outdated manifest omits, once no log has those records.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Omission {
+    Commits,
+    CommitsOfLaterOwner,
+    Creations,
+}
+
+/// A manifest is replaced by its copy from before a snapshot. No node may load the shard from it.
+pub async fn run_undone_snapshot(omission: Omission, restart: Restart) -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 1, 2);
+    config.workload.payload_bytes = 20_000..20_001;
+    config.node.snapshot_period = Duration::from_secs(2);
+    config.workload = config.workload.with_single_request_operations();
+    let (cluster, key) = (Cluster::new(config), format_manifest_key(ShardId(0)));
+    let read_settled_manifest = async || {
+        sleep(Duration::from_secs(30)).await;
+        cluster.store.get_object(&key).map(|object| object.bytes)
+    };
+    cluster.start_machines(2).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    // The later layers must be too small for a merge, which would delete those of the outdated manifest.
+    for _ in 0..8 {
+        cluster.write_all_databases(Target::Any).await?;
+    }
+    let outdated_manifest = read_settled_manifest().await;
+    if omission == Omission::CommitsOfLaterOwner {
+        cluster.find_owner(0)?.machine.shut_down().await;
+    }
+    match omission {
+        Omission::Creations => create_databases(&cluster.machines[0]).await?,
+        _ => cluster.write_all_databases(Target::Any).await?,
+    }
+    read_settled_manifest().await;
+    if restart == Restart::None {
+        cluster.find_owner(0)?.machine.kill();
+    } else if random::generate_bool(0.5) {
+        cluster.machines.iter().for_each(|machine| machine.kill());
+    } else {
+        for machine in cluster.get_running_machines() {
+            machine.shut_down().await;
+        }
+        // A stalled repetition of the release would replace the outdated copy.
+        sleep(Duration::from_secs(1)).await;
+    }
+    let latest_manifest = cluster.store.get_object(&key).map(|object| object.bytes);
+    cluster.store.replace_object(&key, outdated_manifest);
+    if restart != Restart::None {
+        cluster.start_machines(2).await?;
+    }
+    sleep(Duration::from_secs(12)).await;
+    require_refused_manifest(&cluster, 0).await?;
+    cluster.store.replace_object(&key, latest_manifest);
+    require_all_commits(&cluster).await
+}
+
+/// The bucket is restored in place while a node that started after the backup is cut from it. When that node
+/// returns, it must not replace the manifests of the restored cluster.
+pub async fn run_restore_beside_forgotten_node() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 1, 4);
+    config.node.snapshot_period = Duration::from_millis(500);
+    run_script(config, async |cluster| {
+        let (store, forgotten) = (&cluster.store, &cluster.machines[1]);
+        for machine in &cluster.machines {
+            machine.shut_down().await;
+        }
+        let list_keys = || store.list_objects("").into_iter().map(|entry| entry.key);
+        let backup: Vec<_> = list_keys().map(|key| (store.get_object(&key), key)).collect();
+        forgotten.start();
+        wait_for_condition("the start of a node", || forgotten.is_ready()).await?;
+        let create_database = async |index| {
+            let operation = Operation::Create { max_size_bytes: None };
+            let request = create_request(&format!("extra-{index}"), operation, Bytes::new());
+            drop(cluster.send_request(Target::Only(1), 0, request).await);
+            sleep(Duration::from_secs(1)).await;
+        };
+        for index in 0..10 {
+            create_database(index).await;
+        }
+        let held_requests =
+            cluster.intercept_store(Phase::Request, Effect::Hold, |request| request.machine == 1);
+        sleep(Duration::from_millis(100)).await;
+        list_keys().for_each(|key| store.replace_object(&key, None));
+        for (object, key) in backup {
+            store.replace_object(&key, object.map(|object| object.bytes));
+        }
+        cluster.start_machines(1).await?;
+        cluster.write_all_databases(Target::Only(0)).await?;
+        drop(held_requests);
+        for index in 10..14 {
+            create_database(index).await;
+        }
+        forgotten.kill();
+        Ok(())
+    })
+    .await
+}
+
+/// A shard is reset, the unknown end of its next log is given up, and it is reset again. No log may then have a
+/// record after its checkpoint, which would count as proof of an outdated manifest.
+pub async fn run_reset_after_repair() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.snapshot_period = Duration::from_secs(3600);
+    config.node.segment_period = Duration::from_secs(3600);
+    let cluster = Cluster::new(config);
+    let (machine, shard) = (&cluster.machines[0], ShardId(0));
+    let reset_shard = async || {
+        cluster.store.replace_object(&format_manifest_key(shard), None);
+        let tool = async move |store| {
+            let repairer = Repairer::new(store);
+            let reset = repairer.plan_reset(shard).await.ok_or("the manifest is intact")?;
+            repairer.apply_repair(reset).await.map_err(|error| error.to_string())
+        };
+        cluster.run_store_tool(tool).await
+    };
+    let use_shard = async || {
+        cluster.start_machines(1).await?;
+        create_databases(machine).await?;
+        sleep(Duration::from_secs(2)).await;
+        machine.kill();
+        Ok::<_, Failure>(cluster.read_manifest(shard).ok_or("no manifest".to_owned())?)
+    };
+    use_shard().await?;
+    reset_shard().await?;
+    let owner = use_shard().await?.owner.ok_or("no owner".to_owned())?;
+    for entry in cluster.store.list_objects(&format_log_prefix(owner)) {
+        cluster.store.replace_object(&entry.key, Some(vec![0; 100].into()));
+    }
+    let seal = cluster.run_store_tool(async |store| flotilla_log::seal_all_logs(&store).await);
+    seal.await.map_err(|error| error.to_string())?;
+    cluster.run_repair().await;
+    let repaired_sequence = use_shard().await?.get_last_sequence();
+    reset_shard().await?;
+    let checkpoint = use_shard().await?.checkpoint;
+    require(checkpoint > repaired_sequence, || {
+        format!("the checkpoint is {checkpoint}, expected one above {repaired_sequence}")
+    })
 }

@@ -376,8 +376,107 @@ pub async fn run_tie_during_stall() -> Result<(), Failure> {
         drop(stall);
         sleep(Duration::from_secs(10)).await;
         require(cluster.list_incarnations()[0] == incarnations[0], || {
-            "known issue: both nodes win the tie".to_owned()
+            "both nodes have won the tie".to_owned()
         })
+    })
+    .await
+}
+
+/// Two nodes are cut from each other at any time of a stall of any requests, which may end with closed connections.
+/// That with the lowest address must stay.
+pub async fn run_tie_during_random_stall() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 6), async |cluster| {
+        let incarnations = cluster.list_incarnations();
+        let method = random::choose_item(&[Some(Method::Put), Some(Method::Get), None]);
+        let effect = random::choose_item(&[Effect::Hold, Effect::Hold, Effect::Fail]);
+        let stall = cluster.intercept_store(Phase::Request, effect, move |request| {
+            method.is_none_or(|method| request.method == method)
+        });
+        sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(3))).await;
+        let _cuts = cluster.cut_links(Effect::Fail, |source, target| source != target);
+        sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(6))).await;
+        match random::generate_bool(0.5) {
+            true => stall.discard_messages(),
+            false => drop(stall),
+        }
+        sleep(Duration::from_secs(10)).await;
+        require(cluster.list_incarnations()[0] == incarnations[0], || {
+            format!("node 0 was fenced with method={method:?} and effect={effect:?}")
+        })
+    })
+    .await
+}
+
+/// The first of two nodes is killed as one of many stalls of 4 s begins. The other must take over in the 2.5 s
+/// before the next stall.
+pub async fn run_takeover_between_stalls() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
+        let repeat_stalls = async {
+            loop {
+                let stall = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+                sleep(Duration::from_secs(4)).await;
+                drop(stall);
+                sleep(Duration::from_millis(2500)).await;
+            }
+        };
+        let take_over = async {
+            sleep(Duration::from_millis(6600)).await;
+            cluster.machines[0].kill();
+            let (result, duration) =
+                measure_duration(cluster.write_all_databases(Target::Only(1))).await;
+            result.and(require_duration("the takeover", duration, Duration::from_millis(6400)))
+        };
+        select(pin!(repeat_stalls), pin!(take_over)).await.factor_first().0
+    })
+    .await
+}
+
+/// An owner is killed just after a stall, while its watchers still check the impairment that it has reported.
+pub async fn run_takeover_after_stall() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 12, 12), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+        let writes = cluster.run_on_all_databases(Target::Any, OperationKind::Write);
+        sleep(Duration::from_millis(3400)).await;
+        drop(stall);
+        require_success("a write", writes.await)?;
+        sleep(Duration::from_millis(100)).await;
+        owner.machine.kill();
+        let writes = cluster.write_all_databases(Target::AnyExcept(owner.index));
+        let (result, duration) = measure_duration(writes).await;
+        result.and(require_duration("the takeover", duration, Duration::from_secs(1)))
+    })
+    .await
+}
+
+/// A successor's downloads of packs or blobs hang. Another node must serve its shards, and it must fail its health
+/// check until the fault ends.
+pub async fn run_hanging_downloads() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 12, 48);
+    let prefix = random::choose_item(&["layers/", "blobs/"]);
+    config.node.has_standbys = false;
+    config.node.snapshot_period = Duration::from_secs(if prefix == "blobs/" { 3600 } else { 2 });
+    // Blobs that are in no segment are read only once the claim has stored its manifest.
+    config.node.segment_period = config.node.snapshot_period;
+    config.workload.payload_bytes = 100_000..100_001;
+    run_script(config, async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        sleep(Duration::from_secs(15)).await;
+        cluster.write_all_databases(Target::Any).await?;
+        let (fault, machine) =
+            (cluster.hold_requests(0, Method::Get, prefix), &cluster.machines[0]);
+        cluster.machines[2].kill();
+        // These may time out.
+        let reads = cluster.run_on_all_databases(Target::Only(1), OperationKind::Read);
+        sleep(Duration::from_secs(15)).await;
+        let (result, duration) =
+            measure_duration(cluster.write_all_databases(Target::Only(1))).await;
+        result.and(require_duration("the writes", duration, Duration::from_secs(1)))?;
+        reads.await;
+        require(!machine.is_ready(), || format!("{prefix} hangs, but the node is ready"))?;
+        drop(fault);
+        let has_returned = || machine.is_ready() && machine.get_shard_count() > 0;
+        wait_for_condition("the return of the node", has_returned).await
     })
     .await
 }

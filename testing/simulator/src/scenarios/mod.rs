@@ -30,7 +30,7 @@ use flotilla_checker::OperationKind;
 
 pub(crate) use script::require_success;
 
-use self::copied_objects::Restart;
+use self::copied_objects::{Omission, Restart};
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
@@ -226,8 +226,16 @@ pub enum Scenario {
     PartitionAfterStall,
     /// The same while the store refuses most writes. It fails, since heartbeats stand still.
     PartitionDuringThrottling,
-    /// Two nodes are cut from each other early in a stall of writes. It fails, since each wins the tie.
+    /// Two nodes are cut from each other early in a stall of writes.
     TieDuringStall,
+    /// The same at any time of a stall of any requests.
+    TieDuringRandomStall,
+    /// The first of two nodes is killed while the store stalls repeatedly.
+    TakeoverBetweenStalls,
+    /// An owner is killed just after a stall of the store.
+    TakeoverAfterStall,
+    /// A successor's downloads of packs or blobs hang.
+    HangingDownloads,
     /// A stall of the store's reads ends with closed connections.
     ResetAfterStall,
     /// The store stalls while only one node has commits.
@@ -242,7 +250,7 @@ pub enum Scenario {
     DrainWithDamagedManifest,
     /// The same on a slow store.
     SlowDrainWithDamagedManifest,
-    /// The same with an outdated manifest of the owner's epoch. It fails, since the drain does not wait.
+    /// The same with an outdated manifest of the owner's epoch.
     SlowDrainWithOutdatedManifest,
     /// A node with an unreadable record is killed.
     DamagedNodeRecord,
@@ -262,8 +270,20 @@ pub enum Scenario {
     UndoneMove,
     /// The same, and the later owner restarts.
     UndoneMoveAndRestart,
-    /// The same, and all nodes restart. It fails, since none knows of the later owner.
+    /// The same, and all nodes restart.
     UndoneMoveAndColdStart,
+    /// A manifest is replaced by its copy from before a snapshot, and its owner is killed.
+    UndoneSnapshot,
+    /// The same, and all nodes restart.
+    UndoneSnapshotAndColdStart,
+    /// The same for the snapshot of a later owner.
+    UndoneSnapshotOfLaterOwner,
+    /// The same for a snapshot without pages. It fails, since no other object shows that snapshot.
+    UndoneSnapshotWithoutPages,
+    /// The bucket is restored in place beside a node that is cut from it.
+    RestoreBesideForgottenNode,
+    /// A shard is reset, repaired and reset again.
+    ResetAfterRepair,
 }
 
 impl Scenario {
@@ -376,6 +396,10 @@ impl Scenario {
             Self::SlowDrainWithDamagedManifest => {
                 write_budget::run_drain_with_damaged_manifest(600).await
             }
+            Self::HangingDownloads => impairments::run_hanging_downloads().await,
+            Self::TakeoverAfterStall => impairments::run_takeover_after_stall().await,
+            Self::TakeoverBetweenStalls => impairments::run_takeover_between_stalls().await,
+            Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,
             Self::SlowDrainWithOutdatedManifest => {
                 write_budget::run_slow_drain_with_outdated_manifest().await
@@ -401,6 +425,23 @@ impl Scenario {
             Self::UndoneRelease => copied_objects::run_undone_release().await,
             Self::UndoneMove => copied_objects::run_undone_move(Restart::None).await,
             Self::UndoneMoveAndRestart => copied_objects::run_undone_move(Restart::Receiver).await,
+            Self::ResetAfterRepair => copied_objects::run_reset_after_repair().await,
+            Self::RestoreBesideForgottenNode => {
+                copied_objects::run_restore_beside_forgotten_node().await
+            }
+            Self::UndoneSnapshotWithoutPages => {
+                copied_objects::run_undone_snapshot(Omission::Creations, Restart::All).await
+            }
+            Self::UndoneSnapshotOfLaterOwner => {
+                copied_objects::run_undone_snapshot(Omission::CommitsOfLaterOwner, Restart::All)
+                    .await
+            }
+            Self::UndoneSnapshotAndColdStart => {
+                copied_objects::run_undone_snapshot(Omission::Commits, Restart::All).await
+            }
+            Self::UndoneSnapshot => {
+                copied_objects::run_undone_snapshot(Omission::Commits, Restart::None).await
+            }
             Self::UndoneMoveAndColdStart => copied_objects::run_undone_move(Restart::All).await,
         }
     }

@@ -450,11 +450,33 @@ fn outdated_manifest_is_an_error_on_a_restarted_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cold start accepts an outdated manifest")]
 fn outdated_manifest_is_an_error_after_all_nodes_have_restarted() {
+    assert_seeds_pass(Scenario::UndoneMoveAndColdStart, 4);
+}
+
+#[test]
+fn manifest_from_before_a_snapshot_is_an_error() {
+    assert_seeds_pass(Scenario::UndoneSnapshot, 3);
+    assert_seeds_pass(Scenario::UndoneSnapshotAndColdStart, 4);
+    assert_seeds_pass(Scenario::UndoneSnapshotOfLaterOwner, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no pack shows the later manifest")]
+fn manifest_from_before_a_snapshot_without_pages_is_an_error() {
     let failure_count =
-        count_failures(Scenario::UndoneMoveAndColdStart, 2, "a read has the outcome Succeeded");
-    assert_eq!(failure_count, 0, "known issue: a cold start accepts an outdated manifest");
+        count_failures(Scenario::UndoneSnapshotWithoutPages, 2, "a read has the outcome Succeeded");
+    assert_eq!(failure_count, 0, "known issue: no pack shows the later manifest");
+}
+
+#[test]
+fn forgotten_node_replaces_no_manifest_of_a_restored_bucket() {
+    assert_seeds_pass(Scenario::RestoreBesideForgottenNode, 4);
+}
+
+#[test]
+fn second_reset_does_not_lower_the_checkpoint() {
+    assert_seeds_pass(Scenario::ResetAfterRepair, 2);
 }
 
 #[test]
@@ -595,13 +617,27 @@ fn drain_on_a_slow_store_replaces_a_damaged_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both nodes win the tie")]
-fn tie_during_a_stall_keeps_the_node_with_the_lowest_address() {
-    assert_seeds_pass(Scenario::TieDuringStall, 8);
+fn survivor_of_two_nodes_takes_over_between_two_stalls() {
+    assert_seeds_pass(Scenario::TakeoverBetweenStalls, 4);
 }
 
 #[test]
-#[should_panic(expected = "STORAGE_ERROR")]
+fn owner_that_dies_just_after_a_stall_is_replaced_within_1_s() {
+    assert_seeds_pass(Scenario::TakeoverAfterStall, 4);
+}
+
+#[test]
+fn successor_whose_downloads_hang_gives_away_its_shards() {
+    assert_seeds_pass(Scenario::HangingDownloads, 6);
+}
+
+#[test]
+fn tie_during_a_stall_keeps_the_node_with_the_lowest_address() {
+    assert_seeds_pass(Scenario::TieDuringStall, 8);
+    assert_seeds_pass(Scenario::TieDuringRandomStall, 24);
+}
+
+#[test]
 fn drain_on_a_slow_store_replaces_an_outdated_manifest() {
     assert_seeds_pass(Scenario::SlowDrainWithOutdatedManifest, 4);
 }

@@ -26,6 +26,7 @@ use tokio::sync::OnceCell;
 pub use self::loss::ShardLoss;
 use self::loss::{count_lost_records, describe_loss, find_lost_records};
 use crate::Replica;
+use crate::evidence::{Evidence, LogEnds};
 
 /// Exceeds the number of records that a shard can have in one log.
 const UNKNOWN_RECORD_COUNT: u64 = 1 << 40;
@@ -74,6 +75,8 @@ pub struct Repairer {
     salvaged_logs: Mutex<BTreeMap<IncarnationId, Arc<OnceCell<Arc<SalvagedLog>>>>>,
     /// The result of sealing all logs, which the resets share.
     fence: OnceCell<Result<(), ObjectError>>,
+    /// Read after the fence.
+    log_ends: OnceCell<Option<LogEnds>>,
 }
 
 impl Repairer {
@@ -81,7 +84,8 @@ impl Repairer {
         let cache_config = CacheConfig { memory_bytes: 1 << 20, disk_bytes: 0 };
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
         let readers = LogReaders::new(store.clone());
-        Self { store, page_store, readers, salvaged_logs: Mutex::default(), fence: OnceCell::new() }
+        let (salvaged_logs, fence, log_ends) = Default::default();
+        Self { store, page_store, readers, salvaged_logs, fence, log_ends }
     }
 
     /// Returns `None` if the shard can be loaded, or has an owner that is not sealed. It writes nothing.
@@ -130,11 +134,16 @@ impl Repairer {
     /// Make all plans before the first call. Report `repair` first, since the write may take effect although
     /// this call never returns.
     pub async fn apply_repair(&self, repair: ShardRepair) -> Result<(), RepairError> {
-        let ShardRepair { shard, manifest, condition, is_reset, .. } = repair;
+        let ShardRepair { shard, mut manifest, condition, is_reset, .. } = repair;
         if is_reset {
             // Only the manifest named the owner. No later incarnation can claim the shard while it is damaged.
             let fence = self.fence.get_or_init(|| seal_all_logs(&self.store)).await;
             fence.clone().map_err(RepairError::Unfenced)?;
+            // An earlier reset may have had a faster clock, or a repair may have followed it.
+            let log_ends = self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, |_| false));
+            let evidence = Evidence::list_packs(&self.store, shard, log_ends.await.as_ref()).await;
+            manifest.epoch = manifest.epoch.max(evidence.get_max_epoch().saturating_add(1));
+            manifest.checkpoint = manifest.checkpoint.max(evidence.get_last_sequence());
         }
         let key = format_manifest_key(shard);
         let is_applied = match self.store.put_if(&key, manifest.encode(), condition).await {

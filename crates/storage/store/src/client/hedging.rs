@@ -44,6 +44,8 @@ impl Store {
     {
         let limits = self.shared.limits.get_limits(self.class, method);
         let _permit = limits.acquire_operation_permit().await;
+        let is_download = method == Method::Get && self.class > TrafficClass::Log;
+        let _download = is_download.then(|| self.begin_download());
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
         let min_delay =

@@ -1,0 +1,146 @@
+//! Finds objects that show a manifest to be an outdated copy: packs and log records that it omits.
+//!
+//! Such an object may be newer than the read of the manifest, so an error holds only if the manifest is still
+//! the stored one afterwards. `journal/outdated-manifest.md` has the reasons.
+
+use std::collections::BTreeMap;
+
+use flotilla_format::keys::{
+    format_manifest_key, format_node_key, format_pack_key, format_pack_prefix, parse_pack_key,
+};
+use flotilla_format::{
+    Epoch, FormatError, IncarnationId, Manifest, NodeRecord, NodeStatus, PackId, Sequence, ShardId,
+};
+use flotilla_log::{list_incarnations, read_log_tail};
+use flotilla_store::{ObjectError, Store};
+use futures::{StreamExt, stream};
+use tokio::sync::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::collection::read_last_sequences;
+
+/// The first is that of a snapshot, and the others are those of compactions.
+pub(crate) const MARKERS_PER_RECORD: u64 = 64;
+/// A random pack id is taken for a marker with a probability of 2^-36.
+const MAX_MARKER_DISTANCE: u64 = 1 << 28;
+const MAX_CONCURRENT_LOGS: usize = 16;
+
+/// Returns a pack id that `owner` may use only once record `sequence` is durable. The page cache identifies
+/// a pack without its shard, so the ids of different shards must differ as random ones do.
+pub(crate) fn compute_marker_id(
+    owner: IncarnationId,
+    shard: ShardId,
+    sequence: Sequence,
+    index: u64,
+) -> u64 {
+    let offset = xxh3_64_with_seed(&shard.0.to_le_bytes(), xxh3_64(&owner.0.to_le_bytes()));
+    offset.wrapping_add(sequence.wrapping_mul(MARKERS_PER_RECORD)).wrapping_add(index)
+}
+
+/// For each shard, its last record in any log that is not collected.
+pub struct LogEnds(BTreeMap<ShardId, (Sequence, IncarnationId)>);
+
+impl LogEnds {
+    /// Skips unreadable logs, and the incarnations that are `is_running`. Returns `None` if the store has never had
+    /// another incarnation.
+    pub async fn read_logs(
+        store: &Store,
+        is_running: impl Fn(IncarnationId) -> bool,
+    ) -> Option<Self> {
+        let mut incarnations = list_incarnations(store).await;
+        incarnations.retain(|incarnation, _| !is_running(*incarnation));
+        incarnations.first_key_value()?;
+        incarnations.retain(|_, is_collected| !*is_collected);
+        // Slots are large, and most logs that wait for this lock are sealed meanwhile.
+        let tail_lock = &Mutex::new(());
+        let read_log = |incarnation| async move {
+            let record = store.read_value::<NodeRecord>(&format_node_key(incarnation)).await;
+            let (mut record, mut sequences) = (record.ok()?.value, Vec::new());
+            if record.status != NodeStatus::Sealed {
+                let (_guard, tail);
+                _guard = tail_lock.lock().await;
+                (record, tail) = read_log_tail(store, incarnation).await.ok()?;
+                sequences.extend(tail.iter().map(|entry| (entry.shard, entry.sequence)));
+            }
+            sequences.extend(read_last_sequences(store, incarnation, &record).await.0);
+            Some((incarnation, sequences))
+        };
+        let reads = stream::iter(incarnations.into_keys()).map(read_log);
+        let (mut logs, mut ends) = (reads.buffer_unordered(MAX_CONCURRENT_LOGS), BTreeMap::new());
+        while let Some(log) = logs.next().await {
+            let Some((incarnation, sequences)) = log else { continue };
+            for (shard, sequence) in sequences {
+                let end = ends.entry(shard).or_insert((sequence, incarnation));
+                *end = (sequence, incarnation).max(*end);
+            }
+        }
+        Some(Self(ends))
+    }
+}
+
+/// The objects of one shard that a manifest must account for.
+pub(crate) struct Evidence {
+    shard: ShardId,
+    packs: Vec<PackId>,
+    log_end: Option<(Sequence, IncarnationId)>,
+}
+
+impl Evidence {
+    pub async fn list_packs(store: &Store, shard: ShardId, log_ends: Option<&LogEnds>) -> Self {
+        let entries = store.list(&format_pack_prefix(shard)).await;
+        let packs = entries.iter().filter_map(|entry| parse_pack_key(&entry.key)).collect();
+        Self { shard, packs, log_end: log_ends.and_then(|ends| ends.0.get(&shard).copied()) }
+    }
+
+    /// Looks only for the first pack of the snapshot that followed `manifest`, since a takeover waits for no listing.
+    pub async fn find_next_pack(
+        store: &Store,
+        shard: ShardId,
+        manifest: &Manifest,
+    ) -> Option<Self> {
+        let id = compute_marker_id(
+            manifest.owner?,
+            shard,
+            manifest.get_last_sequence().wrapping_add(1),
+            0,
+        );
+        let pack = PackId { epoch: manifest.epoch, id };
+        store.get(&format_pack_key(shard, pack), Some(0..1)).await?;
+        Some(Self { shard, packs: vec![pack], log_end: None })
+    }
+
+    pub fn get_max_epoch(&self) -> Epoch {
+        self.packs.iter().map(|pack| pack.epoch).max().unwrap_or(0)
+    }
+
+    pub fn get_last_sequence(&self) -> Sequence {
+        self.log_end.map_or(0, |(sequence, _)| sequence)
+    }
+
+    /// `manifest` has no owner, or a sealed one whose log ends with record `owner_sequence` of the shard.
+    pub fn check_manifest(
+        &self,
+        manifest: &Manifest,
+        owner_sequence: Sequence,
+    ) -> Result<(), ObjectError> {
+        let last_sequence = manifest.get_last_sequence().max(owner_sequence);
+        let first_marker = manifest
+            .owner
+            .map(|owner| compute_marker_id(owner, self.shard, last_sequence.wrapping_add(1), 0));
+        let is_later = |pack: &&PackId| {
+            pack.epoch > manifest.epoch
+                || pack.epoch == manifest.epoch
+                    && first_marker.is_some_and(|id| pack.id.wrapping_sub(id) < MAX_MARKER_DISTANCE)
+                    && !manifest.has_pack(**pack)
+        };
+        let omission = match (self.packs.iter().find(is_later), self.log_end) {
+            (Some(pack), _) => format_pack_key(self.shard, *pack),
+            (None, Some((sequence, incarnation))) if sequence > last_sequence => {
+                format!("record {sequence} of {incarnation}")
+            }
+            _ => return Ok(()),
+        };
+        let cause = FormatError::Corrupt(format!("it is an outdated copy without {omission}"));
+        Err(ObjectError::Unreadable(format_manifest_key(self.shard), cause))
+    }
+}
