@@ -5,7 +5,10 @@ Found by a review of the promises. The fix of [takeovers behind checkpoints](tak
 ## Cause and fix
 
 A commit was charged for its pages and its compressed record. With repetitive rows, a node's whole budget was therefore pages, all of which its successor replays.
-A record is now charged at least half of what its replay takes. A full budget then replays into 2/3 of the option, which is the limit again. The rule by which large commits yielded to a takeover is gone.
+Above 19/48 of the budget, a record is now charged at least what its replay takes. Writes stop at 15/16, which then replays into 2/3 of the option, and that is the limit again.
+The rule by which large commits yielded to a takeover is gone.
+
+A first version charged every record half of its replay. A node then refused commits of `replays_of_compressible_commits_stay_within_the_limit`, which had fitted before.
 
 ## Twins
 
@@ -15,6 +18,6 @@ A single shard with hundreds of MiB of small records still reserves them all. A 
 ## Tests and cost
 
 `a_successor_replays_512_mib_and_admits_small_writes` has the limit. With that limit and without the new charge, 7 of 12 seeds of `takeover-behind-checkpoints` fail.
-On real nodes, the takeover behind checkpoints took 1.5 s, and the survivor of 14 nodes inherited at most 458 MiB.
+On real nodes, the takeover behind checkpoints took 1.2 s, and the survivor of 14 nodes inherited at most 509 MiB.
 
-Commits that compress well fill the budget up to 1.5 times as fast. That is still slower than those that do not compress.
+Above 304 MiB, commits that compress well fill the budget as fast as those that do not.

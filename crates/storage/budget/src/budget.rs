@@ -82,6 +82,16 @@ impl WriteBudget {
         self.limits.get_max_inherited_bytes()
     }
 
+    /// Returns the least charge for a record whose replay takes `replay_bytes`, and whose pages have left `reservation`.
+    /// Above a threshold, those bytes count twice. So a successor can replay a full budget, however well it compresses.
+    pub fn compute_min_record_bytes(&self, replay_bytes: u64, reservation: &Charge) -> u64 {
+        let max_inherited_bytes = self.limits.get_max_inherited_bytes();
+        let full_bytes = self.limits.max_bytes - self.limits.get_margin_bytes();
+        let threshold_bytes = max_inherited_bytes.saturating_sub(full_bytes - max_inherited_bytes);
+        replay_bytes
+            .min(self.get_used_bytes().saturating_sub(threshold_bytes + reservation.get_bytes()))
+    }
+
     fn get_inherited_bytes(&self) -> u64 {
         self.inherited_bytes.load(SeqCst)
     }

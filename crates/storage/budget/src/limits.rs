@@ -7,7 +7,7 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// Returns the separate limit on inherited bytes. Commits are charged at least 3/2 of what their replay takes,
+    /// Returns the separate limit on inherited bytes. The commits of a full budget replay within it,
     /// so the successor of a full node waits for no snapshot, whatever its own commits use.
     pub fn get_max_inherited_bytes(self) -> u64 {
         self.max_bytes / 3 * 2

@@ -61,8 +61,8 @@ impl Shard {
         let bytes = record.encode();
         let mut version = Version::clone(&base);
         version.apply_pages(page_count, pages, &mut reservation);
-        // However well the records compress, a successor must replay a full budget within 2/3 of it.
-        let record_charge_bytes = (bytes.len() as u64).max(replay_bytes / 2);
+        let min_bytes = self.context.budget.compute_min_record_bytes(replay_bytes, &reservation);
+        let record_charge_bytes = min_bytes.max(bytes.len() as u64);
         let charge = reservation.split_off(Kind::Records, record_charge_bytes + receipt_bytes);
         drop(reservation);
 
