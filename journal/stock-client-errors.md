@@ -33,7 +33,8 @@ In each case the server gets the same requests as from a correct program that ne
 | Python `libsql` | It converts integers from 2^31 to floats before it sends them | A program that binds that float. Above 2^53 the digits are already lost | `test_large_integer_keeps_its_value` |
 | Python `libsql` | It sends no `BEGIN` before a write that starts with `REPLACE`, `WITH` or a comment, so `rollback()` keeps it | A connection in autocommit mode, which sends no `COMMIT` and needs the write to be durable | `test_rollback_undoes_the_first_write` |
 | Django | In `atomic()`, it reports one row for a buffered `UPDATE`, so `save()` with a new primary key, and `loaddata`, send no `INSERT` | `filter(pk=...).update(...)` of an absent row, which must neither insert nor fail. `test_django_sends_the_same_request_for_a_save_and_an_update` compares the bytes | `test_django_saves_a_new_model_with_a_primary_key` |
+| Rust | After a conflict clause has rolled back a `Transaction`, and another statement has run, `commit()` succeeds without a request | A Python program that catches the error and continues, as it can with a local file | `commit_fails_after_a_conflict_clause` |
 | Python, Rust, `@libsql/client`, Go over HTTP | It closes the stream of a lone `PRAGMA foreign_keys = OFF`, so a later `REPLACE` or `DELETE` cascades | Another connection with the same token, which needs the default | `test_pragma_applies_to_the_next_statement` |
 
-An independent model tester of the clients found the last three. An error for the lone pragma would break the table rebuild that the manual supports, which sends
+An independent model tester of the clients found the last four. An error for the lone pragma would break the table rebuild that the manual supports, which sends
 the same request first (`test_rebuilding_a_parent_keeps_its_children`), and Django's `migrate`.

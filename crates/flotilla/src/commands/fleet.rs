@@ -128,9 +128,17 @@ async fn run_with_retries<T>(
 /// Returns whether the error is that of the network or of an overloaded or failing node.
 fn is_transient(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<ApiError>() {
+        // The message names the node unless the database has passed its own limit.
+        Some(error) if error.code == "SQLITE_NOMEM" => error.message.contains("the node"),
         Some(error) => TRANSIENT_CODES.contains(&error.code.as_str()),
         None => !error.is::<PermanentError>(),
     }
+}
+
+/// Returns whether the request that failed with `error` has had no effect.
+pub fn is_refusal(error: &anyhow::Error) -> bool {
+    error.is::<ConnectError>()
+        || error.downcast_ref::<ApiError>().is_some_and(|error| error.code != "OUTCOME_UNKNOWN")
 }
 
 /// Runs `statements` up to the first that fails. The end of the request rolls back an open transaction.

@@ -1,11 +1,12 @@
 use std::fs;
 
 use axum::http::StatusCode;
+use flotilla_sqlite::MemoryLimitError;
 use flotilla_testkit::wait_until;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{Harness, Outcome};
-use crate::proxy::Proxy;
+use crate::proxy::{ProxiedRequest, Proxy};
 
 const CREATION: &str = "CREATE TABLE counters (value); INSERT INTO counters VALUES (0);
     CREATE TRIGGER noop AFTER DELETE ON counters BEGIN SELECT 1; END; -- done";
@@ -148,6 +149,61 @@ async fn listing_is_repeated_after_a_transient_error() {
     tokio::select! {
         outcome = harness.run_command(&command) => assert_eq!(get_counts(&outcome), [1, 0, 0]),
         () = forward_requests => {}
+    }
+}
+
+/// Migrates one database through a proxy. `handle_attempt` gets each request that applies the file, and its index.
+async fn migrate_through_proxy(handle_attempt: impl AsyncFn(ProxiedRequest, usize)) -> Outcome {
+    let harness = Harness::start(1).await;
+    create_databases(&harness, 1).await;
+    write_migration(&harness, "1.sql", CREATION);
+    let mut proxy = Proxy::start(&harness).await;
+    let command = format!("db migrate . --json --url {}", proxy.url);
+    let forward_requests = async {
+        let mut attempt_index = 0;
+        loop {
+            let request = proxy.receive_request().await;
+            if str::from_utf8(&request.body).unwrap().contains("BEGIN") {
+                handle_attempt(request, attempt_index).await;
+                attempt_index += 1;
+            } else {
+                request.forward_with_limit(usize::MAX).await;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = harness.run_command(&command) => outcome,
+        outcome = forward_requests => outcome,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn migration_is_repeated_only_if_other_databases_had_its_memory() {
+    for (error, expected_count) in [
+        (MemoryLimitError::Node { pool_bytes: 1 }, 1),
+        (MemoryLimitError::Throttled { limit_bytes: 1, pool_limit_bytes: 1 }, 1),
+        (MemoryLimitError::Exhausted, 1),
+        (MemoryLimitError::Database { limit_bytes: 1 }, 0),
+    ] {
+        let error = json!({"code": "SQLITE_NOMEM", "message": error.to_string()});
+        let body = json!({"result": {"step_results": [], "step_errors": [error]}});
+        let outcome = migrate_through_proxy(async |request, index| match index {
+            0 => request.send_response(body.to_string()),
+            _ => request.forward_with_limit(usize::MAX).await,
+        });
+        assert_eq!(get_counts(&outcome.await)[0], expected_count, "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failure_after_a_lost_response_has_an_unknown_outcome() {
+    for (loses_response, expected_code) in [(true, 3), (false, 1)] {
+        let error = r#"{"code": "BLOCKED", "message": "writes are blocked"}"#;
+        let outcome = migrate_through_proxy(async |request, index| match index {
+            0 if loses_response => request.forward_with_limit(0).await,
+            _ => request.send_response((StatusCode::FORBIDDEN, error)),
+        });
+        assert_eq!(outcome.await.exit_code, Some(expected_code));
     }
 }
 

@@ -455,3 +455,23 @@ async fn export_from_a_node_with_a_full_accept_queue_fails() {
         tokio::time::timeout(flotilla_testkit::WAIT_TIMEOUT, Outcome::wait_for_process(process));
     outcome.await.expect("the export hangs").expect_failure(1, "has not answered");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the import has no memory to sort the index")]
+async fn dump_with_large_index_keys_is_imported() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    client.execute_sql("app", &["CREATE TABLE t(a)", "CREATE INDEX i ON t(a)"]).await.unwrap();
+    for index in 0..16 {
+        let sql = format!("INSERT INTO t VALUES ({index} || hex(zeroblob(4500000)))");
+        client.execute_sql("app", &[&sql]).await.unwrap();
+    }
+    harness.run_command("db export app app.sql").await.expect_success();
+    let outcome = harness.run_command("db import copy app.sql").await;
+    assert!(
+        !outcome.stderr.contains("TRANSFER_TOO_LARGE"),
+        "known issue: the import has no memory to sort the index"
+    );
+    outcome.expect_success();
+}

@@ -21,7 +21,7 @@ use super::regions::{
 use super::{RequestExecutor, Transfers};
 use crate::{TransferError, VectorScan, export_vector_indexes, write_dump};
 
-const DUMP_CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -97,7 +97,10 @@ fn stream_regions(guard: JobGuard, source: Box<dyn RegionSource + Send>) -> Expo
             .map(|region| source.read_region(region))
             .buffered(CONCURRENT_REGION_COUNT);
         while let Some(bytes) = regions.try_next().await? {
-            job.wait_for_client(sender.send(bytes)).await?.or(Err(TransferError::Cancelled))?;
+            // The idle timeout applies to each chunk, and a slow client needs longer for a whole region.
+            for chunk in bytes.chunks(CHUNK_BYTES).map(|chunk| bytes.slice_ref(chunk)) {
+                job.wait_for_client(sender.send(chunk)).await?.or(Err(TransferError::Cancelled))?;
+            }
         }
         Ok(())
     });
@@ -117,7 +120,7 @@ async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, 
         let supervisor = job.create_supervisor(file.get_path().to_owned(), u64::MAX);
         let writer = ChunkWriter { job: job.clone(), sender };
         let write = move || {
-            let mut output = BufWriter::with_capacity(DUMP_CHUNK_BYTES, writer);
+            let mut output = BufWriter::with_capacity(CHUNK_BYTES, writer);
             let result = write_dump(file.get_path(), &mut output, &supervisor);
             // Dropping `output` whole would wait for a stalled client a second time.
             drop(output.into_parts());
@@ -178,7 +181,7 @@ struct ChunkWriter {
 
 impl Write for ChunkWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let bytes = &bytes[..bytes.len().min(DUMP_CHUNK_BYTES)];
+        let bytes = &bytes[..bytes.len().min(CHUNK_BYTES)];
         let sending = self.sender.send(Bytes::copy_from_slice(bytes));
         self.job.block_on_client(sending)?.or(Err(TransferError::Cancelled))?;
         Ok(bytes.len())

@@ -135,6 +135,9 @@ fn dump_keeps_stored_values_that_their_expressions_no_longer_yield() {
 #[test]
 fn dump_restores_failing_expressions_beside_types_and_collations() {
     for sql in [
+        "CREATE TABLE t(a); INSERT INTO t VALUES (''); ALTER TABLE t ADD b AS (a ->> 'b');
+         ALTER TABLE t ADD c AS (iif(a = '', 0, b)) NOT NULL ON CONFLICT IGNORE; INSERT INTO t VALUES ('{b:1}');
+         ALTER TABLE t ADD d NOT NULL AS (c)",
         "CREATE TABLE t(a TEXT) STRICT; INSERT INTO t VALUES (''); ALTER TABLE t ADD b ANY AS (a ->> 'b')",
         "CREATE TABLE t(a, b); INSERT INTO t VALUES ('', 1); PRAGMA writable_schema = ON;
          UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a COLLATE custom, b CHECK (custom(b)))'",

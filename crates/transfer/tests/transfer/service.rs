@@ -517,6 +517,22 @@ fn stalled_clients_time_out() {
 }
 
 #[test]
+fn export_continues_while_its_client_reads_slowly() {
+    run_test(
+        |config| config.idle_timeout = Duration::from_secs(2),
+        async |fixture| {
+            let file = create_file_bytes(LARGE_SQL).into();
+            fixture.owner.0.lock().unwrap().files.insert(parse_name("app"), file);
+            let mut export = fixture.begin_export("app", ExportFormat::Sqlite).await.unwrap();
+            // At 3 MB/s, a region takes longer than the timeout.
+            while let Some(chunk) = export.chunks.try_next().await.unwrap() {
+                fixture.runtime.sleep(Duration::from_micros(chunk.len() as u64 / 3)).await;
+            }
+        },
+    );
+}
+
+#[test]
 fn exports_leave_a_slot_to_the_imports_that_read_them() {
     run_test(
         |_| {},

@@ -102,3 +102,14 @@ async fn tokens_are_limited_to_their_database_and_access() {
     assert_error(reader.execute("DELETE FROM authors", ()).await, "only");
     assert_eq!(query_strings(&reader, SELECT_NAMES).await, ["a"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the client skips the COMMIT")]
+async fn commit_fails_after_a_conflict_clause() {
+    let connection = create_migrated_database().await.connect().await;
+    let transaction = connection.transaction().await.unwrap();
+    let conflict = "INSERT OR ROLLBACK INTO authors SELECT * FROM authors";
+    assert_error(transaction.execute(conflict, ()).await, "UNIQUE");
+    drop(transaction.execute("DELETE FROM authors WHERE 0", ()).await);
+    assert!(transaction.commit().await.is_err(), "known issue: the client skips the COMMIT");
+}

@@ -12,6 +12,8 @@ mod history;
 mod steps;
 mod versions;
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +25,8 @@ use self::files::{Migration, read_migrations};
 use self::history::{History, TABLE_DEFINITION, build_insertion};
 use self::steps::{ASSERTION_ERROR_PREFIX, Step};
 use super::api::ApiClient;
-use super::fleet::{Failures, FleetArguments, PermanentError, execute_batch};
+use super::exit::Failure;
+use super::fleet::{Failures, FleetArguments, PermanentError, execute_batch, is_refusal};
 use super::output::{format_database_line, print_result};
 
 #[derive(clap::Args)]
@@ -52,6 +55,8 @@ struct Report {
 struct Migrator<'a> {
     client: &'a ApiClient,
     migrations: Vec<Migration>,
+    /// The databases in which an attempt may have committed.
+    unconfirmed_names: RefCell<BTreeSet<DatabaseName>>,
 }
 
 pub async fn migrate_databases(
@@ -60,7 +65,11 @@ pub async fn migrate_databases(
     is_json: bool,
 ) -> Result<()> {
     let MigrateArguments { directory, trial, trial_only, fleet } = arguments;
-    let migrator = Migrator { client, migrations: read_migrations(&directory)? };
+    let migrator = Migrator {
+        client,
+        migrations: read_migrations(&directory)?,
+        unconfirmed_names: RefCell::default(),
+    };
     let names = fleet.select_databases(client).await?;
 
     let mut report = Report::default();
@@ -82,7 +91,15 @@ pub async fn migrate_databases(
         report.migrated_count +=
             fleet.run_on_all("migrating", other_names, &mut report.failures, migrate).await.len();
     }
+    let mut has_unknown_outcome = false;
+    for name in migrator.unconfirmed_names.take() {
+        if let Some(cause) = report.failures.get_mut(&name) {
+            cause.push_str("; an attempt may have committed, so run the command again");
+            has_unknown_outcome = true;
+        }
+    }
     print_result(is_json, &report, format_report)?;
+    ensure!(!has_unknown_outcome, Failure::OutcomeUnknown);
     ensure!(report.failures.is_empty(), "{} of the databases failed", report.failures.len());
     Ok(())
 }
@@ -113,6 +130,7 @@ impl Migrator<'_> {
             let Err(error) = self.apply_migrations(name, &history).await? else { break };
             // An attempt with an unknown outcome, another process or a restore may have changed it.
             let previous = std::mem::replace(&mut history, self.read_history(name).await?);
+            self.unconfirmed_names.borrow_mut().remove(name);
             if history == previous {
                 return Err(error);
             }
@@ -134,7 +152,12 @@ impl Migrator<'_> {
         }
         steps.push((None, json!({"sql": "COMMIT"})));
         let (sources, statements): (Vec<_>, _) = steps.into_iter().unzip();
-        let errors = execute_batch(self.client, name, statements).await?.step_errors;
+        let was_confirmed = self.unconfirmed_names.borrow_mut().insert(name.clone());
+        let result = execute_batch(self.client, name, statements).await;
+        if was_confirmed && result.as_ref().is_err_and(is_refusal) {
+            self.unconfirmed_names.borrow_mut().remove(name);
+        }
+        let errors = result?.step_errors;
         let failure =
             errors.into_iter().zip(sources).find_map(|(error, source)| Some((error?, source)));
         Ok(match failure {

@@ -21,6 +21,12 @@ const END_DEFERRAL: [&str; 4] = [
     "PRAGMA foreign_keys = VERIFY",
     "PRAGMA foreign_keys = IMMEDIATE",
 ];
+/// The insertion of the file's version, and earlier files, have changed `last_insert_rowid()`.
+const RESET_LAST_ROWID: [&str; 3] = [
+    "CREATE TEMP TABLE flotilla_rowid (id INTEGER PRIMARY KEY)",
+    "INSERT INTO temp.flotilla_rowid VALUES (0)",
+    "DROP TABLE temp.flotilla_rowid",
+];
 /// SQLite's own temporary tables cannot be dropped, and hide those of the database.
 const INTERNAL_TABLES: &[&str] = &["sqlite_sequence", "sqlite_stat1"];
 
@@ -74,8 +80,11 @@ struct FileState {
     /// Whether the last assignment to `foreign_keys` was `ON`.
     has_enabled_foreign_keys: bool,
     is_deferring: bool,
+    has_legacy_renames: bool,
     /// The names of the file's temporary objects, in lower case.
     temporary_names: BTreeSet<String>,
+    /// The tables whose children the end of the file checks, in lower case.
+    checked_parents: BTreeSet<String>,
     final_statements: BTreeSet<String>,
 }
 
@@ -94,6 +103,9 @@ pub fn build_steps(statements: &[&str]) -> Result<Vec<Step>> {
             .iter()
             .map(|name| Step { statement_number: 1, sql: build_visibility_assertion(name) }),
     );
+    if tokens.iter().any(|token| token.is("last_insert_rowid")) {
+        steps.extend(RESET_LAST_ROWID.map(|sql| Step { statement_number: 1, sql: sql.to_owned() }));
+    }
     for (statement, statement_number) in statements.iter().zip(1..) {
         let translation = translate_statement(statement, &mut state)
             .with_context(|| format!("statement {statement_number}"))?;
@@ -121,8 +133,11 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         !lexer.accept(&["BEGIN", "COMMIT", "END", "ROLLBACK", "VACUUM"]),
         "remove {statement:.40}, since the command runs the files in a transaction of its own"
     );
-    if state.has_enabled_foreign_keys {
-        state.final_statements.extend(build_orphan_assertion(lexer.clone()));
+    if state.has_enabled_foreign_keys
+        && let Some(table) = find_removed_parent(lexer.clone(), state)
+    {
+        state.checked_parents.insert(table.get_name().to_ascii_lowercase());
+        state.final_statements.insert(build_orphan_assertion(table));
     }
     let renamed_table = || parse_temporary_rename(lexer.clone(), &state.temporary_names);
     if let Some((kind, name)) = parse_temporary_creation(lexer.clone()).or_else(renamed_table) {
@@ -145,6 +160,9 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     );
     let argument = lexer.find(|token| !token.is_any(&["=", "("]));
     let value = argument.map(|token| token.get_name().to_ascii_lowercase());
+    if let ("legacy_alter_table", Some(value)) = (name, value.as_deref()) {
+        state.has_legacy_renames = matches!(value, "on" | "1" | "true" | "yes");
+    }
     Ok(Some(match (name, value.as_deref()) {
         ("foreign_key_check", _) => {
             vec![build_assertion(&build_foreign_key_query(&build_call(name, argument)))]
@@ -202,16 +220,37 @@ fn is_pragma_argument(mut lexer: Lexer) -> bool {
         && lexer.next().is_none()
 }
 
-/// Returns the check of a `DROP TABLE` for the end of its file. The statement runs no foreign key action,
+/// Returns the table whose children the statement may leave as orphans. A `DROP TABLE` runs no foreign key action,
 /// since Drizzle rebuilds tables after `PRAGMA foreign_keys = ON`.
-fn build_orphan_assertion(mut lexer: Lexer) -> Option<String> {
+fn find_removed_parent<'a>(mut lexer: Lexer<'a>, state: &FileState) -> Option<Token<'a>> {
+    if let Some((name, new_name)) = parse_rename(lexer.clone()) {
+        // A legacy rename leaves the references as they are.
+        return match state.has_legacy_renames {
+            true => Some(name),
+            false => {
+                state.checked_parents.get(&name.get_name().to_ascii_lowercase()).and(Some(new_name))
+            }
+        };
+    }
     (lexer.accept(&["DROP"]) && lexer.accept(&["TABLE"])).then_some(())?;
     while lexer.accept(&["IF", "EXISTS"]) {}
-    let table = quote_name(lexer.parse_qualified_name()?.1);
-    Some(build_assertion(&format!(
-        "SELECT 'DROP TABLE ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
-         FROM pragma_foreign_key_check WHERE parent = {table} COLLATE NOCASE"
-    )))
+    Some(lexer.parse_qualified_name()?.1)
+}
+
+fn build_orphan_assertion(table: Token) -> String {
+    build_assertion(&format!(
+        "SELECT 'the removal of ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
+         FROM pragma_foreign_key_check WHERE parent = {} COLLATE NOCASE",
+        quote_name(table)
+    ))
+}
+
+/// Returns the old and the new name of the table that the statement renames.
+fn parse_rename(mut lexer: Lexer<'_>) -> Option<(Token<'_>, Token<'_>)> {
+    (lexer.accept(&["ALTER"]) && lexer.accept(&["TABLE"])).then_some(())?;
+    let (_, name) = lexer.parse_qualified_name()?;
+    (lexer.accept(&["RENAME"]) && lexer.accept(&["TO"])).then_some(())?;
+    Some((name, lexer.next()?))
 }
 
 /// Returns the kind and the name of a temporary object that the statement creates.
@@ -227,13 +266,12 @@ fn parse_temporary_creation(mut lexer: Lexer<'_>) -> Option<(&str, Token<'_>)> {
 
 /// Returns the kind and the new name of a table of `temporary_names` that the statement renames.
 fn parse_temporary_rename<'a>(
-    mut lexer: Lexer<'a>,
+    lexer: Lexer<'a>,
     temporary_names: &BTreeSet<String>,
 ) -> Option<(&'a str, Token<'a>)> {
-    (lexer.accept(&["ALTER"]) && lexer.accept(&["TABLE"])).then_some(())?;
-    temporary_names.get(&lexer.parse_qualified_name()?.1.get_name().to_ascii_lowercase())?;
-    (lexer.accept(&["RENAME"]) && lexer.accept(&["TO"])).then_some(())?;
-    Some(("TABLE", lexer.next()?))
+    let (name, new_name) = parse_rename(lexer)?;
+    temporary_names.get(&name.get_name().to_ascii_lowercase())?;
+    Some(("TABLE", new_name))
 }
 
 fn build_visibility_assertion(table: &str) -> String {

@@ -30,7 +30,9 @@ use crate::database::Database;
 use crate::job::Job;
 use crate::plan::stops_at_first_error;
 use crate::stream::{Stream, Transaction};
-use crate::{Access, Committer, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql};
+use crate::{
+    Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
+};
 
 struct Execution<'a> {
     engine: &'a Engine,
@@ -38,6 +40,7 @@ struct Execution<'a> {
     volume: &'a dyn Volume,
     access: Access,
     stream: Stream,
+    is_cursor: bool,
     is_closed: bool,
     /// Whether an operator has cancelled a statement, on which the later ones may depend.
     is_cancelled: bool,
@@ -160,6 +163,7 @@ impl<'a> Execution<'a> {
             volume: &**volume,
             access,
             stream,
+            is_cursor: endpoint == Endpoint::Cursor,
             is_closed: false,
             is_cancelled: false,
             last_error: None,
@@ -220,6 +224,8 @@ impl<'a> Execution<'a> {
                 self.output.writer.end_execute(result_start, error.as_ref());
                 self.last_error = error.or(self.last_error.take());
             }
+            // The client takes the error of a stored text for that of the whole cursor.
+            StreamRequest::Batch(_) if self.is_cursor && self.last_error.is_some() => {}
             StreamRequest::Batch(steps) => self.run_batch(steps)?,
             StreamRequest::Sequence(source) => {
                 self.with_text(source, |execution, text| {

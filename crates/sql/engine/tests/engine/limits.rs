@@ -313,3 +313,14 @@ fn alter_column_counts_the_rows_of_its_queries_as_memory() {
     let error = client.execute_error(&format!("ALTER TABLE {table} ALTER x TO x TEXT"));
     assert_starts_with(error, "SQLITE_NOMEM");
 }
+
+#[test]
+#[should_panic(expected = "SQLITE_FULL")]
+fn known_issue_full_database_can_delete_full_text_rows() {
+    let mut client = Client::new();
+    client.execute("CREATE VIRTUAL TABLE documents USING fts5(body)");
+    client.execute("INSERT INTO documents SELECT hex(value * value) FROM generate_series(1, 9000)");
+    client.execute("VACUUM");
+    client.volume.set_max_size(1);
+    client.execute("DELETE FROM documents WHERE rowid % 7 = 0");
+}

@@ -276,6 +276,16 @@ fn stored_sql_belongs_to_its_stream() {
 }
 
 #[test]
+fn cursor_runs_no_step_if_its_sql_cannot_be_stored() {
+    let mut client = Client::with_table();
+    let text = json!({"sql_id": 1, "sql": "SELECT 1"});
+    let body = json!({"stored_sql": [text, text], "batch": {"steps": [{"stmt": {"sql": INSERT}}]}});
+    let outcome = wait_for(client.start_body(Endpoint::Cursor, body.to_string())).unwrap();
+    assert!(str::from_utf8(&outcome.response.unwrap()).unwrap().contains("SQL_ID_IN_USE"));
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
 fn close_rolls_back_and_ends_the_stream() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", "INSERT INTO items VALUES (1)"]);

@@ -1,0 +1,11 @@
+# `db migrate` left wrong references, with exit code 0
+
+**Found by** an independent model tester of the operator's tools. 0.3.0 and 0.4.0 have all three.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After an ignored first `INSERT`, `last_insert_rowid()` was the file's version | The command records the version first, on the same stream | A file that calls the function starts with 0 |
+| A rebuild lost a parent row, and a later rename hid the orphan | The check used the name at the time of the `DROP TABLE` | It follows renames |
+| With `foreign_keys` and `legacy_alter_table` on, a rename left the children without a parent table | `ON` only restores the default, under which such a rename keeps the references | The old name gets the check of a dropped table |
+
+**Test.** Three cases in `migration_formats.rs`, which failed before.
