@@ -13,6 +13,6 @@
 | Twin: statements for `sqlite_stat1` or `sqlite_sequence` in a dump, whose errors an import ignores | A syntax error fails the import | `ignored_statement_without_its_semicolon_fails_the_import` |
 | Twin: the six pragmas that `db migrate` replaces, such as `foreign_keys` | It refuses tokens after the value | Three cases in `migration_formats.rs` |
 
-`BEGIN READONLY` and `ALTER COLUMN` already failed. [Go's large scripts](pragma-without-semicolon.md) had another cause.
+`BEGIN READONLY` and `ALTER COLUMN` already failed. [Go's large scripts](hidden-rollback-in-scripts.md) had another cause.
 
 **Cost.** A connection that has run an unusual form, such as `PRAGMA main.journal_mode`, is not shared with other databases.

@@ -7,21 +7,19 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](serverless-session-after-refusal.md) |
 | Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
 | SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](failed-commit-before-close.md), [script-after-failed-commit.md](script-after-failed-commit.md) |
-| `DROP TABLE` and older orphans | [foreign-key-default.md](foreign-key-default.md), [deferred-key-identity.md](deferred-key-identity.md) |
+| `DROP TABLE` | [foreign-key-default.md](foreign-key-default.md) |
+| Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
-| A pragma without its semicolon; a slow drain | [pragma-without-semicolon.md](pragma-without-semicolon.md), [drain-with-damaged-manifest.md](drain-with-damaged-manifest.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [stale-indexes-in-imports.md](stale-indexes-in-imports.md) |
-| A temporary full-text table under `query_only` | [pending-rows-of-temporary-tables.md](pending-rows-of-temporary-tables.md) |
 | Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [detached-script-regressions.md](detached-script-regressions.md) |
-| Keys to shadow tables; a key that changes its type | [keys-to-exempt-shadow-tables.md](keys-to-exempt-shadow-tables.md), [orphan-after-key-type-change.md](orphan-after-key-type-change.md) |
 | Partitions and shedding under throttling | [partition-after-a-stall.md](partition-after-a-stall.md), [slow-node-after-a-stall.md](slow-node-after-a-stall.md) |
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
-| The sum of the memory limits; the burst pool | [sum-of-memory-limits.md](sum-of-memory-limits.md), [renewed-memory-penalty.md](renewed-memory-penalty.md) |
+| The sum of the memory limits | [sum-of-memory-limits.md](sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
-| `ALTER COLUMN` beside full-text tables; an import at the limit on connections; bursts of transactions | [alter-column-scans-full-text.md](alter-column-scans-full-text.md), [import-at-connection-limit.md](import-at-connection-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
-| An issuer's clock; timing | [revocation-and-issuer-clock.md](revocation-and-issuer-clock.md), [statement-cache-timing.md](statement-cache-timing.md) |
+| A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](delete-at-the-size-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
+| An issuer's clock | [revocation-and-issuer-clock.md](revocation-and-issuer-clock.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
 
@@ -34,20 +32,20 @@ Independent model testers noted these, mostly from the code. None has been shown
 **Storage and cluster**
 
 - A node whose backlog filled its link was once [fenced after a stall](slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
-- A reset, a repair of an unknown end of a log, and another reset within 4.6 hours could lower a shard's checkpoint. A token secret that was replaced under 0.2.0 is never recorded as retired.
+- A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
 - A live node could rewrite its own damaged node record.
-- An owner overwrites any manifest with a lower version, which matters after a restore in place beside a forgotten node. The sealer trusts one GET of each slot.
-- A node that has given away its shards may need over 5 s to take over from its only peer. One that restarts while it is cut from a peer got no shard for 2 minutes in 27 of 200 simulated runs, all with one or two shards for each node.
-- Continuous revocations on one shard could starve the deletion of packs. An entry node of 0.3.0 asks for no snapshot after a revocation.
+- The sealer trusts one GET of each slot. Receipts of idle shards that moved often expired after 11 minutes. Late PUTs can leave objects under `probes/`.
+- With one link cut for good, a write once took 25 s, and an end of the cut was fenced three times.
+- An entry node of 0.3.0 asks for no snapshot after a revocation.
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.
   Heartbeats that stall for 2 s pass for stopped nodes in the checks of the secrets.
-- Not tried: a stalled or full cache disk, hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, the expiry of receipts, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
+- Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
 **Resources**
 
-- An evicted write keeps its write lock for up to 30 s, and `db cancel` probably misses it. A memory penalty can outlast its 20 s if other violations recur.
+- An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays and dry runs may be charged to a rate limit.
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
 - In an outage of the store, a rate-limited request, `cancel` and an invalid baton wait for the request timeout.
@@ -56,15 +54,17 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 - `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
-- Rust's `Transaction::commit()` succeeds without a request if its baton is null. Django's `executemany` outside `atomic()` is unconditional.
+- Django's `executemany` outside `atomic()` once committed the rows after a failed one, and Django over WebSocket once lost a write.
+- `foreign_keys = SUSPEND` outlasts an aborted transaction. A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
-- Not tried: stock clients during an upgrade, SQLite's later corrections for deliberately corrupt files, ORMs under faults, and Django over WebSocket.
+- Not tried: stock clients during an upgrade, SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
 
 **Commands**
 
 - `export --store` may give up after one large, late change, and ends at a transient error of its first request. It accepts a well-formed listing that omits keys.
 - A down section that deletes by a pattern under an unlisted heading still runs. An index on an added column with `TEXT DEFAULT TRUE` of SQLite 3.40 is refused.
+- The commands' timeout of 120 s once failed a migration that committed later. A file with an unknown FTS5 tokenizer is refused with only "SQL logic error".
 - A stored generated column whose name is not UTF-8 is not compared with its expression. Some dumps use `writable_schema` without need.
 - `2024-9-1-9-46_a` once ran after `20240901_1243_b`. The shell may take quadratic time for a long block comment, or a string with a quote on each line.
