@@ -8,5 +8,6 @@ Found by an independent model tester of clients' histories. One node's GETs of p
 
 **Twins.** GETs of segments and manifests are covered too. A peer of 0.4.0 does not read its probe, so during an upgrade a hang of all nodes' downloads can suspend an upgraded one.
 
-**Test and cost.** The scenario `hanging-downloads`. In the tester's script, all databases now answer after 12 s for blobs, and after 30 s for packs. Both miss the target of 5 s.
+**Test and cost.** The scenario `hanging-downloads`. In the tester's script, all databases now answer after 12 s for blobs, and after 30 s for packs. Both miss the target of 5 s,
+so `takeover_ends_within_5_s_despite_hanging_downloads` is expected to fail.
 While a download or a checkpoint is older than 3 s, a node makes five PUTs and GETs every 3 s.

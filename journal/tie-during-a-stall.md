@@ -20,4 +20,5 @@ Before the fix, `tie-during-stall` failed, as did 6 of 16 seeds of `tie-during-r
 On real nodes, the first node now stays.
 
 A tie costs two PUTs. A node that dies as a stall begins is replaced 1.3 s after its end, so the earlier tester's script measures 5.2 s, which is still above its limit of 5 s.
+`survivor_of_two_nodes_takes_over_within_5_s_despite_stalls` is expected to fail.
 Release 0.3.0 was faster only because it did not wait, and so fenced a live node.

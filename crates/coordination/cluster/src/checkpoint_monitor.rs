@@ -93,7 +93,7 @@ impl CheckpointMonitor {
         let (start_time, mut has_working_peer) = (self.runtime.get_monotonic_time(), false);
         loop {
             // The peer's probe may have ended an outage, from which this node needs as long to recover.
-            self.runtime.sleep(MAX_TIMEOUT).await;
+            self.runtime.run_with_timeout(MAX_TIMEOUT, self.wait_until_needed()).await;
             let mut peers = self.directory.get_peers();
             peers.retain(|peer| peer.is_accepting());
             // Throttling is shared, and a node with another impairment is replaced.
@@ -115,6 +115,19 @@ impl CheckpointMonitor {
             self.announcer.set_suspended(is_suspended);
             has_working_peer =
                 !is_suspended && is_only_fault && self.probe_peer(&peers, shard).await;
+        }
+    }
+
+    /// Completes once this node is suspended and no peer takes shards.
+    async fn wait_until_needed(&self) {
+        loop {
+            let change = self.directory.wait_for_change(MAX_TIMEOUT);
+            if self.directory.is_suspended()
+                && !self.directory.get_peers().iter().any(|peer| peer.is_accepting())
+            {
+                return;
+            }
+            change.await;
         }
     }
 

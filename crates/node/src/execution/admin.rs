@@ -142,7 +142,7 @@ impl Execution {
         {
             // It ends early only if the shard stops, which `open_database` then reports.
             let shard = self.shard.clone();
-            let snapshot = async move { shard.write_last_snapshot().await };
+            let snapshot = async move { shard.write_requested_snapshot().await };
             self.wait_unless_abandoned(self.executor.runtime.run_on(Pool::Background, snapshot))
                 .await?;
         }

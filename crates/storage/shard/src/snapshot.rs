@@ -79,6 +79,21 @@ impl Shard {
     /// shard is being moved. Call it on `Pool::Background`.
     pub(crate) async fn run_maintenance(self: &Arc<Self>) {
         let Ok(mut stored) = self.stored.try_lock() else { return };
+        self.maintain_snapshot(&mut stored, false).await;
+    }
+
+    /// Returns once the stored manifest has all earlier records, or the shard has stopped. It does all the work of
+    /// `run_maintenance`, which overlapping calls exclude. Call it on `Pool::Background`.
+    pub async fn write_requested_snapshot(self: &Arc<Self>) {
+        let snapshot = async {
+            let mut stored = self.stored.lock().await;
+            let is_forced = !self.has_stored_manifest(&stored).await;
+            self.maintain_snapshot(&mut stored, is_forced).await;
+        };
+        self.stopped.run_until_cancelled(snapshot).await;
+    }
+
+    async fn maintain_snapshot(self: &Arc<Self>, stored: &mut StoredSnapshot, is_forced: bool) {
         let remove_receipts = |shard: &Self| {
             let mut state = shard.lock_if_serving()?;
             Ok::<_, ShardError>(state.contents.receipts.remove_finished(&shard.context))
@@ -89,7 +104,7 @@ impl Shard {
         for sender in stale_senders {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
-        self.write_snapshot(&mut stored, false).await;
+        self.write_snapshot(stored, is_forced).await;
         let keys =
             self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
         self.context.store.enqueue_deletion(keys);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
-use flotilla_format::ShardId;
 use flotilla_format::keys::format_manifest_key;
+use flotilla_format::{NodeStatus, ShardId};
 use futures::future::{Either, join, join_all, select};
 
 use super::script::{
@@ -16,7 +16,7 @@ use super::script::{
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
-use crate::executor::{get_time, random, sleep, wait_until};
+use crate::executor::{get_time, random, run_with_timeout, sleep, wait_until};
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
 
@@ -407,9 +407,9 @@ pub async fn run_tie_during_random_stall() -> Result<(), Failure> {
     .await
 }
 
-/// The first of two nodes is killed as one of many stalls of 4 s begins. The other must take over in the 2.5 s
-/// before the next stall.
-pub async fn run_takeover_between_stalls() -> Result<(), Failure> {
+/// The first of two nodes is killed as one of many stalls of 4 s begins. They are 2.5 s apart. The other node
+/// must take over within `limit`.
+pub async fn run_takeover_between_stalls(limit: Duration) -> Result<(), Failure> {
     run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
         let repeat_stalls = async {
             loop {
@@ -424,7 +424,7 @@ pub async fn run_takeover_between_stalls() -> Result<(), Failure> {
             cluster.machines[0].kill();
             let (result, duration) =
                 measure_duration(cluster.write_all_databases(Target::Only(1))).await;
-            result.and(require_duration("the takeover", duration, Duration::from_millis(6400)))
+            result.and(require_duration("the takeover", duration, limit))
         };
         select(pin!(repeat_stalls), pin!(take_over)).await.factor_first().0
     })
@@ -445,6 +445,31 @@ pub async fn run_takeover_after_stall() -> Result<(), Failure> {
         let writes = cluster.write_all_databases(Target::AnyExcept(owner.index));
         let (result, duration) = measure_duration(writes).await;
         result.and(require_duration("the takeover", duration, Duration::from_secs(1)))
+    })
+    .await
+}
+
+/// A successor's downloads of blobs hang. Another node must serve its shards within 5 s.
+pub async fn run_takeover_with_hanging_downloads() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 12, 48);
+    config.node.has_standbys = false;
+    config.node.snapshot_period = Duration::from_secs(3600);
+    config.node.segment_period = config.node.snapshot_period;
+    config.workload.payload_bytes = 100_000..100_001;
+    run_script(config, async |cluster| {
+        cluster.write_all_databases(Target::Any).await?;
+        let _fault = cluster.hold_requests(0, Method::Get, "blobs/");
+        cluster.machines[2].kill();
+        let read_all = || cluster.run_on_all_databases(Target::Only(1), OperationKind::Read);
+        let repeat_reads = async {
+            while require_success("a read", read_all().await).is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let (result, duration) =
+            measure_duration(run_with_timeout(Duration::from_secs(60), repeat_reads)).await;
+        require(result.is_some(), || format!("a read still fails after {duration:?}"))?;
+        require_duration("the takeover", duration, Duration::from_secs(5))
     })
     .await
 }
@@ -477,6 +502,40 @@ pub async fn run_hanging_downloads() -> Result<(), Failure> {
         drop(fault);
         let has_returned = || machine.is_ready() && machine.get_shard_count() > 0;
         wait_for_condition("the return of the node", has_returned).await
+    })
+    .await
+}
+
+/// One of two nodes has given away its shards, since its uploads of packs hang. It must serve them as soon as it
+/// has sealed the log of the other, which is killed.
+pub async fn run_takeover_by_suspended_node() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(2, 6, 6);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let survivor = cluster.find_owner(0)?;
+        let _fault = cluster.hold_requests(survivor.index, Method::Put, "layers/");
+        cluster.write_all_databases(Target::Any).await?;
+        wait_for_condition("the suspension", || survivor.machine.get_shard_count() == 0).await?;
+        sleep(random::generate_duration(Duration::from_secs(1)..Duration::from_secs(4))).await;
+        let owner = cluster.find_owner(0)?;
+        owner.machine.kill();
+        let get_status = || Some(cluster.read_node_record(owner.incarnation)?.status);
+        wait_for_condition("the seal", || get_status() == Some(NodeStatus::Sealed)).await?;
+        let writes = cluster.write_all_databases(Target::Only(survivor.index));
+        let (result, duration) = measure_duration(writes).await;
+        result.and(require_duration("the claims", duration, Duration::from_millis(300)))
+    })
+    .await
+}
+
+/// A node restarts while its link to one of three peers is cut. It must be ready within 5 s.
+pub async fn run_restart_during_cut() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 64, 1), async |cluster| {
+        cluster.machines[0].shut_down().await;
+        let _cuts = cluster
+            .cut_links(Effect::Hold, |source, target| matches!((source, target), (0, 2) | (2, 0)));
+        let (result, duration) = measure_duration(cluster.start_machines(1)).await;
+        result.and(require_duration("the restart", duration, Duration::from_secs(5)))
     })
     .await
 }

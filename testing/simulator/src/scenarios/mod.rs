@@ -84,6 +84,8 @@ pub enum Scenario {
     Revocation,
     /// A token is revoked on the successor of an isolated owner, where it has an open transaction.
     RevocationAfterTakeover,
+    /// The snapshots that revocations request follow each other without a pause.
+    OverlappingSnapshotRequests,
     /// A frozen node repeats a forwarded write on itself.
     FrozenSender,
     /// Each node drains and restarts under load.
@@ -232,10 +234,18 @@ pub enum Scenario {
     TieDuringRandomStall,
     /// The first of two nodes is killed while the store stalls repeatedly.
     TakeoverBetweenStalls,
+    /// The same, with the target of 5 s.
+    TimedTakeoverBetweenStalls,
     /// An owner is killed just after a stall of the store.
     TakeoverAfterStall,
     /// A successor's downloads of packs or blobs hang.
     HangingDownloads,
+    /// The same for blobs, with the target of 5 s.
+    TakeoverWithHangingDownloads,
+    /// The only peer of a node whose checkpoints hang is killed.
+    TakeoverBySuspendedNode,
+    /// A node restarts while its link to one peer is cut.
+    RestartDuringCut,
     /// A stall of the store's reads ends with closed connections.
     ResetAfterStall,
     /// The store stalls while only one node has commits.
@@ -312,6 +322,9 @@ impl Scenario {
             Self::MassFailure => retries::run_mass_failure().await,
             Self::Revocation => revocation::run_revocation().await,
             Self::RevocationAfterTakeover => revocation::run_revocation_after_takeover().await,
+            Self::OverlappingSnapshotRequests => {
+                revocation::run_overlapping_snapshot_requests().await
+            }
             Self::FrozenSender => forwarding::run_frozen_sender().await,
             Self::RollingRestart => forwarding::run_rolling_restart().await,
             Self::GiverWithoutCheckpoints => hand_over::run_giver_without_checkpoints().await,
@@ -398,7 +411,17 @@ impl Scenario {
             }
             Self::HangingDownloads => impairments::run_hanging_downloads().await,
             Self::TakeoverAfterStall => impairments::run_takeover_after_stall().await,
-            Self::TakeoverBetweenStalls => impairments::run_takeover_between_stalls().await,
+            Self::TakeoverBetweenStalls => {
+                impairments::run_takeover_between_stalls(Duration::from_millis(6400)).await
+            }
+            Self::TimedTakeoverBetweenStalls => {
+                impairments::run_takeover_between_stalls(Duration::from_secs(5)).await
+            }
+            Self::TakeoverWithHangingDownloads => {
+                impairments::run_takeover_with_hanging_downloads().await
+            }
+            Self::TakeoverBySuspendedNode => impairments::run_takeover_by_suspended_node().await,
+            Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,
             Self::SlowDrainWithOutdatedManifest => {

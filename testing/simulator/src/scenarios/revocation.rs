@@ -4,13 +4,16 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use flotilla_checker::{Action, OperationKind};
+use bytes::Bytes;
+use flotilla_checker::{Action, OperationKind, get_database_name};
+use flotilla_node::{Operation, SNAPSHOT_BODY};
+use futures::future::try_join_all;
 
 use super::script::{require_success, run_script};
-use crate::client::Target;
+use crate::client::{Target, create_request};
 use crate::cluster::ClusterConfig;
 use crate::environment::{Effect, Phase, StoreRequest};
-use crate::failure::Failure;
+use crate::failure::{Failure, require};
 
 pub async fn run_revocation() -> Result<(), Failure> {
     run_script(ClusterConfig::new(2, 1, 1), async |cluster| {
@@ -44,6 +47,29 @@ pub async fn run_revocation_after_takeover() -> Result<(), Failure> {
             cluster.workload.run_operation_on(&client, OperationKind::Revocation, 0).await;
         isolation.take();
         require_success("a revocation", [outcome])
+    })
+    .await
+}
+
+/// Each revocation requests a snapshot. Unused packs must be deleted although one of those is always running.
+pub async fn run_overlapping_snapshot_requests() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.snapshot_period = Duration::from_millis(500);
+    run_script(config, async |cluster| {
+        let request_snapshots = async |_| {
+            for _ in 0..100 {
+                cluster.write_all_databases(Target::Any).await?;
+                let (name, body) = (get_database_name(0), Bytes::from_static(SNAPSHOT_BODY));
+                let request = create_request(&name, Operation::Describe, body);
+                cluster
+                    .send_request(Target::Any, 0, request)
+                    .await
+                    .map_err(|error| error.message)?;
+            }
+            let pack_count = cluster.store.list_objects("layers/").len();
+            require(pack_count <= 50, || format!("pack_count={pack_count}, expected at most 50"))
+        };
+        try_join_all((0..3).map(request_snapshots)).await.map(drop)
     })
     .await
 }
