@@ -24,8 +24,8 @@ A claim without a grant now looks in the bucket for an object that the manifest 
 | Evidence | Read by |
 |---|---|
 | A later record in any log that is not collected, sealed or not | The first claim after a start, once for all shards |
-| A pack of a later epoch | That claim, with one listing for each shard, and `verify` |
-| A pack of the same epoch with a *marker* after the shard's last record | The same. A takeover makes one GET, for the marker of the next snapshot |
+| A pack of a later epoch, with any node's *marker* after the shard's last record | That claim, with one listing for each shard, and `verify` |
+| A pack of the same epoch with such a marker of its owner | The same. A takeover makes one GET, for the marker of the next snapshot |
 
 A pack that a manifest does not list proves nothing by itself: an interrupted import or compaction leaves one too. So the first pack of each snapshot and compaction has a marker as its id: a hash of the owner
 and the shard, plus the number of a record that was durable before the upload. Ids are opaque to all readers, so the format is unchanged. A random id passes for a marker with a probability of 2^-36.
@@ -37,8 +37,8 @@ A takeover does not list packs: a node has 16 listings in flight, so 340 idle sh
 
 ## Still open
 
-The copy is accepted if the bucket has no such object, and then equals a healthy bucket. That is so when the later snapshots of its epoch wrote no page (only creations, imports, deletions or settings), or were written
-by 0.4.0 or earlier. A takeover also accepts it if a compaction has replaced the next snapshot's first pack but none of the copy's. A complete fix needs a second object for each manifest write, and so a new format.
+The copy is accepted if the bucket has no such object, and then equals a healthy bucket. That is so when the later snapshots wrote no page (only creations, imports, deletions or settings), or when
+[0.4.0 or earlier wrote the later objects](abandoned-history-after-upgrade.md). A marker counts only within 4 million records of the copy. A takeover also accepts it if a compaction has replaced the next snapshot's first pack but none of the copy's. A complete fix needs a second object for each manifest write, and so a new format.
 
 ## Tests and cost
 

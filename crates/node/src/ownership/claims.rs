@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
-use flotilla_format::ShardId;
+use flotilla_format::{NodeRecord, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{ClaimOutcome, Grant, LogEnds, claim_shard};
 use flotilla_store::TrafficClass;
@@ -221,7 +221,7 @@ impl Node {
         let has_answered =
             |id| self.cluster.get_member(id).is_some_and(|member| member.get_profile().is_some());
         let store = self.context.store.with_class(TrafficClass::Recovery);
-        let read_logs = || LogEnds::read_logs(&store, has_answered);
+        let read_logs = || LogEnds::read_logs(&store, NodeRecord::FIRST_VERSION, has_answered);
         self.ownership.log_ends.get_or_init(read_logs).await.as_ref()
     }
 

@@ -61,6 +61,11 @@ pub struct NodeRecord {
     pub damaged_slot: Option<Slot>,
 }
 
+impl NodeRecord {
+    /// The `version` of a new record. A lower one identifies an incarnation of release 0.4.0 or earlier.
+    pub const FIRST_VERSION: u64 = 1 << 40;
+}
+
 impl StoredFormat for NodeRecord {
     const KIND: [u8; 4] = *b"NODE";
 

@@ -80,7 +80,7 @@ impl Log {
         let (incarnation, record) = loop {
             let incarnation = IncarnationId(runtime.generate_random_u64());
             let record = NodeRecord {
-                version: 0,
+                version: NodeRecord::FIRST_VERSION,
                 writer: incarnation,
                 status: NodeStatus::Live,
                 peer_address: config.peer_address.clone(),

@@ -227,7 +227,8 @@ async fn check_evidence(
         None if owner_sequence > manifest.get_last_sequence() => None,
         None => Evidence::find_next_pack(store, id, manifest).await,
     };
-    evidence.map_or(Ok(()), |evidence| evidence.check_manifest(manifest, owner_sequence))
+    let Some(evidence) = evidence else { return Ok(()) };
+    evidence.check_manifest(store, manifest, owner_sequence).await
 }
 
 /// Returns `None` if the log is not sealed.

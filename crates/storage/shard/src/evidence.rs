@@ -1,6 +1,9 @@
 //! Finds objects that show a manifest to be an outdated copy: packs and log records that it omits.
 //!
-//! Such an object may be newer than the read of the manifest, so an error holds only if the manifest is still
+//! Objects of release 0.4.0 or earlier prove nothing. Those releases could continue from a lower epoch or sequence
+//! number, and never deleted the objects of the abandoned history.
+//!
+//! An object may be newer than the read of the manifest, so an error holds only if the manifest is still
 //! the stored one afterwards. `journal/outdated-manifest.md` has the reasons.
 
 use std::collections::BTreeMap;
@@ -21,7 +24,7 @@ use crate::collection::read_last_sequences;
 
 /// The first is that of a snapshot, and the others are those of compactions.
 pub(crate) const MARKERS_PER_RECORD: u64 = 64;
-/// A random pack id is taken for a marker with a probability of 2^-36.
+/// A random pack id is taken for a marker of one incarnation with a probability of 2^-36.
 const MAX_MARKER_DISTANCE: u64 = 1 << 28;
 const MAX_CONCURRENT_LOGS: usize = 16;
 
@@ -41,10 +44,11 @@ pub(crate) fn compute_marker_id(
 pub struct LogEnds(BTreeMap<ShardId, (Sequence, IncarnationId)>);
 
 impl LogEnds {
-    /// Skips unreadable logs, and the incarnations that are `is_running`. Returns `None` if the store has never had
-    /// another incarnation.
+    /// Skips unreadable logs, node records below `min_version`, and the incarnations that are `is_running`. Returns
+    /// `None` if the store has never had another incarnation.
     pub async fn read_logs(
         store: &Store,
+        min_version: u64,
         is_running: impl Fn(IncarnationId) -> bool,
     ) -> Option<Self> {
         let mut incarnations = list_incarnations(store).await;
@@ -56,6 +60,9 @@ impl LogEnds {
         let read_log = |incarnation| async move {
             let record = store.read_value::<NodeRecord>(&format_node_key(incarnation)).await;
             let (mut record, mut sequences) = (record.ok()?.value, Vec::new());
+            if record.version < min_version {
+                return None;
+            }
             if record.status != NodeStatus::Sealed {
                 let (_guard, tail);
                 _guard = tail_lock.lock().await;
@@ -118,19 +125,26 @@ impl Evidence {
     }
 
     /// `manifest` has no owner, or a sealed one whose log ends with record `owner_sequence` of the shard.
-    pub fn check_manifest(
+    pub async fn check_manifest(
         &self,
+        store: &Store,
         manifest: &Manifest,
         owner_sequence: Sequence,
     ) -> Result<(), ObjectError> {
         let last_sequence = manifest.get_last_sequence().max(owner_sequence);
-        let first_marker = manifest
-            .owner
-            .map(|owner| compute_marker_id(owner, self.shard, last_sequence.wrapping_add(1), 0));
+        let mut incarnations = BTreeMap::new();
+        if self.get_max_epoch() > manifest.epoch {
+            incarnations = list_incarnations(store).await;
+        }
         let is_later = |pack: &&PackId| {
-            pack.epoch > manifest.epoch
+            let has_marker = |owner: &IncarnationId| {
+                let first_id =
+                    compute_marker_id(*owner, self.shard, last_sequence.wrapping_add(1), 0);
+                pack.id.wrapping_sub(first_id) < MAX_MARKER_DISTANCE
+            };
+            pack.epoch > manifest.epoch && incarnations.keys().any(has_marker)
                 || pack.epoch == manifest.epoch
-                    && first_marker.is_some_and(|id| pack.id.wrapping_sub(id) < MAX_MARKER_DISTANCE)
+                    && manifest.owner.as_ref().is_some_and(has_marker)
                     && !manifest.has_pack(**pack)
         };
         let omission = match (self.packs.iter().find(is_later), self.log_end) {

@@ -131,14 +131,18 @@ impl BucketReader {
         let key = format_manifest_key(shard);
         let manifest = self.store.read_value::<Manifest>(&key).await?.value;
         let check_manifest = async {
-            let Some(owner) = manifest.owner else { return evidence.check_manifest(&manifest, 0) };
+            let Some(owner) = manifest.owner else {
+                return evidence.check_manifest(&self.store, &manifest, 0).await;
+            };
             let reader = self.readers.open_reader(owner);
             let record = reader.read_record().await?;
             if record.status != NodeStatus::Sealed {
-                // Its log may still grow, so only the epochs can be compared.
-                return evidence.check_manifest(&Manifest { owner: None, ..manifest.clone() }, 0);
+                // Its log may still grow, so only packs of later epochs count.
+                let released = Manifest { owner: None, ..manifest.clone() };
+                return evidence.check_manifest(&self.store, &released, 0).await;
             }
-            evidence.check_manifest(&manifest, reader.find_last_sequence(record, shard).await?)
+            let owner_sequence = reader.find_last_sequence(record, shard).await?;
+            evidence.check_manifest(&self.store, &manifest, owner_sequence).await
         };
         match check_manifest.await {
             Err(_) if self.store.read_value::<Manifest>(&key).await?.value != manifest => Ok(()),

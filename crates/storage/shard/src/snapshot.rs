@@ -119,6 +119,7 @@ impl Shard {
         {
             stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
             // The previous owner's compaction is lost, and an idle shard has no snapshot to start another.
+            self.compaction.lock().set_checkpoint(stored.checkpoint);
             self.start_compaction(0);
             let shard = self.clone();
             self.context.runtime.spawn(Pool::Background, async move {
@@ -166,7 +167,9 @@ impl Shard {
         let Some(mut cut) = cut.await else { return };
         // Before any upload, since a marker states that its record is durable.
         context.log.wait_until_durable(cut.last_lsn).await;
-        let marker_id = (stored.marker_sequence.take_if(|sequence| *sequence <= cut.sequence))
+        // A cut that has only inherited records takes the marker of the last one.
+        let marker_id = (stored.marker_sequence.take_if(|_| cut.sequence > checkpoint))
+            .map(|sequence| sequence.min(cut.sequence))
             .map(|sequence| compute_marker_id(context.incarnation, self.id, sequence, 0));
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store)
             .with_first_id(marker_id);

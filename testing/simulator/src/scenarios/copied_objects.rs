@@ -8,8 +8,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, Outcome, check_history};
-use flotilla_format::keys::{format_log_prefix, format_manifest_key};
-use flotilla_format::{Manifest, ShardId, StoredFormat};
+use flotilla_format::keys::{
+    format_log_prefix, format_manifest_key, format_node_key, format_pack_key,
+};
+use flotilla_format::{Manifest, NodeRecord, PackId, ShardId, StoredFormat};
 use flotilla_node::Operation;
 use flotilla_peer::{Message, MessageHandler};
 use flotilla_shard::collect_sealed_log;
@@ -215,6 +217,8 @@ async fn require_all_commits(cluster: &Rc<Cluster>) -> Result<(), Failure> {
 pub enum Omission {
     Commits,
     CommitsOfLaterOwner,
+    /// Commits that only a later owner has put in a snapshot.
+    InheritedCommits,
     Creations,
 }
 
@@ -240,6 +244,15 @@ pub async fn run_undone_snapshot(omission: Omission, restart: Restart) -> Result
         cluster.find_owner(0)?.machine.shut_down().await;
     }
     match omission {
+        Omission::InheritedCommits => {
+            let owner = cluster.find_owner(0)?;
+            let held_snapshots = cluster.hold_requests(owner.index, Method::Put, "layers/");
+            cluster.write_all_databases(Target::Any).await?;
+            owner.machine.kill();
+            held_snapshots.discard_messages();
+            read_settled_manifest().await;
+            cluster.wait_for_collection(owner.incarnation).await?;
+        }
         Omission::Creations => create_databases(&cluster.machines[0]).await?,
         _ => cluster.write_all_databases(Target::Any).await?,
     }
@@ -347,4 +360,48 @@ pub async fn run_reset_after_repair() -> Result<(), Failure> {
     require(checkpoint > repaired_sequence, || {
         format!("the checkpoint is {checkpoint}, expected one above {repaired_sequence}")
     })
+}
+
+/// What remains of a shard's earlier history, once release 0.4.0 has continued from a reset or an outdated manifest.
+#[derive(Clone, Copy)]
+pub enum AbandonedObject {
+    Log,
+    Pack,
+}
+
+/// The shard must serve after each cold start, although that object has a higher sequence number or epoch.
+pub async fn run_abandoned_object(object: AbandonedObject) -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.snapshot_period = Duration::from_secs(3600);
+    run_script(config, async |cluster| {
+        let (store, machine, shard) = (&cluster.store, &cluster.machines[0], ShardId(0));
+        machine.shut_down().await;
+        match object {
+            AbandonedObject::Pack => {
+                let key = format_pack_key(shard, PackId { epoch: 100, id: random::generate_u64() });
+                store.replace_object(&key, Some(vec![0; 100].into()));
+            }
+            AbandonedObject::Log => {
+                let key = format_manifest_key(shard);
+                let manifest = store.get_object(&key).map(|object| object.bytes);
+                cluster.start_machines(1).await?;
+                create_databases(machine).await?;
+                let owner = cluster.find_owner(0)?.incarnation;
+                machine.kill();
+                sleep(Duration::from_secs(1)).await;
+                // Release 0.4.0 counts the versions of its node record from 0.
+                let record = cluster.read_node_record(owner).ok_or("no node record".to_owned())?;
+                let record = NodeRecord { version: 0, ..record };
+                store.replace_object(&format_node_key(owner), Some(record.encode()));
+                store.replace_object(&key, manifest);
+            }
+        }
+        for _ in 0..2 {
+            machine.shut_down().await;
+            cluster.start_machines(1).await?;
+            cluster.write_all_databases(Target::Any).await?;
+        }
+        Ok(())
+    })
+    .await
 }

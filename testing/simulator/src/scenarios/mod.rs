@@ -30,7 +30,7 @@ use flotilla_checker::OperationKind;
 
 pub(crate) use script::require_success;
 
-use self::copied_objects::{Omission, Restart};
+use self::copied_objects::{AbandonedObject, Omission, Restart};
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
@@ -294,6 +294,12 @@ pub enum Scenario {
     RestoreBesideForgottenNode,
     /// A shard is reset, repaired and reset again.
     ResetAfterRepair,
+    /// A manifest is replaced by its copy from before a successor's snapshot of inherited records.
+    UndoneSnapshotOfInheritedCommits,
+    /// A log of release 0.4.0 has records of a history that its shard has abandoned.
+    AbandonedLog,
+    /// The same for a pack.
+    AbandonedPack,
 }
 
 impl Scenario {
@@ -421,6 +427,13 @@ impl Scenario {
                 impairments::run_takeover_with_hanging_downloads().await
             }
             Self::TakeoverBySuspendedNode => impairments::run_takeover_by_suspended_node().await,
+            Self::UndoneSnapshotOfInheritedCommits => {
+                copied_objects::run_undone_snapshot(Omission::InheritedCommits, Restart::All).await
+            }
+            Self::AbandonedLog => copied_objects::run_abandoned_object(AbandonedObject::Log).await,
+            Self::AbandonedPack => {
+                copied_objects::run_abandoned_object(AbandonedObject::Pack).await
+            }
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

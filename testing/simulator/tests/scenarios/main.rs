@@ -674,3 +674,14 @@ fn node_that_restarts_during_a_cut_is_ready_within_5_s() {
     let failure_count = count_failures(Scenario::RestartDuringCut, 2, "the restart took");
     assert_eq!(failure_count, 0, "known issue: announcements are not relayed");
 }
+
+#[test]
+fn abandoned_objects_of_an_earlier_release_refuse_no_manifest() {
+    assert_seeds_pass(Scenario::AbandonedLog, 2);
+    assert_seeds_pass(Scenario::AbandonedPack, 2);
+}
+
+#[test]
+fn manifest_from_before_a_snapshot_of_inherited_commits_is_an_error() {
+    assert_seeds_pass(Scenario::UndoneSnapshotOfInheritedCommits, 4);
+}

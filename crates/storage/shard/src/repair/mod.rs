@@ -140,7 +140,8 @@ impl Repairer {
             let fence = self.fence.get_or_init(|| seal_all_logs(&self.store)).await;
             fence.clone().map_err(RepairError::Unfenced)?;
             // An earlier reset may have had a faster clock, or a repair may have followed it.
-            let log_ends = self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, |_| false));
+            let log_ends =
+                self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, 0, |_| false));
             let evidence = Evidence::list_packs(&self.store, shard, log_ends.await.as_ref()).await;
             manifest.epoch = manifest.epoch.max(evidence.get_max_epoch().saturating_add(1));
             manifest.checkpoint = manifest.checkpoint.max(evidence.get_last_sequence());
