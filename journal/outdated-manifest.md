@@ -31,7 +31,7 @@ A pack that a manifest does not list proves nothing by itself: an interrupted im
 and the shard, plus the number of a record that was durable before the upload. Ids are opaque to all readers, so the format is unchanged. A random id passes for a marker with a probability of 2^-36.
 
 A first version left the shard out of the hash. The page cache identifies a pack without its shard, and the simulator showed wrong pages at once.
-A takeover does not list packs: a node has 16 listings in flight, so 340 idle shards would take 21 more round trips.
+A takeover does not list packs, since it must not wait for slow or hanging listings.
 
 `repair` does not accept an outdated manifest, because it cannot know that the real owner is dead. A live one would fence itself instead of replacing the copy.
 
@@ -45,6 +45,6 @@ The copy is accepted if the bucket has no such object, and then equals a healthy
 The scenarios `undone-move*` and `undone-snapshot*`. `manifest_from_before_a_snapshot_without_pages_is_an_error` is expected to fail.
 The check turned the loss under the mutation `ignore-manifest-epoch` into an error, so that mutation disables it too.
 
-A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start lists each shard's packs, 16 at a time on each node, and each node reads the indexes of all logs.
+A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start lists each shard's packs, 112 at a time on each node, and each node reads the indexes of all logs.
 The takeover of a shard without new records makes one more GET. A snapshot waits for its records before its uploads instead of after them.
 A backup that is copied over a bucket without deleting the newer objects is now refused.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use flotilla_format::keys::{format_checkpoint_probe_keys, format_pack_key, format_segment_key};
 use flotilla_format::{PackId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
+use flotilla_store::MAX_SMALL_BYTES;
 use futures::future::{join_all, select};
 
 use crate::announcer::Announcer;
@@ -82,7 +83,8 @@ impl CheckpointMonitor {
         let store = &self.health_monitor.store;
         let probe = |key: String| async move {
             store.put(&key, PROBE_BYTES).await;
-            store.get_sized(&key, None, PROBE_BYTES.len() as u64).await;
+            // A larger GET has few hedges, so a fault that hits some requests of all nodes could stall only this one.
+            store.get(&key, Some(0..MAX_SMALL_BYTES)).await;
             store.enqueue_deletion(vec![key]);
         };
         join_all(keys.map(probe)).await;

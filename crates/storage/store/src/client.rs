@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A transfer up to this size does not wait for the link scheduler, and measures the store's latency.
-const MAX_SMALL_BYTES: u64 = 32 << 10;
+pub const MAX_SMALL_BYTES: u64 = 32 << 10;
 /// A listing may take several requests, so it is hedged as late as a transfer of this size.
 const LISTING_BYTES: u64 = 1 << 20;
 

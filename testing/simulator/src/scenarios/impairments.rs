@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
-use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{NodeStatus, ShardId};
+use flotilla_format::keys::{format_manifest_key, parse_pack_key};
+use flotilla_format::{NodeStatus, PackId, ShardId};
 use futures::future::{Either, join, join_all, select};
 
 use super::script::{
@@ -536,6 +536,42 @@ pub async fn run_restart_during_cut() -> Result<(), Failure> {
             .cut_links(Effect::Hold, |source, target| matches!((source, target), (0, 2) | (2, 0)));
         let (result, duration) = measure_duration(cluster.start_machines(1)).await;
         result.and(require_duration("the restart", duration, Duration::from_secs(5)))
+    })
+    .await
+}
+
+/// Each claim of a cold start lists its shard's packs. With slow listings, the only node must be ready within 5 s.
+pub async fn run_cold_start_with_slow_listings() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {
+        let delay = Effect::Delay(Duration::from_millis(100));
+        let _fault = cluster
+            .intercept_store(Phase::Request, delay, |request| request.method == Method::List);
+        cluster.machines[0].kill();
+        let (result, duration) = measure_duration(cluster.start_machines(1)).await;
+        result.and(require_duration("the restart", duration, Duration::from_secs(5)))
+    })
+    .await
+}
+
+/// On all nodes alike, 60% of the GETs of packs hang, and all that a cold read needs. No node may blame itself.
+pub async fn run_shared_hanging_downloads() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 12, 24);
+    config.node.has_standbys = false;
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        cluster.machines.iter().for_each(|machine| machine.kill());
+        cluster.start_machines(3).await?;
+        let _fault = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            // Only a probe has epoch 0.
+            let is_held = |pack: PackId| pack.epoch > 0 || random::generate_bool(0.6);
+            request.is_request_for(Method::Get, "layers/")
+                && parse_pack_key(&request.key).is_some_and(is_held)
+        });
+        cluster
+            .add_pending_operations(cluster.run_on_all_databases(Target::Any, OperationKind::Read));
+        let is_any_unready = || cluster.machines.iter().any(|machine| !machine.is_ready());
+        let was_unready = wait_until(Duration::from_secs(60), is_any_unready).await;
+        require(!was_unready, || "a node has failed its health check".to_owned())
     })
     .await
 }

@@ -246,6 +246,10 @@ pub enum Scenario {
     TakeoverBySuspendedNode,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
+    /// The only node of 1,024 shards restarts while each listing takes 100 ms.
+    ColdStartWithSlowListings,
+    /// Most downloads of packs hang, on all nodes alike.
+    SharedHangingDownloads,
     /// A stall of the store's reads ends with closed connections.
     ResetAfterStall,
     /// The store stalls while only one node has commits.
@@ -434,6 +438,10 @@ impl Scenario {
             Self::AbandonedPack => {
                 copied_objects::run_abandoned_object(AbandonedObject::Pack).await
             }
+            Self::ColdStartWithSlowListings => {
+                impairments::run_cold_start_with_slow_listings().await
+            }
+            Self::SharedHangingDownloads => impairments::run_shared_hanging_downloads().await,
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

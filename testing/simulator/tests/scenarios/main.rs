@@ -685,3 +685,13 @@ fn abandoned_objects_of_an_earlier_release_refuse_no_manifest() {
 fn manifest_from_before_a_snapshot_of_inherited_commits_is_an_error() {
     assert_seeds_pass(Scenario::UndoneSnapshotOfInheritedCommits, 4);
 }
+
+#[test]
+fn cold_start_ends_within_5_s_despite_slow_listings() {
+    assert_seeds_pass(Scenario::ColdStartWithSlowListings, 1);
+}
+
+#[test]
+fn partial_hang_of_all_downloads_suspends_no_node() {
+    assert_seeds_pass(Scenario::SharedHangingDownloads, 6);
+}

@@ -14,6 +14,8 @@ use crate::TrafficClass;
 /// The operations in progress, by `Method`. Each class and method has its own limit, so that requests that
 /// hang block only their own kind.
 const MAX_AWAITED_OPERATIONS: [usize; 3] = [160, 112, 16];
+/// Each claim of a cold start makes one listing and one PUT, so those have the same limit.
+const MAX_RECOVERY_OPERATIONS: [usize; 3] = [160, 112, 112];
 const MAX_OTHER_OPERATIONS: [usize; 3] = [48, 48, 8];
 /// The limits on the small and on the large operations of one class and method that are being hedged.
 const MAX_HEDGED_OPERATIONS: [usize; 2] = [32, 2];
@@ -54,9 +56,8 @@ impl Default for RequestLimits {
             spacing_lock: Default::default(),
         };
         let limits = TrafficClass::iter().map(|class| match class {
-            TrafficClass::Recovery | TrafficClass::Awaited => {
-                MAX_AWAITED_OPERATIONS.map(create_limits)
-            }
+            TrafficClass::Recovery => MAX_RECOVERY_OPERATIONS.map(create_limits),
+            TrafficClass::Awaited => MAX_AWAITED_OPERATIONS.map(create_limits),
             _ => MAX_OTHER_OPERATIONS.map(create_limits),
         });
         Self(limits.collect())

@@ -1,0 +1,11 @@
+# A cold start waited for 64 rounds of listings
+
+Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). With listings that took 100 ms longer, the only node of 1,024 shards needed over 5 s to serve again after a kill.
+
+**Cause.** Each claim of a cold start lists its shard's packs, and a node had at most 16 such listings in flight.
+
+**Fix.** Claims have the same limit for listings as for PUTs, which is 112.
+
+**Twins.** A node that restarts beside running peers lists the packs of its orphans, and has the same limit.
+
+**Test and cost.** The scenario `cold-start-with-slow-listings` took 7.9 s without the fix. A cold start may open 96 more connections to the store, and still takes ten rounds of listings more than in 0.4.0.

@@ -1,0 +1,11 @@
+# A node gave away its shards in a fault that all nodes had
+
+Found by an independent model tester of the unreleased [fix for hanging downloads](hanging-downloads.md). On all nodes, 60% of the GETs of packs hung. A node took that for its own fault.
+
+**Cause.** The probe read 64 KiB, which counts as a bulk transfer, so the delay between its hedges doubled up to 8 s. Its few attempts could all hang while a peer's first one succeeded.
+
+**Fix.** The probe reads 32 KiB, which is hedged at least every 500 ms.
+
+**Twins.** The probe's upload is a bulk transfer too, as in 0.4.0, and is unchanged. If nearly all GETs hang, a node can still blame itself. Both cost only moves of shards.
+
+**Test and cost.** The scenario `shared-hanging-downloads`, of which 24 of 25 seeds failed without the fix. A probe whose GET hangs repeats it twice a second.
