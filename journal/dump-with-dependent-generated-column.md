@@ -7,6 +7,3 @@
 **Cause.** The [provisional definition](unrestorable-exports.md) makes the first column NULL, and kept the constraint of the second.
 
 **Fix.** It has no `NOT NULL` on generated columns. `dump_restores_failing_expressions_beside_types_and_collations` failed before.
-
-**Open.** The same tester's dump with an index on 16 values of 9 MB is refused with `TRANSFER_TOO_LARGE`, probably for the buffers of SQLite's sorter. The export in SQLite's format restores.
-No fix was tried. `dump_with_large_index_keys_is_imported` is expected to fail.

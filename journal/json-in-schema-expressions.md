@@ -14,8 +14,17 @@ So an expression gave one result during the write, and another afterwards. [The 
 
 A new row now gets the key that every release computes from the stored row. So a valid index stays valid, and a corrupt one needs `REINDEX`.
 
-**Tests.** `sqlite_defects/schema_expressions.rs`. All but the last, which checks unchanged behaviour, failed before.
+**Tests.** `sqlite_defects/schema_expressions.rs`. All but one, which checks unchanged behaviour, failed before.
 
 **Cost**, not measured: one more parse of an edited document for an index with `jsonb` or an edit, and a row lookup for an indexed virtual column inside `json_object` and its relatives.
 
-**Open.** The sorter of `GROUP BY` stores no subtypes, so such a column is still a string after a sort.
+## Twins
+
+An independent model tester of these fixes found the last three.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A virtual JSON column was a string after the sort of `GROUP BY` | The sorter's record has one more field for the subtype of each virtual column | `grouped_virtual_column_is_json_with_and_without_an_index` |
+| An indexed one was a string through a view, or in an aggregate that it sorts | The expression that replaces the argument inherits its flag | `indexed_virtual_column_is_json_in_a_subquery_and_a_sorted_aggregate` |
+| `UPDATE OR REPLACE` of another column changed a stored column, but not its index | The pass after the defaults of `NOT NULL` also keeps unaffected columns | `update_or_replace_keeps_a_stored_column_whose_inputs_are_unchanged` |
+| A regression: in an `UPDATE`, an unchanged stored column became a string inside another | It is computed again, and takes only the subtype of an equal result | `unchanged_stored_column_is_json_in_another_column_and_in_a_trigger` |

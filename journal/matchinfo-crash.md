@@ -19,4 +19,5 @@ While `matchinfo` counted the matches of `NEAR`, it also tested the rest of the 
 About 24,000 random searches with `matchinfo`, `snippet` or `offsets` on 200 tables ran once under AddressSanitizer. Unchanged SQLite crashed on 16 tables.
 With these patches it crashed on none, and each search returned the same docids as without deferred tokens.
 
-**Open.** `matchinfo` counts too few rows for a `NEAR` whose tokens are all deferred.
+**After 0.4.0.** `matchinfo` counted too few rows for a `NEAR` whose tokens were all deferred. The cheapest token of each such group is now loaded, so a search for a rare term beside
+a `NEAR` of common ones reads one long list of rows. `matchinfo_counts_near_of_common_tokens` failed before.

@@ -38,8 +38,8 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 
 | How it showed | Fix |
 |---|---|
-| * `-0.0` stayed a float in an `INTEGER` column, and a `STRICT` table refused it | `INSERT` and `UPDATE` convert an assigned value before any key is computed. A stored one stays |
-| `CREATE TABLE AS` with `CAST` in a compound stored floats that the next `UPDATE` made integers | The column is `REAL` if all terms are, and has no type if only some are, the first among them. Otherwise it is `NUM` and converts at once |
+| * `-0.0` stayed a float in an `INTEGER` column, and a `STRICT` table refused it | `INSERT`, `UPDATE` and `CREATE TABLE AS` convert an assigned value before any key is computed. A stored one stays |
+| `CREATE TABLE AS` with `CAST` in a compound stored floats that the next `UPDATE` made integers | The column is `REAL` if all terms are. If the first is not, it is `NUM` and converts at once |
 | `USING` and `*` read the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The merged column precedes that column. SQLite's later fix would reorder `*` in other joins too |
 | `RETURNING id` was NULL for a generated id of an R-Tree, like `docid` of FTS4 | It reads a copy of the row that has the id |
 | An `INSERT` into an FTS5 table from its `fts5vocab` read its own rows, or failed in a self-join | It first collects its rows. `vocabulary_is_scanned_repeatedly_while_its_table_is_written` had expected the former |
@@ -50,10 +50,10 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 
 | Defect | Why it stays |
 |---|---|
-| `-0.0` stays a float in a generated `INTEGER` column, and in `CREATE TABLE AS` | Every release must compute the same index keys from a stored row. The latter was not tried |
+| `-0.0` stays a float in a generated `INTEGER` column, and in a default that `REPLACE` puts in place of NULL | Every release must compute the same index keys from a stored row. The latter was not tried, and `negative_zero_keeps_its_index_key` stores its float that way |
+| `CREATE TABLE AS` with `CAST(... AS REAL)` in only some terms of a compound, or in a compound subquery, stores whole floats that an `UPDATE` makes integers | A column without a type [changed comparisons](untyped-column-from-a-compound.md). `REAL` and `NUM` each change values |
+| A virtual JSON column is a string in a query with a window function | The window's temporary table stores no subtypes. No patch was built. `json(column)` works |
 | `start of day` ignores the zone of a time without a date | Its patch changed index keys. Correcting only queries would make an answer depend on its index |
-| `matchinfo` counts too few rows for a `NEAR` of deferred tokens | Exact counts need the index entries that [deferring](matchinfo-crash.md) avoids |
-| A virtual JSON column is a string inside `json_object` after the sort of `GROUP BY` | The sorter stores no subtypes. No patch was built. `json(column)` works |
 
 SQLite's history has further fixes that were not tried here: for deliberately corrupt files, and for sorts of over 120 indexed expressions, which did not reproduce.
 An upgrade to the next release of SQLite should bring them.

@@ -13,6 +13,15 @@ use crate::statement::query_texts;
 
 /// Returns an error unless `PRAGMA integrity_check` passes on the SQLite file `path`.
 pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<(), TransferError> {
+    check_integrity_with_like(path, supervisor, false)
+}
+
+/// `is_case_sensitive` is the value of `PRAGMA case_sensitive_like` during the check.
+pub(crate) fn check_integrity_with_like(
+    path: &Path,
+    supervisor: &Supervisor,
+    is_case_sensitive: bool,
+) -> Result<(), TransferError> {
     // A read-only connection does not evaluate CHECK constraints, which may call unknown functions.
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
         // FTS4 would compare its index with an external content table, from which it may differ by
@@ -22,6 +31,11 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
             let (handle, name) = (connection.handle(), c"fts4".as_ptr());
             ffi::sqlite3_create_module_v2(handle, name, ptr::null(), ptr::null_mut(), None)
         };
+        if is_case_sensitive {
+            // SQLite would refuse to parse a schema with LIKE after the pragma.
+            query_texts(connection, "SELECT '' FROM sqlite_schema LIMIT 1")?;
+            connection.pragma_update(None, "case_sensitive_like", true)?;
+        }
         let run_check = || query_texts(connection, "PRAGMA integrity_check(1)");
         let report = match run_check() {
             // SQLite adds a virtual column without evaluating it on the old rows, so its error is not damage.
@@ -30,16 +44,16 @@ pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<()
                 connection.pragma_update(None, "ignore_check_constraints", true)?;
                 run_check()
             }
+            // Nor is a NULL in one, which may have had a value under `PRAGMA case_sensitive_like`.
+            Ok(report) if report.concat().starts_with(b"NULL value in") => {
+                connection.pragma_update(None, "ignore_check_constraints", true)?;
+                run_check()
+            }
             result => result,
         }?
         .concat();
         match String::from_utf8_lossy(&report).lines().last() {
             Some("ok") => Ok(()),
-            _ if !list_unique_like_indexes(connection, "1")?.is_empty()
-                && passes_with_case_sensitive_like(connection, "PRAGMA integrity_check(1)")? =>
-            {
-                Ok(())
-            }
             problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
         }
     })

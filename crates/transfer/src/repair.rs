@@ -6,11 +6,14 @@ use std::path::Path;
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::TransferError;
 use crate::dump::definition::quote_defaults;
-use crate::integrity::{build_table_check, check_integrity, passes_check};
+use crate::integrity::{
+    build_table_check, check_integrity, check_integrity_with_like, is_expression_error,
+    passes_check,
+};
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 
@@ -19,6 +22,9 @@ pub(crate) fn rebuild_stale_indexes(
     path: &Path,
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
+    if repair_case_sensitive_file(path, supervisor)? {
+        return Ok(());
+    }
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
         connection.pragma_update(None, "journal_mode", "off")?;
         connection.pragma_update(None, "synchronous", "off")?;
@@ -39,6 +45,37 @@ pub(crate) fn rebuild_stale_indexes(
         Ok(())
     })?;
     check_integrity(path, supervisor)
+}
+
+/// Returns whether the file is intact under `PRAGMA case_sensitive_like`. If so, it rebuilds each index whose rows are
+/// also valid under the default.
+fn repair_case_sensitive_file(path: &Path, supervisor: &Supervisor) -> Result<bool, TransferError> {
+    const HAS_LIKE: &str =
+        "tbl_name IN (SELECT tbl_name FROM sqlite_schema WHERE rootpage > 0 AND sql LIKE '%LIKE%')";
+    let objects =
+        run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+            Ok(list_definitions(connection, HAS_LIKE)?)
+        })?;
+    if objects.is_empty() {
+        return Ok(false);
+    }
+    match check_integrity_with_like(path, supervisor, true) {
+        Err(TransferError::Invalid(_)) => return Ok(false),
+        result => result?,
+    }
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
+        // The journal stays on, since it undoes a failed REINDEX.
+        connection.pragma_update(None, "synchronous", "off")?;
+        for (name, _) in list_definitions(connection, &format!("type = 'index' AND {HAS_LIKE}"))? {
+            match connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name))) {
+                Err(error)
+                    if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation)
+                        || is_expression_error(&error) => {}
+                result => result?,
+            }
+        }
+        Ok(true)
+    })
 }
 
 fn rebuild_expression_indexes(connection: &Connection) -> rusqlite::Result<()> {
@@ -71,7 +108,10 @@ fn store_old_defaults(connection: &Connection, name: &str, sql: &str) -> rusqlit
     let defaults = query_column(
         "iif(type NOT LIKE '%INT%' AND (type LIKE '%CHAR%' OR type LIKE '%CLOB%' OR type LIKE '%TEXT%'), ifnull(dflt_value, ''), '')",
     )?;
-    let is_number = |literal: &str| literal.parse::<f64>().is_ok_and(f64::is_finite);
+    // Every version reads a 32-bit integer as a number.
+    let is_number = |literal: &str| {
+        literal.parse::<i32>().is_err() && literal.parse::<f64>().is_ok_and(f64::is_finite)
+    };
     let defaults: Vec<_> = defaults.enumerate().filter(|(_, literal)| is_number(literal)).collect();
     let check = build_table_check(name);
     if defaults.is_empty() || passes_check(connection, &check)? {

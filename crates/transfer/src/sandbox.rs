@@ -18,7 +18,7 @@ const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
 /// Fits in `BASE_HEAP_BYTES`. The integrity check probes indexes at random, so it gains from a large one.
 const READ_CACHE_KIB: i32 = 26 << 10;
 /// Smaller, because the sorter takes as much again.
-const WRITE_CACHE_KIB: i32 = 12 << 10;
+pub(crate) const WRITE_CACHE_KIB: i32 = 12 << 10;
 /// The part of SQLite's heap that each job gets whatever the others use.
 pub(crate) const BASE_HEAP_BYTES: usize = 32 << 20;
 /// The part that the jobs share. It holds the copies that restoring the largest value needs.

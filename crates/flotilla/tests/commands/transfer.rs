@@ -457,7 +457,6 @@ async fn export_from_a_node_with_a_full_accept_queue_fails() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the import has no memory to sort the index")]
 async fn dump_with_large_index_keys_is_imported() {
     let harness = Harness::start(1).await;
     let client = harness.cluster.get_client(0);
@@ -468,10 +467,5 @@ async fn dump_with_large_index_keys_is_imported() {
         client.execute_sql("app", &[&sql]).await.unwrap();
     }
     harness.run_command("db export app app.sql").await.expect_success();
-    let outcome = harness.run_command("db import copy app.sql").await;
-    assert!(
-        !outcome.stderr.contains("TRANSFER_TOO_LARGE"),
-        "known issue: the import has no memory to sort the index"
-    );
-    outcome.expect_success();
+    harness.run_command("db import copy app.sql").await.expect_success();
 }

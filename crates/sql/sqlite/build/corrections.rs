@@ -145,6 +145,10 @@ const WRITES: &[Patch] = &[
         "}",
         "$0 flotillaCodeZeroConversion(pParse, pTab, i, regNew);",
     ),
+    patch_unique(
+        "sqlite3VdbeAddOp3(v, OP_MakeRecord, dest.iSdst, dest.nSdst, regRec);",
+        "for(int index=0; index<p->nCol; index++){ flotillaCodeZeroConversion(pParse, p, index, dest.iSdst); } $0",
+    ),
     // CREATE TABLE AS declares a CAST in a compound as NUM, but stores whole floats, which any UPDATE then converts.
     patch_unique(
         "p->nCol = p->nNVCol = pSelTab->nCol;",
@@ -212,9 +216,18 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
     KEEP_STORED_COLUMNS,
     KEEP_STORED_COLUMNS,
     patch_unique(
-        "pTab->aCol[i].colFlags |= COLFLAG_NOTAVAIL;",
-        "if( !pParse->flotillaChangedColumns || pParse->flotillaChangedColumns[i]>=0
-          || (pTab->aCol[i].colFlags & COLFLAG_VIRTUAL) ) $0",
+        "sqlite3ComputeGeneratedColumns(pParse, regNewData+1, pTab);",
+        "pParse->flotillaChangedColumns = aiChng; $0 pParse->flotillaChangedColumns = 0;",
+    ),
+    // Such a column keeps its value. It takes the subtype of an equal result, which other columns and triggers read.
+    patch_unique(
+        "sqlite3ExprCodeGeneratedColumn(pParse, pTab, pCol, x);",
+        "int keptRegister = 0;
+         if( pParse->flotillaChangedColumns && pParse->flotillaChangedColumns[i]<0 && (pCol->colFlags & COLFLAG_STORED) ){
+           keptRegister = x;
+           x = ++pParse->nMem;
+         }
+         $0 if( keptRegister ) flotillaCodeSubtypeCopy(pParse, x, keptRegister);",
     ),
     // An index has the value of a virtual column, but not its subtype.
     patch_unique(
@@ -227,6 +240,47 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
         "if( pExpr->iTable!=pCk->iTabCur ) return WRC_Continue;",
         "$0 if( flotillaNeedsColumnSubtype(pExpr) ){ pCk->bUnidx = 1; return WRC_Abort; }",
     ),
+    // A function's argument can be replaced by a column of a view, or by the equal term of its ORDER BY.
+    patch_unique(
+        "if( pNew->op==TK_TRUEFALSE ){",
+        "if( pNew->op==TK_COLUMN ) pNew->flags |= pExpr->flags & EP_SubtArg; $0",
+    ),
+    patch_unique(
+        "pItem->bOBPayload = 0;",
+        "$0 pOBList->a[0].pExpr->flags |= pExpr->x.pList->a[0].pExpr->flags & EP_SubtArg;",
+    ),
+    // An aggregate query reads each column once, through its first reference.
+    patch_unique(
+        "fix_up_expr:",
+        "$0 if( flotillaNeedsColumnSubtype(pExpr) ) ExprSetProperty(pCol->pCExpr, EP_SubtArg);",
+    ),
+    // A record of GROUP BY's sorter has no subtypes, so those of virtual columns follow its values.
+    patch_unique("struct AggInfo_col {", "$0 int flotillaSubtypeField;"),
+    patch(
+        "nCol = nGroupBy;",
+        "regBase = sqlite3GetTempRange(pParse, nCol);",
+        "for(i=0; i<pAggInfo->nColumn; i++){
+           struct AggInfo_col *column = &pAggInfo->aCol[i];
+           if( !column->pTab || column->iColumn<0 ) continue;
+           if( column->pTab->aCol[column->iColumn].colFlags & COLFLAG_VIRTUAL ) column->flotillaSubtypeField = nCol++;
+         } $0",
+    ),
+    patch(
+        "nCol = nGroupBy;",
+        "regRecord = sqlite3GetTempReg(pParse);",
+        "for(i=0; i<pAggInfo->nColumn; i++){
+           int field = pAggInfo->aCol[i].flotillaSubtypeField;
+           if( field ) sqlite3VdbeAddOp2(v, OP_GetSubtype, regBase + pAggInfo->aCol[i].iSorterColumn, regBase + field);
+         } $0",
+    ),
+    patch(
+        "}else if( pAggInfo->useSortingIdx ){",
+        "return target;",
+        "if( pCol->flotillaSubtypeField ){
+           sqlite3VdbeAddOp3(v, OP_Column, pAggInfo->sortingIdxPTab, pCol->flotillaSubtypeField, ++pParse->nMem);
+           sqlite3VdbeAddOp2(v, OP_SetSubtype, pParse->nMem, target);
+         } $0",
+    ),
 ];
 
 const VIRTUAL_TABLES: &[Patch] = &[
@@ -234,6 +288,12 @@ const VIRTUAL_TABLES: &[Patch] = &[
     patch_unique(
         "sqlite3VdbeAddOp4(v, OP_VBegin, 0, 0, 0, vtab, P4_VTAB);",
         "$0 if( flotillaHasShadowConstraints(db, pParse->apVtabLock[i]) ) pParse->isMultiWrite = pParse->mayAbort = 1;",
+    ),
+    // A statement's savepoint makes a module flush with statements of its own, before the caller's expressions run.
+    patch_unique(
+        "rc = xMethod(pVTab->pVtab, iSavepoint);",
+        "i64 lastRowid = db->lastRowid, changeCount = db->nChange;
+         $0 db->lastRowid = lastRowid; db->nChange = changeCount;",
     ),
     // INSERT ... SELECT first collects its rows if it reads its own table, as it may through these modules.
     patch_unique(
@@ -262,6 +322,23 @@ const VIRTUAL_TABLES: &[Patch] = &[
     patch_unique(
         "fts3EvalUpdateCounts(pExpr->pRight, nCol);",
         "if( pExpr->eType!=FTSQUERY_NOT ) $0",
+    ),
+    // `matchinfo` finds the rows of a NEAR group through its loaded tokens, so the cheapest one is never deferred.
+    patch_unique("struct Fts3TokenAndCost {", "$0 Fts3Expr *flotillaUnloadedGroup;"),
+    patch_unique(
+        "pTC->iToken = i;",
+        "$0 pTC->flotillaUnloadedGroup = 0;
+         for(Fts3Expr *group = pExpr->pParent; group && group->eType==FTSQUERY_NEAR; group = group->pParent){
+           pTC->flotillaUnloadedGroup = group;
+         }",
+    ),
+    patch_unique(
+        "if( ii && pTC->nOvfl>=",
+        "Fts3Expr *group = pTC->flotillaUnloadedGroup;
+         for(iTC=0; group && iTC<nTC; iTC++){
+           if( aTC[iTC].flotillaUnloadedGroup==group ) aTC[iTC].flotillaUnloadedGroup = 0;
+         }
+         if( ii && !group && pTC->nOvfl>=",
     ),
     // Beside a deferred token, a phrase after its last row would match with the positions of that row.
     patch_unique(

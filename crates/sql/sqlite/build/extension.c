@@ -32,6 +32,7 @@ typedef struct {
   int hasKeptViolations;
   int isRecountingViolations;
   int omitsUnresolvedKeys;
+  int identifiesViolations;
 } FlotillaState;
 
 /* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
@@ -88,6 +89,7 @@ static int flotillaFindDistantUsing(struct SrcList *sources, const char *name);
 static int flotillaBeginExpression(struct Parse *parse, struct Expr *expression, int kind);
 static int flotillaCodeNewColumn(struct Parse*, struct Table*, struct Column*, int sourceRegister, int targetRegister);
 static void flotillaDiscardExpiredEdits(struct sqlite3_context *call);
+static void flotillaCodeSubtypeCopy(struct Parse *parse, int sourceRegister, int targetRegister);
 static int flotillaNeedsColumnSubtype(struct Expr *expression);
 static void flotillaRunOperation(struct sqlite3 *db, int operation, struct sqlite3_value *value);
 static void flotillaCodeZeroConversion(struct Parse *parse, struct Table *table, int columnIndex, int firstRegister);
@@ -237,8 +239,8 @@ static void flotillaResolveCompoundTypes(Table *table, Select *select){
       isFirstReal = affinity>=SQLITE_AFF_REAL;
       areAllReal &= affinity==SQLITE_AFF_REAL;
     }
-    /* Only a column without a type keeps both whole floats and large integers. */
-    table->aCol[index].affinity = areAllReal ? SQLITE_AFF_REAL : isFirstReal ? SQLITE_AFF_BLOB : SQLITE_AFF_NUMERIC;
+    /* No type keeps both whole floats and integers, and also compares with texts as a number. */
+    table->aCol[index].affinity = areAllReal ? SQLITE_AFF_REAL : isFirstReal ? SQLITE_AFF_FLEXNUM : SQLITE_AFF_NUMERIC;
   }
 }
 
@@ -324,7 +326,7 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
   Vdbe *vdbe = parse->pVdbe;
   char *names = 0;
   int recordRegister;
-  if( !parse->db->flotilla.isRecountingViolations ) return;
+  if( !parse->db->flotilla.identifiesViolations ) return;
   for(int index = 0; index<key->nCol; index++){
     names = sqlite3MPrintf(parse->db, "%z%Q,", names, key->pFrom->aCol[key->aCol[index].iFrom].zCnName);
     /* The pragma has left the values in the order and with the affinities of the parent's index. */

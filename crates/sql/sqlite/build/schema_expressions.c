@@ -74,3 +74,13 @@ static int flotillaNeedsColumnSubtype(Expr *expression){
   return ExprHasProperty(expression, EP_SubtArg) && expression->y.pTab && expression->iColumn>=0
       && (expression->y.pTab->aCol[expression->iColumn].colFlags & COLFLAG_VIRTUAL);
 }
+
+/* Gives `targetRegister` the subtype of `sourceRegister`, if their values are equal. */
+static void flotillaCodeSubtypeCopy(Parse *parse, int sourceRegister, int targetRegister){
+  Vdbe *vdbe = parse->pVdbe;
+  int subtypeRegister = ++parse->nMem;
+  int comparisonAddress = sqlite3VdbeAddOp3(vdbe, OP_Ne, sourceRegister, 0, targetRegister);
+  sqlite3VdbeAddOp2(vdbe, OP_GetSubtype, sourceRegister, subtypeRegister);
+  sqlite3VdbeAddOp2(vdbe, OP_SetSubtype, subtypeRegister, targetRegister);
+  sqlite3VdbeJumpHere(vdbe, comparisonAddress);
+}

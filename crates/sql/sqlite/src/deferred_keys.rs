@@ -3,11 +3,12 @@
 //! By default, dropping or renaming a parent table ignores foreign keys, and so adds and removes violations
 //! without counting them (journal/foreign-key-default.md).
 
+use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use rusqlite::types::Value;
 
-use crate::lexer::Lexer;
+use crate::lexer::{Lexer, quote_identifier};
 use crate::meter::Charge;
 use crate::renames::NameIds;
 use crate::statement::{RawStatement, Statement};
@@ -20,6 +21,24 @@ struct Violations {
     /// Sorted.
     identities: Vec<Identity>,
     charge: Charge,
+}
+
+/// The foreign key violations of one table.
+pub struct TableViolations {
+    /// The sorted hashes of their identities, since the drop of a parent can leave millions.
+    hashes: Vec<u64>,
+    charge: Charge,
+}
+
+impl TableViolations {
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    pub fn is_subset(&self, other: &Self) -> bool {
+        let mut other_hashes = other.hashes.iter();
+        self.hashes.iter().all(|hash| other_hashes.any(|other_hash| other_hash == hash))
+    }
 }
 
 impl Connection {
@@ -45,6 +64,42 @@ impl Connection {
         unsafe { extension::flotilla_invalidate_violation_count(self.get_handle()) };
     }
 
+    /// Checks the immediate and the deferred keys of `table_name` in the main schema.
+    pub fn list_table_violations(&self, table_name: &str) -> Result<TableViolations, Error> {
+        self.verify_schema()?;
+        let mut violations =
+            TableViolations { hashes: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
+        let sql = format!("PRAGMA main.foreign_key_check({})", quote_identifier(table_name));
+        self.visit_violations(&sql, |row| {
+            let mut hasher = DefaultHasher::new();
+            hasher.write(&build_identity("main", row, &NameIds::default())?);
+            violations.charge.add_bytes(2 * size_of::<u64>())?;
+            violations.hashes.push(hasher.finish());
+            Ok(())
+        })?;
+        violations.hashes.sort_unstable();
+        Ok(violations)
+    }
+
+    /// Calls `visit_row` for each row of `sql`, which is a `PRAGMA foreign_key_check`.
+    fn visit_violations(
+        &self,
+        sql: &str,
+        mut visit_row: impl FnMut(&Statement) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut run_check = || {
+            let mut statement = Statement::new(self, RawStatement::prepare(self, sql)?, None);
+            while statement.step()? {
+                visit_row(&statement)?;
+            }
+            Ok(())
+        };
+        self.context.with_state(|state| state.identifies_violations = 1);
+        let result = run_check();
+        self.context.with_state(|state| state.identifies_violations = 0);
+        result
+    }
+
     fn list_violations(&self, omits_unresolved_keys: bool) -> Result<Violations, Error> {
         let schemas = self.query("PRAGMA database_list", &[])?;
         let mut violations =
@@ -55,13 +110,13 @@ impl Connection {
             for schema in &schemas {
                 let Value::Text(name) = &schema[1] else { unreachable!("a schema has a name") };
                 let sql = format!("PRAGMA {name}.foreign_key_check");
-                let mut statement = Statement::new(self, RawStatement::prepare(self, &sql)?, None);
-                while statement.step()? {
-                    let identity = build_identity(name, &statement, &name_ids)?;
+                self.visit_violations(&sql, |row| {
+                    let identity = build_identity(name, row, &name_ids)?;
                     size_bytes += identity.len() + 2 * size_of::<Identity>();
                     violations.charge.grow(size_bytes)?;
                     violations.identities.push(identity);
-                }
+                    Ok(())
+                })?;
             }
             Ok(())
         };

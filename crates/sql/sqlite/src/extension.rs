@@ -33,6 +33,8 @@ pub(crate) struct State {
     pub is_recounting_violations: c_int,
     /// Nonzero if that check omits a key whose parent table does not exist, or has no matching unique index.
     pub omits_unresolved_keys: c_int,
+    /// Makes `PRAGMA foreign_key_check` return the rows of `flotillaIdentifyViolation`.
+    pub identifies_violations: c_int,
 }
 
 #[repr(C)]

@@ -45,6 +45,7 @@ mod transaction_state;
 mod vfs;
 
 pub use connection::{Connection, Preparation};
+pub use deferred_keys::TableViolations;
 pub use error::Error;
 pub use handle::{MAX_SQL_BYTES, MAX_VALUE_BYTES, confine_connection};
 pub use memory::{MemoryAccount, MemoryBudget, MemoryLimitError, MemoryLimits, Reservation};

@@ -51,7 +51,7 @@ pub(super) struct DumpAuthorizer {
     /// True while the SQL is our own.
     pub is_suspended: Cell<bool>,
     pub has_seen_commit: Cell<bool>,
-    pub has_seen_writable_schema: Cell<bool>,
+    pub needs_integrity_check: Cell<bool>,
 }
 
 /// Removes the authorizer of its connection when it is dropped.
@@ -86,8 +86,8 @@ impl DumpAuthorizer {
             }
             ffi::SQLITE_PRAGMA if is_listed(DENIED_PRAGMAS) => return ffi::SQLITE_DENY,
             ffi::SQLITE_PRAGMA if !is_listed(EXECUTED_PRAGMAS) => return ffi::SQLITE_IGNORE,
-            ffi::SQLITE_PRAGMA if is_listed(&["writable_schema"]) => {
-                self.has_seen_writable_schema.set(true);
+            ffi::SQLITE_PRAGMA if is_listed(&["writable_schema", "case_sensitive_like"]) => {
+                self.needs_integrity_check.set(true);
             }
             _ => {}
         }

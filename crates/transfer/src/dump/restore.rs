@@ -67,7 +67,7 @@ pub fn restore_dump(
     // Under an exclusive lock, SQLite closes the journal without deleting it when the mode becomes `off`.
     drop(std::fs::remove_file(append_suffix(path, "-journal")));
     result?;
-    if !authorizer.has_seen_writable_schema.get() && collations.is_empty() {
+    if !authorizer.needs_integrity_check.get() && collations.is_empty() {
         return Ok(());
     }
     // A dump has the entries of full-text indexes, as its version of SQLite computed them.

@@ -19,7 +19,7 @@ use crate::integrity::{
     build_table_check, is_expression_error, list_unique_like_indexes, passes_check,
     passes_with_case_sensitive_like,
 };
-use crate::sandbox::{Supervisor, run_in_sandbox};
+use crate::sandbox::{SHARED_HEAP_BYTES, Supervisor, WRITE_CACHE_KIB, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 use crate::vector::find_graph_tables;
 
@@ -40,13 +40,14 @@ pub fn write_dump(
                 writeln!(output, "PRAGMA {pragma}={value};")?;
             }
         }
-        let early_indexes = find_case_sensitive_indexes(connection)?;
+        let mut early_indexes = find_case_sensitive_indexes(connection)?;
+        add_unsortable_indexes(connection, &mut early_indexes)?;
         write_tables(connection, output, &early_indexes)?;
         write_virtual_tables(connection, output)?;
         // Triggers follow the rows, so that they do not fire. A trigger may belong to a view.
         for kind in ["index", "view", "trigger"] {
             for sql in query_schema(connection, "sql", &format!("type = '{kind}'"))? {
-                if !early_indexes.values().any(|definitions| definitions.contains(&sql)) {
+                if !early_indexes.values().any(|indexes| indexes.definitions.contains(&sql)) {
                     write_definition(output, &sql)?;
                 }
             }
@@ -116,8 +117,41 @@ fn write_definition(output: &mut impl Write, sql: &[u8]) -> Result<(), TransferE
     Ok(writeln!(output, "{terminator}")?)
 }
 
-/// The definitions of indexes, by the name of their table.
-type IndexesByTable = BTreeMap<String, Vec<Vec<u8>>>;
+/// The indexes that precede the rows of their table.
+#[derive(Default)]
+struct EarlyIndexes {
+    definitions: Vec<Vec<u8>>,
+    needs_case_sensitive_like: bool,
+}
+
+type IndexesByTable = BTreeMap<String, EarlyIndexes>;
+
+/// Adds the indexes that an import may lack the memory to sort. The sorter merges runs of at least half its cache, and
+/// has a buffer of up to twice the largest key for each.
+fn add_unsortable_indexes(
+    connection: &Connection,
+    indexes: &mut IndexesByTable,
+) -> Result<(), TransferError> {
+    let min_run_bytes = (WRITE_CACHE_KIB << 10) / 2;
+    let condition = format!(
+        "type = 'index' AND tbl_name IN (SELECT name FROM sqlite_schema WHERE type = 'table') AND (
+             SELECT 2 * min((1 + sum(payload) / {min_run_bytes}) * max(mx_payload),
+                            sum(payload) FILTER (WHERE pagetype = 'overflow'))
+             FROM temp.dbstat AS page WHERE page.name = sqlite_schema.name) > {SHARED_HEAP_BYTES}"
+    );
+    let definitions = query_schema(connection, "sql", &condition)?;
+    if definitions.is_empty() {
+        return Ok(());
+    }
+    let table_names = decode_names(query_schema(connection, "tbl_name", &condition)?)?;
+    for (table_name, sql) in table_names.into_iter().zip(definitions) {
+        let definitions = &mut indexes.entry(table_name).or_default().definitions;
+        if !definitions.contains(&sql) {
+            definitions.push(sql);
+        }
+    }
+    Ok(())
+}
 
 /// Returns the unique indexes that were filled under `PRAGMA case_sensitive_like`. SQLite refuses to create them under
 /// that pragma, so they precede their rows.
@@ -132,7 +166,7 @@ fn find_case_sensitive_indexes(connection: &Connection) -> Result<IndexesByTable
             && !passes_check(connection, &check)?
             && passes_with_case_sensitive_like(connection, &check)?
         {
-            indexes.insert(name, definitions);
+            indexes.insert(name, EarlyIndexes { definitions, needs_case_sensitive_like: true });
         }
     }
     Ok(indexes)
@@ -160,7 +194,7 @@ fn write_tables(
             output,
             name,
             sql,
-            early_indexes.get(name).map_or(&[], Vec::as_slice),
+            early_indexes.get(name).unwrap_or(&EarlyIndexes::default()),
         )?;
     }
     if has_sequence_table {
@@ -180,13 +214,13 @@ fn write_table(
     output: &mut impl Write,
     name: &str,
     sql: &[u8],
-    early_indexes: &[Vec<u8>],
+    early_indexes: &EarlyIndexes,
 ) -> Result<(), TransferError> {
     let write_content = |output: &mut _, options| {
-        if early_indexes.is_empty() {
+        early_indexes.definitions.iter().try_for_each(|sql| write_definition(output, sql))?;
+        if !early_indexes.needs_case_sensitive_like {
             return write_rows(connection, output, name, options);
         }
-        early_indexes.iter().try_for_each(|sql| write_definition(output, sql))?;
         write_definition(output, b"PRAGMA case_sensitive_like=ON")?;
         write_rows(connection, output, name, options)?;
         write_definition(output, b"PRAGMA case_sensitive_like=OFF")
@@ -196,7 +230,10 @@ fn write_table(
         has_stored_columns: false,
     };
     let failing_columns = find_failing_columns(connection, name)?;
+    let may_change_stored_values = early_indexes.needs_case_sensitive_like
+        && !list_stored_expressions(&String::from_utf8_lossy(sql)).is_empty();
     if failing_columns.is_empty()
+        && !may_change_stored_values
         && !may_have_unknown_function(sql)?
         && !has_stale_values(connection, name, sql)?
     {
@@ -218,14 +255,19 @@ fn find_failing_columns(
     connection: &Connection,
     table_name: &str,
 ) -> Result<Vec<usize>, TransferError> {
-    let query = "SELECT iif(hidden = 2, 'v' || name, '') FROM temp.pragma_table_xinfo(?1)";
+    let query = "SELECT iif(hidden = 2, \"notnull\" || name, '') FROM temp.pragma_table_xinfo(?1)";
     let mut indexes = Vec::new();
     let entries = query_texts(connection, &query.replace("?1", &quote_text(table_name)))?;
     for (index, entry) in entries.iter().enumerate() {
-        let Some(Ok(column)) = entry.strip_prefix(b"v").map(str::from_utf8) else { continue };
+        let Some((not_null_flag, name)) = entry.split_first() else { continue };
+        let Ok(column) = str::from_utf8(name) else { continue };
         let [column, table] = [column, table_name].map(quote_identifier);
         // An index on the column would answer without evaluating it.
-        match query_texts(connection, &format!("SELECT count({column}) FROM {table} NOT INDEXED")) {
+        let query =
+            format!("SELECT iif(count({column}) < count(*), 'null', '') FROM {table} NOT INDEXED");
+        match query_texts(connection, &query) {
+            // The row may have been written under `PRAGMA case_sensitive_like`.
+            Ok(texts) if *not_null_flag == b'1' && texts == [b"null"] => indexes.push(index),
             Err(error) if is_expression_error(&error) => indexes.push(index),
             result => drop(result?),
         }

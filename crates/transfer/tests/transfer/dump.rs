@@ -344,3 +344,24 @@ fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_
     restore_database(dump.as_bytes())
         .expect("known issue: an index that was filled under both settings");
 }
+
+#[test]
+fn dump_keeps_stored_values_beside_an_index_that_needs_case_sensitive_like() {
+    let original = create_database(
+        "CREATE TABLE t(a, b AS (a LIKE 'y') STORED); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%';
+         INSERT INTO t VALUES ('Y'); PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+    );
+    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+    let query = "SELECT * FROM t";
+    assert_eq!(query_rows(restored.path(), query), query_rows(original.path(), query));
+}
+
+#[test]
+fn dump_restores_an_indexed_not_null_column_that_needs_case_sensitive_like() {
+    let original = create_database(
+        "CREATE TABLE t(a, b AS (nullif(a LIKE 'x', 1)) NOT NULL); CREATE INDEX i ON t(b);
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X')",
+    );
+    let dump = dump_database(original.path());
+    restore_database(dump.as_bytes()).unwrap();
+}

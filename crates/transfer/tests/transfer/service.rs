@@ -221,6 +221,12 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
     const UNKNOWN_FUNCTION: &str = "
         CREATE TABLE t(a CHECK (abs(a)), b AS (abs(a)) STORED, c TEXT AS (abs(a))); INSERT INTO t VALUES (-7);
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'abs', 'missing');";
+    const NOT_NULL_COLUMNS: &str = "
+        CREATE TABLE t(a, b AS (nullif(a LIKE 'x', 1)) NOT NULL, c AS (b + 7) STORED NOT NULL);
+        PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X');";
+    const LIKE_INDEX: &str = "
+        CREATE TABLE t(a); CREATE UNIQUE INDEX folded ON t(lower(a)) WHERE a LIKE 'x%';
+        CREATE UNIQUE INDEX i ON t(a) WHERE a LIKE 'x%'; PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('x'), ('X');";
     const STALE_PARTIAL_INDEX: &str = "
         CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');";
@@ -242,6 +248,14 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     "SELECT count(*) + (SELECT first FROM t WHERE rowid = 2) FROM t",
                     9,
                 ),
+                ("not-null", NOT_NULL_COLUMNS, "SELECT c FROM t", 7),
+                (
+                    "ignore",
+                    &NOT_NULL_COLUMNS.replace("NOT NULL", "NOT NULL ON CONFLICT IGNORE"),
+                    "SELECT c FROM t",
+                    7,
+                ),
+                ("like", LIKE_INDEX, "SELECT count(*) FROM t INDEXED BY i WHERE a LIKE 'x%'", 2),
                 ("function", UNKNOWN_FUNCTION, "SELECT b FROM t", 7),
                 (
                     "partial",
@@ -562,6 +576,7 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
     // SQLite 3.40 reads this default as '0.50', which the index holds.
     let bytes = create_file_bytes(
         "CREATE TABLE t(a); INSERT INTO t VALUES (1); ALTER TABLE t ADD b TEXT DEFAULT '0.50'; CREATE INDEX i ON t(b);
+         ALTER TABLE t ADD zip TEXT DEFAULT 00000;
          PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '''0.50''', '0.50');",
     );
     let mut result = None;
@@ -571,7 +586,8 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
             result = Some(fixture.import_bytes("app", &bytes, Default::default()).await)
         },
     );
-    result.unwrap().unwrap();
+    let file = save_file(&result.unwrap().unwrap());
+    assert_eq!(query_rows(file.path(), "SELECT b = '0.50' AND zip = '0' FROM t"), ["Integer(1)"]);
 }
 
 #[test]

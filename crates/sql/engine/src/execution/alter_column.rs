@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use flotilla_hrana::Error;
 use flotilla_sqlite::lexer::Lexer;
-use flotilla_sqlite::{Connection, Error as SqliteError, Preparation, Value, ValueRef};
+use flotilla_sqlite::{
+    Connection, Error as SqliteError, Preparation, TableViolations, Value, ValueRef,
+};
 
 use self::full_text_guard::FullTextGuard;
 use super::failure::{Failure, convert_to_request_error};
@@ -89,7 +91,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         results.collect::<Result<Vec<_>, _>>()
     };
     let old_structure = get_structure()?;
-    let old_violations = count_foreign_key_violations(connection, table_name)?;
+    let old_violations = list_foreign_key_violations(connection, table_name)?;
     let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
     let conversion = build_conversion(connection, &table, &column)?;
     let count_inexact_keys = || count_inexact_keys(connection, alteration);
@@ -107,7 +109,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
         let rewrite = format!("UPDATE OR ABORT {table} SET {column} = {column}");
-        rewrite_rows(connection, &rewrite)?;
+        rewrite_rows(connection, table_name, &rewrite)?;
         connection.run_with_writable_schema(|| {
             connection.query(
                 "UPDATE main.sqlite_master SET sql = ?2 WHERE type = 'table' AND name = ?1 COLLATE NOCASE",
@@ -133,7 +135,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         let has_generated_column = Lexer::new(old_sql).any(|token| token.is("AS"));
         let keeps_values = !(has_collation && has_generated_column) && get_key_definition()? == old_key_definition;
         let has_cascaded = match keeps_values {
-            true => rewrite_rows(connection, &rewrite).map(|()| false)?,
+            true => rewrite_rows(connection, table_name, &rewrite).map(|()| false)?,
             false => convert_rows(connection, &conversion)?,
         };
         if Lexer::new(definition).any(|token| token.is("AUTOINCREMENT")) {
@@ -174,10 +176,18 @@ fn check_definition(connection: &Connection, definition: &str) -> Result<(), Fai
 }
 
 /// Runs `update`, which assigns a column to itself. SQLite would count each older orphan as a new violation.
-fn rewrite_rows(connection: &Connection, update: &str) -> Result<(), SqliteError> {
+fn rewrite_rows(
+    connection: &Connection,
+    table_name: ValueRef,
+    update: &str,
+) -> Result<(), SqliteError> {
+    const FIND_TRIGGER: &str =
+        "SELECT 1 FROM temp.sqlite_master WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
     let run_update = || connection.query(update, &[]).map(drop);
     // A temporary trigger can change other rows.
-    match connection.has_temporary_state()? {
+    let has_trigger = connection.has_temporary_state()?
+        && !connection.query(FIND_TRIGGER, &[table_name])?.is_empty();
+    match has_trigger {
         true => run_update(),
         false => connection.run_without_foreign_keys(run_update)?,
     }
@@ -269,31 +279,29 @@ fn check_rows(connection: &Connection, table_name: ValueRef) -> Result<(), Failu
     }
 }
 
-/// For the altered table and each table that refers to it, the number of references without a parent row,
+/// For the altered table and each table that refers to it, the references without a parent row,
 /// or `None` if one of its foreign keys has no matching unique index.
-type ViolationCounts = BTreeMap<String, Option<i64>>;
+type ViolationsByTable = BTreeMap<String, Option<TableViolations>>;
 
-/// Returns no counts if the stream has turned foreign keys off.
-fn count_foreign_key_violations(
+/// Returns no tables if the stream has turned foreign keys off.
+fn list_foreign_key_violations(
     connection: &Connection,
     table_name: ValueRef,
-) -> Result<ViolationCounts, SqliteError> {
+) -> Result<ViolationsByTable, SqliteError> {
     const FIND_TABLES: &str = "SELECT name FROM main.sqlite_master AS master, pragma_foreign_keys
          WHERE foreign_keys AND type = 'table' AND (name = ?1 COLLATE NOCASE OR EXISTS (
              SELECT 1 FROM pragma_foreign_key_list(master.name, 'main')
              WHERE \"table\" = ?1 COLLATE NOCASE))";
-    const COUNT_VIOLATIONS: &str = "SELECT count(*) FROM pragma_foreign_key_check(?1, 'main')";
-    let mut counts = ViolationCounts::new();
+    let mut tables = ViolationsByTable::new();
     for name in connection.query(FIND_TABLES, &[table_name])?.into_iter().flatten() {
         let Value::Text(name) = name else { continue };
-        let count = match connection.query(COUNT_VIOLATIONS, &[ValueRef::Text(name.as_bytes())]) {
-            Ok(rows) if let Value::Integer(count) = rows[0][0] => Some(count),
+        let violations = match connection.list_table_violations(&name) {
             Err(error) if error.get_code_name() != "SQLITE_ERROR" => return Err(error),
-            _ => None,
+            result => result.ok(),
         };
-        counts.insert(name, count);
+        tables.insert(name, violations);
     }
-    Ok(counts)
+    Ok(tables)
 }
 
 /// A new collation or type can separate a reference from its parent row without changing either value.
@@ -301,15 +309,15 @@ fn count_foreign_key_violations(
 fn check_foreign_keys(
     connection: &Connection,
     table_name: ValueRef,
-    old_counts: &ViolationCounts,
+    old_violations: &ViolationsByTable,
 ) -> Result<(), Failure> {
-    for (name, new_count) in count_foreign_key_violations(connection, table_name)? {
-        let problem = match (old_counts.get(&name).copied().flatten(), new_count) {
+    for (name, violations) in list_foreign_key_violations(connection, table_name)? {
+        let problem = match (old_violations.get(&name).and_then(Option::as_ref), violations) {
+            (None, None) => continue,
+            (None, Some(new)) if new.is_empty() => continue,
+            (Some(old), Some(new)) if new.is_subset(old) => continue,
             (Some(_), None) => "a foreign key without a matching unique index",
-            (old_count, Some(new_count)) if new_count > old_count.unwrap_or(0) => {
-                "a reference without a parent row"
-            }
-            _ => continue,
+            (_, Some(_)) => "a reference without a parent row",
         };
         let message = format!("FOREIGN KEY constraint failed: table {name} would have {problem}");
         return Err(Error::new("SQLITE_CONSTRAINT", message).into());

@@ -418,3 +418,69 @@ fn older_orphan_fails_no_alteration_that_keeps_its_type_and_key() {
         }
     }
 }
+
+/// Returns whether `sql` has changed the schema.
+fn try_alteration(client: &mut Client, sql: &str) -> bool {
+    let old_version = client.execute("PRAGMA schema_version");
+    client.send_statements(&[sql]);
+    client.execute("PRAGMA schema_version") != old_version
+}
+
+/// Adds NOT NULL to a column with an orphan after `temporary_definition`, and returns whether that succeeded.
+fn alter_column_with_an_orphan(temporary_definition: &str) -> bool {
+    let mut client = Client::new();
+    client.execute_all(&[
+        CREATE_PARENT,
+        "CREATE TABLE child(id, parent_id INT REFERENCES parent)",
+        "PRAGMA foreign_keys = SUSPEND",
+        INSERT_ORPHAN,
+        "PRAGMA foreign_keys = RESUME",
+        temporary_definition,
+    ]);
+    try_alteration(
+        &mut client,
+        "ALTER TABLE child ALTER parent_id TO parent_id INT NOT NULL REFERENCES parent",
+    )
+}
+
+#[test]
+fn older_orphan_fails_no_alteration_beside_temporary_objects() {
+    for sql in [
+        "CREATE TEMP TABLE log(a)",
+        "CREATE TEMP TRIGGER audit AFTER UPDATE ON parent BEGIN SELECT 1; END",
+    ] {
+        assert!(alter_column_with_an_orphan(sql), "{sql}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an older orphan counts as new")]
+fn older_orphan_fails_no_alteration_of_a_table_with_a_temporary_trigger() {
+    let sql = "CREATE TEMP TRIGGER audit AFTER UPDATE ON CHILD BEGIN SELECT 1; END";
+    assert!(alter_column_with_an_orphan(sql), "known issue: an older orphan counts as new");
+}
+
+/// Changes a parent key from NOCASE to RTRIM, and returns whether that succeeded.
+fn alter_parent_collation(child_options: &str, child_rows: &str) -> bool {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE parent(name TEXT COLLATE NOCASE)",
+        "CREATE UNIQUE INDEX by_name ON parent(name)",
+        &format!(
+            "CREATE TABLE child(id PRIMARY KEY, name REFERENCES parent(name)) {child_options}"
+        ),
+        "INSERT INTO parent VALUES ('a')",
+        "PRAGMA foreign_keys = SUSPEND",
+        &format!("INSERT INTO child VALUES {child_rows}"),
+        "PRAGMA foreign_keys = RESUME",
+    ]);
+    try_alteration(&mut client, "ALTER TABLE parent ALTER name TO name TEXT COLLATE RTRIM")
+}
+
+#[test]
+fn alteration_that_repairs_an_orphan_creates_no_other() {
+    for options in ["", "WITHOUT ROWID"] {
+        assert!(alter_parent_collation(options, "(1, 'b'), (2, 'a ')"), "{options}");
+        assert!(!alter_parent_collation(options, "(1, 'A'), (2, 'a ')"), "{options}");
+    }
+}

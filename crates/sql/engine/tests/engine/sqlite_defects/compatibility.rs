@@ -10,8 +10,8 @@ fn negative_zero_keeps_its_index_key() {
     let mut client = Client::new();
     client.execute_all(&[
         // This stores the float, as an INSERT of 0.4.0 does.
-        "CREATE TABLE empty(cents INTEGER, note)",
-        "CREATE TABLE balances AS SELECT * FROM empty UNION ALL SELECT -1 * 0.0, NULL",
+        "CREATE TABLE balances(cents INT NOT NULL DEFAULT (-1 * 0.0), note)",
+        "REPLACE INTO balances VALUES (NULL, NULL)",
         "CREATE INDEX by_text ON balances(CAST(cents AS TEXT))",
         "UPDATE balances SET note = 1",
         "VACUUM",
@@ -189,4 +189,16 @@ fn json_each_does_not_copy_its_argument() {
     let response =
         client.send(json!([{"type": "execute", "stmt": {"sql": sql, "args": [document]}}]));
     assert_eq!(format_rows(&response.results[0]), "1");
+}
+
+#[test]
+fn table_from_a_compound_with_a_cast_has_a_numeric_affinity() {
+    for query in [
+        "SELECT * FROM (SELECT CAST('5' AS INTEGER) AS n UNION SELECT CAST('6' AS INTEGER))",
+        "SELECT CAST('5' AS REAL) AS n UNION ALL SELECT 0",
+    ] {
+        let mut client = Client::new();
+        client.execute(&format!("CREATE TABLE items AS {query}"));
+        assert_eq!(client.execute("SELECT count(*) FROM items WHERE n = '5'"), "1", "{query}");
+    }
 }

@@ -10,35 +10,42 @@ fn modifier_keeps_the_zone_of_a_time_without_a_date() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: matchinfo omits deferred tokens")]
-fn matchinfo_counts_near_of_two_deferred_tokens() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE VIRTUAL TABLE notes USING fts4(body)",
-        "INSERT INTO notes VALUES ('red car sold'), (replace(printf('%.*c', 20000, 'x'), 'x', 'red car '))",
-        "INSERT INTO notes SELECT 'red car' FROM generate_series(1, 253)",
-    ]);
-    let sql = "SELECT hex(substr(matchinfo(notes, 'x'), 9, 4)) FROM notes
-         WHERE notes MATCH '(red NEAR car) AND sold'";
-    assert_eq!(client.execute(sql), "FF000000", "known issue: matchinfo omits deferred tokens");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a sort drops the JSON subtype")]
-fn grouped_virtual_column_is_json_with_and_without_an_index() {
-    let mut client = Client::new();
-    client.execute_all(&["CREATE TABLE items(n, list AS (json_array(n)))", INSERT]);
-    let sql = "SELECT json_group_array(list) FROM items GROUP BY n";
-    let sorted_rows = client.execute(sql);
-    client.execute("CREATE INDEX by_n ON items(n)");
-    assert_eq!(sorted_rows, client.execute(sql), "known issue: a sort drops the JSON subtype");
-}
-
-#[test]
 #[should_panic(expected = "known issue: -0.0 stays a float")]
 fn generated_integer_column_has_negative_zero_as_an_integer() {
     let mut client = Client::new();
     client.execute_all(&["CREATE TABLE items(n, cents INTEGER AS (-n * 0.0))", INSERT]);
     let sql = "SELECT typeof(cents) FROM items";
     assert_eq!(client.execute(sql), "integer", "known issue: -0.0 stays a float");
+}
+
+#[test]
+#[should_panic(expected = "known issue: -0.0 stays a float")]
+fn default_that_replaces_null_has_negative_zero_as_an_integer() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(cents INTEGER NOT NULL DEFAULT (-1 * 0.0))",
+        "REPLACE INTO items VALUES (NULL)",
+    ]);
+    let sql = "SELECT typeof(cents) FROM items";
+    assert_eq!(client.execute(sql), "integer", "known issue: -0.0 stays a float");
+}
+
+#[test]
+#[should_panic(expected = "known issue: UPDATE converts a whole float")]
+fn table_from_a_compound_of_floats_and_integers_keeps_its_values() {
+    let mut client = Client::new();
+    client.execute("CREATE TABLE rates AS SELECT CAST(3 AS REAL) AS rate UNION ALL SELECT 0");
+    let sql = "SELECT rate / 2 FROM rates";
+    let expected_rows = client.execute(sql);
+    client.execute("UPDATE rates SET rate = rate");
+    assert_eq!(client.execute(sql), expected_rows, "known issue: UPDATE converts a whole float");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a window drops the JSON subtype")]
+fn virtual_column_is_json_in_a_window() {
+    let mut client = Client::new();
+    client.execute_all(&["CREATE TABLE items(n, list AS (json_array(n)))", INSERT]);
+    let sql = "SELECT json_group_array(list) OVER () FROM items";
+    assert_eq!(client.execute(sql), "[[1]]", "known issue: a window drops the JSON subtype");
 }

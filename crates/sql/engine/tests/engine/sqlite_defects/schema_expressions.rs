@@ -125,3 +125,69 @@ fn trigger_and_stored_column_see_the_subtype_beside_an_index() {
     ]);
     assert_eq!(client.execute("SELECT copy, entry FROM posts, audit"), "[[1]],[[1]]");
 }
+
+#[test]
+fn grouped_virtual_column_is_json_with_and_without_an_index() {
+    for indexed_column in ["unused", "n", "list"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE items(n, unused, list AS (iif(n = 1, json_array(n), '[2]')))",
+            &format!("CREATE INDEX by_column ON items({indexed_column})"),
+            "INSERT INTO items(n) VALUES (1), (2), (1)",
+        ]);
+        for (columns, group, expected_rows) in [
+            ("json_group_array(list)", "n", r#"[[1],[1]];["[2]"]"#),
+            ("json_group_array(list)", "list", r#"[[1],[1]];["[2]"]"#),
+            ("list || json_group_array(list)", "n", r#"[1][[1],[1]];[2]["[2]"]"#),
+            ("list || json_array(list, count(*))", "n", r#"[1][[1],2];[2]["[2]",1]"#),
+        ] {
+            let sql = format!(
+                "SELECT {columns} FROM items WHERE list IN ('[1]', '[2]') GROUP BY {group}"
+            );
+            assert_eq!(client.execute(&sql), expected_rows, "index on {indexed_column}: {sql}");
+        }
+    }
+}
+
+#[test]
+fn update_or_replace_keeps_a_stored_column_whose_inputs_are_unchanged() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(tags TEXT, note NOT NULL DEFAULT '', list AS (json_array(tags)) STORED, label AS (note || 'x') STORED)",
+        "CREATE INDEX by_list ON posts(list)",
+        "INSERT INTO posts VALUES (json('[1]'), 'new')",
+        "UPDATE OR REPLACE posts SET note = NULL",
+    ]);
+    assert_eq!(client.execute("SELECT list || label FROM posts NOT INDEXED"), "[[1]]x");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn indexed_virtual_column_is_json_in_a_subquery_and_a_sorted_aggregate() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, list AS (json_array(n)))",
+        "CREATE INDEX by_list ON items(list)",
+        INSERT,
+    ]);
+    for query in [
+        "json_array(list) FROM (SELECT * FROM items)",
+        "json_group_array(list ORDER BY list) FROM items",
+    ] {
+        assert_eq!(client.execute(&format!("SELECT {query} WHERE list > ''")), "[[1]]", "{query}");
+    }
+}
+
+#[test]
+fn unchanged_stored_column_is_json_in_another_column_and_in_a_trigger() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE users(n, city, document AS (json_array(n, address)) STORED, address AS (json_array(city)) STORED)",
+        "CREATE TABLE log(entry)",
+        "CREATE TRIGGER audit AFTER UPDATE ON users BEGIN INSERT INTO log VALUES (json_array(NEW.address)); END",
+        "INSERT INTO users VALUES (1, 7)",
+        "UPDATE users SET n = 2",
+    ]);
+    assert_eq!(client.execute("SELECT document FROM users"), "[2,[7]]");
+    assert_eq!(client.execute("SELECT entry FROM log"), "[[7]]");
+}

@@ -326,3 +326,36 @@ fn write_that_a_shadow_table_refuses_has_no_effect() {
         }
     }
 }
+
+#[test]
+fn matchinfo_counts_near_of_common_tokens() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts4(body)",
+        "INSERT INTO notes VALUES ('big red car sold'), (replace(printf('%.*c', 20000, 'x'), 'x', 'big red car '))",
+        "INSERT INTO notes SELECT 'big red car' FROM generate_series(1, 253)",
+    ]);
+    for group in
+        ["red NEAR car", "big NEAR red NEAR car", "\"big red\" NEAR car", "big NEAR \"red car\""]
+    {
+        let sql = format!(
+            "SELECT hex(substr(matchinfo(notes, 'x'), 9, 4)) FROM notes WHERE notes MATCH '({group}) AND sold'"
+        );
+        assert_eq!(client.execute(&sql), "FF000000", "{group}");
+    }
+}
+
+#[test]
+fn flush_of_a_full_text_table_keeps_the_last_insert_rowid() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE search USING fts4(body)",
+        "CREATE TABLE tags(id REFERENCES search_content)",
+        "BEGIN",
+        "INSERT INTO search(docid, body) VALUES (7, 'a')",
+        "INSERT INTO search(docid, body) VALUES (last_insert_rowid() + 1, 'b')",
+        "INSERT INTO tags SELECT last_insert_rowid() FROM json_each('[1]')",
+        "COMMIT",
+    ]);
+    assert_eq!(client.execute("SELECT id FROM tags"), "8");
+}

@@ -94,3 +94,16 @@ fn strict_integer_column_accepts_negative_zero() {
     assert_eq!(client.execute("SELECT label FROM balances"), "0;0");
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
 }
+
+#[test]
+fn table_from_a_query_stores_negative_zero_by_its_declared_type() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, cents INTEGER AS (-n * 0.0))",
+        "INSERT INTO items VALUES (1), (2)",
+        "CREATE TABLE copy AS SELECT cents AS a, CAST(-0.0 AS NUMERIC) AS b, CAST(-0.0 AS REAL) AS c, -0.0 AS d FROM items",
+    ]);
+    let sql =
+        "SELECT DISTINCT concat_ws(' ', typeof(a), typeof(b), typeof(c), typeof(d)) FROM copy";
+    assert_eq!(client.execute(sql), "integer integer real real");
+}
