@@ -10,5 +10,5 @@
 
 **Test.** `comparisons_of_terms_and_renames_check_their_progress` counts the checks.
 
-**Open.** A new connection parses its schema before it has a deadline, which took 21 s for a crafted one. No fix was tried: with a deadline, such a database could not even drop its tables.
+**Open.** A new connection parses its schema before it has a deadline, which took 21 s for a crafted one. A prototype with a deadline stopped at the timeout on a real node, but so did `DROP TABLE`, which left the database unusable. It was not kept.
 `opening_a_connection_stops_at_the_timeout` is expected to fail.
