@@ -1,6 +1,6 @@
 # A cold start waited for 64 rounds of listings
 
-Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). With listings that took 100 ms longer, the only node of 1,024 shards needed over 5 s to serve again after a kill.
+Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). With listings that took 100 ms longer, the only node of 1,024 shards needed 8.0 s to serve again after a kill, against 1.2 s in 0.4.0.
 
 **Cause.** Each claim of a cold start lists its shard's packs, and a node had at most 16 such listings in flight.
 
@@ -9,3 +9,5 @@ Found by an independent model tester of the unreleased [check for outdated manif
 **Twins.** A node that restarts beside running peers lists the packs of its orphans, and has the same limit.
 
 **Test and cost.** The scenario `cold-start-with-slow-listings` took 7.9 s without the fix. A cold start may open 96 more connections to the store, and still takes ten rounds of listings more than in 0.4.0.
+The tester's script now measures 2.0 s, and 4.8 s instead of 22.1 s with listings of 300 ms.
+One listing of all packs was not tried: its pages are sequential, and every node would read all of them.

@@ -10,3 +10,4 @@ No pack was deleted in 10 snapshot periods, and the store had 1,097 for 8 KB of 
 **Twins.** The removal of finished receipts and the sweep for orphans were skipped too, and are covered. A drain's last snapshot still deletes nothing, since the next owner sweeps.
 
 **Test and cost.** The scenario `overlapping-snapshot-requests`, of which 6 of 6 seeds failed without the fix, with about 340 packs. A revocation may also read the node records of senders with old receipts.
+The tester's script now ends with 2 packs.

@@ -9,3 +9,4 @@ Found by an independent model tester of the unreleased [fix for hanging download
 **Twins.** The probe's upload is a bulk transfer too, as in 0.4.0, and is unchanged. If nearly all GETs hang, a node can still blame itself. Both cost only moves of shards.
 
 **Test and cost.** The scenario `shared-hanging-downloads`, of which 24 of 25 seeds failed without the fix. A probe whose GET hangs repeats it twice a second.
+The tester's script had 4 and 5 evacuations in 70 s, and now has none.

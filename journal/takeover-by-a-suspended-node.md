@@ -9,3 +9,4 @@ Found by an independent model tester of clients' histories. One of two nodes had
 **Twin.** The same delay followed a drain or a suspension of the last accepting peer, and the fix covers both.
 
 **Test and cost.** The scenario `takeover-by-suspended-node`, of which 5 of 6 seeds failed without the fix. The check needs no request.
+The tester's script now measures 3.8-3.9 s.
