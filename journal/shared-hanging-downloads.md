@@ -4,7 +4,9 @@ Found by an independent model tester of the unreleased [fix for hanging download
 
 **Cause.** The probe read 64 KiB, which counts as a bulk transfer, so the delay between its hedges doubled up to 8 s. Its few attempts could all hang while a peer's first one succeeded.
 
-**Fix.** The probe reads 32 KiB, which is hedged at least every 500 ms.
+**Fix.** Once that GET has run for 3 s, the probe also reads 32 KiB, which is hedged at least every 500 ms.
+A first version made only the small GET, whose hedges add load to a full link. Seed 0 of `faults-on-limited-links` missed its limit for recovery with it, and passes now.
+That shows no cause: it also failed at `93908e4`, so [late recovery on nearly full links](hedges-on-a-full-link.md) affects three nodes too, and depends on small changes of timing.
 
 **Twins.** The probe's upload is a bulk transfer too, as in 0.4.0, and is unchanged. If nearly all GETs hang, a node can still blame itself. Both cost only moves of shards.
 

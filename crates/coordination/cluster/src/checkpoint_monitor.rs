@@ -83,8 +83,14 @@ impl CheckpointMonitor {
         let store = &self.health_monitor.store;
         let probe = |key: String| async move {
             store.put(&key, PROBE_BYTES).await;
-            // A larger GET has few hedges, so a fault that hits some requests of all nodes could stall only this one.
-            store.get(&key, Some(0..MAX_SMALL_BYTES)).await;
+            // A bulk GET has few hedges, which may all hang in a partial fault that the peers have too. A small one
+            // has many, which would load a full link, so it starts late.
+            let read_range = async {
+                self.runtime.sleep(MAX_TIMEOUT).await;
+                store.get(&key, Some(0..MAX_SMALL_BYTES)).await
+            };
+            let read_object = store.get_sized(&key, None, PROBE_BYTES.len() as u64);
+            select(pin!(read_object), pin!(read_range)).await;
             store.enqueue_deletion(vec![key]);
         };
         join_all(keys.map(probe)).await;
