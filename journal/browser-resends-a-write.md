@@ -13,3 +13,6 @@
 **Twins.** A proxy that serves the page from the same origin reuses the connections of its other requests. Node.js does not resend.
 
 **Cost.** Each HTTP request of a browser needs a new connection: one more round trip, or two with TLS 1.3.
+
+**Open.** An independent model tester of this fix got duplicates with HTTP/2 at HAProxy, which has no `Connection: close`, and behind a TCP balancer after `<link rel=preconnect>`.
+A node gets the same requests as from a page that writes twice. `write_that_a_browser_resends_runs_once` replays that, and is expected to fail.

@@ -16,3 +16,5 @@
 `BEGIN READONLY` and `ALTER COLUMN` already failed. [Go's large scripts](hidden-rollback-in-scripts.md) had another cause.
 
 **Cost.** A connection that has run an unusual form, such as `PRAGMA main.journal_mode`, is not shared with other databases.
+
+An independent model tester of this fix found that it refused a dump's `sqlite_sequence(name VARCHAR(255), seq)`. The check now matches parentheses.

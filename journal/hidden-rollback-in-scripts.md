@@ -37,3 +37,6 @@ as for a script without them. `large_script_rolls_back` replays that, and is exp
 
 The tests of the last four rows were expected failures before. The rule that ignored all errors of pragmas but syntax errors is gone. `large_script.rs` lists
 the whole statements whose failure is harmless. The cost: the server cannot see the script's own `BEGIN`, so a `foreign_keys = OFF` after it applies too, unlike in SQLite.
+So does an `ON`. A fifth tester found two spellings that were still ignored, and an open cost: a parent that is inserted after `ON`, for a child from under `OFF`, offsets another
+row's deferred violation. SQLite has one counter for the transaction. Undoing the fix would delete rows again, which is worse.
+`large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` is expected to fail.

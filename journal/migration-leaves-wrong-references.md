@@ -6,6 +6,9 @@
 |---|---|---|
 | After an ignored first `INSERT`, `last_insert_rowid()` was the file's version | The command records the version first, on the same stream | A file that calls the function starts with 0 |
 | A rebuild lost a parent row, and a later rename hid the orphan | The check used the name at the time of the `DROP TABLE` | It follows renames |
-| With `foreign_keys` and `legacy_alter_table` on, a rename left the children without a parent table | `ON` only restores the default, under which such a rename keeps the references | The old name gets the check of a dropped table |
+| With `foreign_keys` and `legacy_alter_table` on, a rename left the children without a parent table | `ON` only restores the default, under which such a rename keeps the references | The file fails if a key names the old table, and none has taken that name |
 
-**Test.** Three cases in `migration_formats.rs`, which failed before.
+**Test.** Six cases in `migration_formats.rs`, which failed before.
+
+An independent model tester of this fix found that its first version checked rows, which missed an empty child and failed on an unrelated mismatched key. It also missed a rename after `OFF`.
+If a new table takes the old name, it owns the children, unlike in SQLite. That is a rebuild, which the manual promises to keep.

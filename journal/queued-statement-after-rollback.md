@@ -13,5 +13,7 @@
 
 **Twins.** `execute` and `sequence` requests keep SQLite's behaviour, on which programs that speak Hrana directly rely. So does `executeMultiple` in a transaction, which sends a
 `sequence`: "expected failure: a statement that is queued behind a script's conflict clause does not autocommit".
+An independent model tester of this fix found the same with `Promise.all` in the serverless client, which sees the rollback but sends its queue regardless. A program that catches the error and
+continues, as the manual promises, sends the same requests. `serverless.test.ts` has that expected failure.
 
 **Cost.** A program that sends such batches itself, and continues after a conflict clause, must send `ROLLBACK` first.

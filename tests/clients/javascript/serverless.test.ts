@@ -271,6 +271,17 @@ test("expected failure: a proxy's error keeps pragmas", async (context) => {
   }, /known issue/);
 });
 
+test("expected failure: a statement that is queued behind a conflict clause does not autocommit", async () => {
+  const { connection, observer } = await createMigratedDatabase();
+  const insertAuthor = (name: string) =>
+    connection.run(`INSERT OR ROLLBACK INTO authors (name) VALUES ('${name}')`);
+  await assert.rejects(connection.transaction(() => Promise.all(["a", "b"].map(insertAuthor)))());
+  const names = await queryColumn(observer, SELECT_NAMES);
+  assert.throws(() => {
+    assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
+  }, /known issue/);
+});
+
 const UNKNOWN_OUTCOME = { type: "error", error: { code: "OUTCOME_UNKNOWN", message: "unknown" } };
 /** What the client gets in place of the response to a COMMIT that has taken effect, and must then report. */
 const LOST_RESPONSES: Record<string, [(baton: string) => Response, RegExp]> = {

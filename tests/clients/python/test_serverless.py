@@ -28,3 +28,9 @@ def test_refusal_keeps_pragmas(database: Database) -> None:
             execute("SELECT 1")
     block_reads(database, False)
     assert connection.execute("PRAGMA foreign_keys").fetchall() == [(0,)]
+
+
+def test_text_with_unicode_line_breaks_is_read(database: Database) -> None:
+    connection = turso_serverless.connect(database.urls[0], auth_token=database.token)
+    text = "a\x85\u2028\u2029b"
+    assert connection.execute(f"SELECT '{text}'").fetchall() == [(text,)]

@@ -120,7 +120,7 @@ async fn large_script_turns_foreign_keys_off() {
         "INSERT INTO parents VALUES (1)",
         "INSERT INTO children VALUES (1)",
         "REPLACE INTO parents VALUES (1)",
-        "PRAGMA foreign_keys = ON",
+        "PRAGMA [foreign_keys] == ON",
         "INSERT INTO parents VALUES (2)",
         "INSERT INTO children VALUES (2)",
         "REPLACE INTO parents VALUES (2)",
@@ -161,4 +161,24 @@ async fn small_script_cannot_turn_foreign_keys_off_in_a_transaction() {
     }
     let body = send_statement(&client, &baton, "PRAGMA foreign_keys").await.parse_json().unwrap();
     assert_eq!(body["results"][0]["response"]["result"]["rows"][0][0]["value"], "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the orphan commits")]
+async fn large_script_checks_deferred_keys_after_it_has_turned_keys_on_again() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
+        "PRAGMA foreign_keys = OFF",
+        "INSERT INTO children VALUES (1)",
+        "PRAGMA foreign_keys = ON",
+        "INSERT INTO children VALUES (2)",
+        "INSERT INTO parents VALUES (1)",
+        INSERT,
+    ];
+    let steps = script.iter().map(|sql| json!({"stmt": {"sql": sql}})).collect();
+    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
+    send_statement(&client, &send_batch(&client, GO_VERSION, &baton, &steps).await, "COMMIT").await;
+    assert_eq!(count_items(&client).await, 0, "known issue: the orphan commits");
 }

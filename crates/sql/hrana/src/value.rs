@@ -1,7 +1,7 @@
 //! SQLite values in requests and responses.
 
-use std::fmt;
 use std::sync::LazyLock;
+use std::{fmt, io};
 
 use base64::Engine as _;
 use serde::Deserialize;
@@ -9,6 +9,8 @@ use serde::de::{self, Deserializer, Visitor};
 
 /// An upper bound of the JSON around a text or a blob, and of any other value.
 const ENVELOPE_BYTES: usize = 56;
+/// JSON allows these in a string, but Python's serverless client splits a cursor's lines at them.
+const LINE_BREAKS: [char; 3] = ['\u{85}', '\u{2028}', '\u{2029}'];
 
 static BASE64: LazyLock<base64::engine::Simd> = LazyLock::new(|| {
     // Clients send both forms. The Go client reads a padded blob as NULL.
@@ -59,7 +61,12 @@ impl ValueRef<'_> {
             + match self {
                 Self::Text(text) if !has_special_byte(text) => text.len(),
                 Self::Text(text) => {
-                    let replacement_size = if str::from_utf8(text).is_ok() { 0 } else { 2 };
+                    // The size of a replacement character also covers the escape of a line break.
+                    let (replacement_size, line_break_count) = match str::from_utf8(text) {
+                        Ok(text) if text.is_ascii() => (0, 0),
+                        Ok(text) => (0, text.matches(LINE_BREAKS).count()),
+                        Err(_) => (2, 0),
+                    };
                     let get_extra_size = |&byte: &u8| {
                         u32::from(matches!(byte, b'"' | b'\\' | b'\n'))
                             + 5 * u32::from(byte < 0x20 && byte != b'\n')
@@ -68,7 +75,7 @@ impl ValueRef<'_> {
                     let get_chunk_size = |chunk: &[u8]| {
                         chunk.len() + chunk.iter().map(get_extra_size).sum::<u32>() as usize
                     };
-                    text.chunks(1 << 16).map(get_chunk_size).sum()
+                    text.chunks(1 << 16).map(get_chunk_size).sum::<usize>() + 4 * line_break_count
                 }
                 Self::Blob(blob) => blob.len().div_ceil(3) * 4,
                 _ => 0,
@@ -124,7 +131,29 @@ fn has_special_byte(text: &[u8]) -> bool {
 }
 
 pub(crate) fn encode_json(output: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
-    serde_json::to_writer(output, value).expect("writing to a Vec cannot fail");
+    let mut serializer = serde_json::Serializer::with_formatter(output, SingleLineFormatter);
+    value.serialize(&mut serializer).expect("writing to a Vec cannot fail");
+}
+
+struct SingleLineFormatter;
+
+impl serde_json::ser::Formatter for SingleLineFormatter {
+    fn write_string_fragment<W: io::Write + ?Sized>(
+        &mut self,
+        writer: &mut W,
+        fragment: &str,
+    ) -> io::Result<()> {
+        let mut start = 0;
+        if !fragment.is_ascii() {
+            for (index, character) in
+                fragment.char_indices().filter(|(_, character)| LINE_BREAKS.contains(character))
+            {
+                write!(writer, "{}\\u{:04x}", &fragment[start..index], u32::from(character))?;
+                start = index + character.len_utf8();
+            }
+        }
+        writer.write_all(&fragment.as_bytes()[start..])
+    }
 }
 
 /// The union of all variants' fields. Serde's tagged enums would buffer and copy each value.

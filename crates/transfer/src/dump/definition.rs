@@ -1,5 +1,6 @@
 //! Reads the text of `CREATE TABLE`, and removes the expressions that would keep a dump from restoring the table.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use flotilla_sqlite::lexer::{Lexer, Token};
@@ -13,23 +14,20 @@ pub(super) fn has_random_rowid(sql: &str) -> bool {
 }
 
 /// Returns a definition with the same stored columns and indexes that evaluates no `CHECK`, no stored generated
-/// column, and none of the virtual columns whose indexes are `failing_columns`.
+/// column, and none of the virtual columns whose indexes are `failing_columns`, or that read those.
 pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String {
     let mut edits: Vec<(Range<usize>, &str)> = Vec::new();
+    let mut replaced_names = BTreeSet::new();
     for (index, item) in split_items(sql).iter().enumerate() {
         if let [name, .., last] = &item[..]
-            && failing_columns.contains(&index)
+            && (failing_columns.contains(&index) || is_dependent_column(sql, item, &replaced_names))
         {
+            replaced_names.insert(name.get_name().to_ascii_lowercase());
             edits.push((name.get_end()..last.get_end(), " ANY AS (NULL)"));
             continue;
         }
-        // A generated column may read a failing one, which is now NULL.
-        let may_be_null = !failing_columns.is_empty() && item.iter().any(|token| token.is("AS"));
         for offset in 0..item.len() {
             match &item[offset..] {
-                [not, null, ..] if may_be_null && not.is("NOT") && null.is("NULL") => {
-                    edits.push((not.start..not.get_end(), ""));
-                }
                 [keyword, open, close, ..] if keyword.is("CHECK") && open.is("(") => {
                     edits.push((open.get_end()..close.start, "1"));
                 }
@@ -47,6 +45,16 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
         text.replace_range(range, replacement);
     }
     text
+}
+
+/// Returns whether `item` is a virtual column without an index of its own that may read one of `names`.
+fn is_dependent_column(sql: &str, item: &Item, names: &BTreeSet<String>) -> bool {
+    !item.iter().skip(1).any(|token| token.is_any(&["STORED", "UNIQUE"]))
+        && item.array_windows().any(|[keyword, open, close]| {
+            keyword.is("AS")
+                && Lexer::new(&sql[open.start..close.start])
+                    .any(|token| names.contains(&token.get_name().to_ascii_lowercase()))
+        })
 }
 
 /// Returns the name and the expression of each stored generated column, as they are written.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io::Read;
 use std::path::Path;
 
-use flotilla_sqlite::lexer::Lexer;
+use flotilla_sqlite::lexer::{Lexer, Token};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::authorizer::DumpAuthorizer;
@@ -230,7 +230,12 @@ impl Restoration<'_> {
         if is_definition {
             // SQLite has refused the name before it parsed the columns.
             let text = String::from_utf8_lossy(sql);
-            let mut suffix = Lexer::new(&text).skip_while(|token| !token.is(")")).skip(1);
+            let mut depth = 0;
+            let is_before_end = |token: &Token| {
+                depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+                depth > 0 || !token.is(")")
+            };
+            let mut suffix = Lexer::new(&text).skip_while(is_before_end).skip(1);
             if suffix.next().is_some_and(|token| token.is(";")) { Ok(()) } else { Err(error) }
         } else if !query_texts(self.connection, &query)?.is_empty() {
             Err(error)

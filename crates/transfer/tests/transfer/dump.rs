@@ -137,7 +137,7 @@ fn dump_restores_failing_expressions_beside_types_and_collations() {
     for sql in [
         "CREATE TABLE t(a); INSERT INTO t VALUES (''); ALTER TABLE t ADD b AS (a ->> 'b');
          ALTER TABLE t ADD c AS (iif(a = '', 0, b)) NOT NULL ON CONFLICT IGNORE; INSERT INTO t VALUES ('{b:1}');
-         ALTER TABLE t ADD d NOT NULL AS (c)",
+         ALTER TABLE t ADD d NOT NULL AS (c); ALTER TABLE t ADD e AS (json(ifnull(c, '')))",
         "CREATE TABLE t(a TEXT) STRICT; INSERT INTO t VALUES (''); ALTER TABLE t ADD b ANY AS (a ->> 'b')",
         "CREATE TABLE t(a, b); INSERT INTO t VALUES ('', 1); PRAGMA writable_schema = ON;
          UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a COLLATE custom, b CHECK (custom(b)))'",
@@ -324,6 +324,7 @@ fn ignored_statement_without_its_semicolon_fails_the_import() {
         "DELETE FROM sqlite_stat1",
         "INSERT INTO sqlite_stat3 VALUES (1)",
         "CREATE TABLE sqlite_sequence(name, seq)",
+        "CREATE TABLE sqlite_sequence(name VARCHAR(255), seq)",
     ] {
         for (separator, is_valid) in [(";", true), ("\n", false), (" 10MB ", false)] {
             let dump =

@@ -134,8 +134,12 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         "remove {statement:.40}, since the command runs the files in a transaction of its own"
     );
     if state.has_enabled_foreign_keys
-        && let Some(table) = find_removed_parent(lexer.clone(), state)
+        && state.has_legacy_renames
+        && let Some((table, _)) = parse_rename(lexer.clone())
     {
+        state.final_statements.insert(build_reference_assertion(table));
+    }
+    if let Some(table) = find_removed_parent(lexer.clone(), state) {
         state.checked_parents.insert(table.get_name().to_ascii_lowercase());
         state.final_statements.insert(build_orphan_assertion(table));
     }
@@ -224,24 +228,30 @@ fn is_pragma_argument(mut lexer: Lexer) -> bool {
 /// since Drizzle rebuilds tables after `PRAGMA foreign_keys = ON`.
 fn find_removed_parent<'a>(mut lexer: Lexer<'a>, state: &FileState) -> Option<Token<'a>> {
     if let Some((name, new_name)) = parse_rename(lexer.clone()) {
-        // A legacy rename leaves the references as they are.
-        return match state.has_legacy_renames {
-            true => Some(name),
-            false => {
-                state.checked_parents.get(&name.get_name().to_ascii_lowercase()).and(Some(new_name))
-            }
-        };
+        let is_checked = state.checked_parents.contains(&name.get_name().to_ascii_lowercase());
+        return is_checked.then_some(new_name);
     }
-    (lexer.accept(&["DROP"]) && lexer.accept(&["TABLE"])).then_some(())?;
+    (state.has_enabled_foreign_keys && lexer.accept(&["DROP"]) && lexer.accept(&["TABLE"]))
+        .then_some(())?;
     while lexer.accept(&["IF", "EXISTS"]) {}
     Some(lexer.parse_qualified_name()?.1)
 }
 
 fn build_orphan_assertion(table: Token) -> String {
     build_assertion(&format!(
-        "SELECT 'the removal of ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
+        "SELECT 'DROP TABLE ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
          FROM pragma_foreign_key_check WHERE parent = {} COLLATE NOCASE",
         quote_name(table)
+    ))
+}
+
+/// Returns the check of a legacy rename, which changes references only if the stream has turned keys on.
+fn build_reference_assertion(table: Token) -> String {
+    let table = quote_name(table);
+    build_assertion(&format!(
+        "SELECT name || ' still references ' || {table} || '; turn legacy_alter_table off' \
+         FROM sqlite_schema, pragma_foreign_key_list(name) WHERE \"table\" = {table} COLLATE NOCASE \
+         AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = {table} COLLATE NOCASE)"
     ))
 }
 

@@ -36,7 +36,8 @@ impl Execution<'_> {
 
 /// Returns the form of `PRAGMA foreign_keys` that applies in a transaction, or `sql` if it is another statement.
 fn rewrite_foreign_key_pragma(sql: &str) -> &str {
-    match parse_pragma(sql).filter(|(name, _)| name.is("foreign_keys")) {
+    match parse_pragma(sql).filter(|(name, _)| name.get_name().eq_ignore_ascii_case("foreign_keys"))
+    {
         Some((_, Some(value))) => match &*value.get_name().to_ascii_lowercase() {
             "0" | "false" | "no" | "off" => "PRAGMA foreign_keys = SUSPEND",
             "1" | "true" | "yes" | "on" => "PRAGMA foreign_keys = RESUME",
@@ -64,6 +65,7 @@ fn parse_pragma(sql: &str) -> Option<(Token<'_>, Option<Token<'_>>)> {
     match Vec::from_iter(lexer.take(4))[..] {
         [] => Some((name, None)),
         [operator, value] if operator.is("=") => Some((name, Some(value))),
+        [first, second, value] if first.is("=") && second.is("=") => Some((name, Some(value))),
         [open, value, close] if open.is("(") && close.is(")") => Some((name, Some(value))),
         _ => None,
     }
