@@ -11,4 +11,4 @@
 
 **Test.** `statements_do_not_run_behind_a_begin_or_pragma_without_memory`.
 
-**Cost.** A pragma that only reads, such as `integrity_check`, also gets that refusal.
+**Cost.** A pragma that only reads, such as `integrity_check`, also got that refusal, [at first](reading-pragma-without-memory.md).

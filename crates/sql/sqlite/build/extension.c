@@ -380,6 +380,10 @@ int flotilla_is_idle(sqlite3 *db){
   return db->autoCommit && !db->nVdbeActive && sqlite3_txn_state(db, 0)==SQLITE_TXN_NONE;
 }
 
+int flotilla_count_written_virtual_tables(sqlite3 *db){
+  return db->nVTrans;
+}
+
 int flotilla_get_savepoint_count(sqlite3 *db){
   return db->nSavepoint;
 }

@@ -54,6 +54,14 @@ fn get_layout(size_bytes: usize) -> Layout {
 
 /// Returns whether a block may grow by `increase_bytes`, to `block_bytes`.
 fn charge_meter(meter: Option<&Meter>, increase_bytes: usize, block_bytes: usize) -> bool {
+    let is_allowed = try_charge_meter(meter, increase_bytes, block_bytes);
+    if !is_allowed && let Some(meter) = meter {
+        meter.record_failed_allocation();
+    }
+    is_allowed
+}
+
+fn try_charge_meter(meter: Option<&Meter>, increase_bytes: usize, block_bytes: usize) -> bool {
     // Each level of a recursion allocates, and SQLite unwinds from a failed allocation.
     if scope::is_stack_exhausted() {
         let limit = scope::MAX_STACK_BYTES;

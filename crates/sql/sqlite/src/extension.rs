@@ -62,6 +62,7 @@ unsafe extern "C" {
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_is_idle(handle: *mut ffi::sqlite3) -> c_int;
+    pub(crate) fn flotilla_count_written_virtual_tables(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_get_savepoint_count(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_is_nested_call(statement: *mut ffi::sqlite3_stmt) -> c_int;
     pub(crate) fn flotilla_set_change_counts(handle: *mut ffi::sqlite3, count: i64, total: i64);

@@ -18,6 +18,7 @@ pub(crate) struct Meter {
     reserved_bytes: AtomicUsize,
     reservation: Mutex<Reservation>,
     is_enforced: AtomicBool,
+    failed_allocation_count: AtomicUsize,
 }
 
 impl Meter {
@@ -27,11 +28,20 @@ impl Meter {
             reserved_bytes: AtomicUsize::new(0),
             reservation: Mutex::new(account.create_reservation()),
             is_enforced: AtomicBool::new(true),
+            failed_allocation_count: AtomicUsize::new(0),
         })
     }
 
     pub fn get_reserved_bytes(&self) -> usize {
         self.reserved_bytes.load(Relaxed)
+    }
+
+    pub fn get_failed_allocation_count(&self) -> usize {
+        self.failed_allocation_count.load(Relaxed)
+    }
+
+    pub fn record_failed_allocation(&self) {
+        self.failed_allocation_count.fetch_add(1, Relaxed);
     }
 
     /// Moves the memory to `account`. After an error, the caller drops the connection.

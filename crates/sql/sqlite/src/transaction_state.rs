@@ -13,6 +13,9 @@ pub struct TransactionState {
     pub savepoint_count: i32,
     /// Includes the shadow tables of virtual tables.
     pub written_row_count: u64,
+    pub has_written_virtual_table: bool,
+    /// Since the connection opened.
+    pub failed_allocation_count: usize,
 }
 
 impl Connection {
@@ -23,6 +26,11 @@ impl Connection {
             // SAFETY: The handle is open.
             savepoint_count: unsafe { extension::flotilla_get_savepoint_count(self.get_handle()) },
             written_row_count: self.get_total_change_count(),
+            // SAFETY: The handle is open.
+            has_written_virtual_table: unsafe {
+                extension::flotilla_count_written_virtual_tables(self.get_handle()) > 0
+            },
+            failed_allocation_count: self.context.meter.get_failed_allocation_count(),
         }
     }
 }

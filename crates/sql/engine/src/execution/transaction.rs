@@ -251,6 +251,18 @@ fn reconcile_transaction(
     let is_intact = match &result {
         Ok(()) if has_rolled_back => kind == StatementKind::Rollback,
         Ok(()) => is_unchanged || kind.is_transaction_control(),
+        // A failed flush of a full-text table discards the terms of earlier statements, under any error code.
+        Err(Failure::Sqlite(error))
+            if state.has_written_virtual_table
+                && !matches!((kind, error), (StatementKind::Query, SqliteError::Timeout))
+                && (state.failed_allocation_count != initial_state.failed_allocation_count
+                    || matches!(
+                        error.get_code_name(),
+                        "SQLITE_NOMEM" | "SQLITE_FULL" | "SQLITE_INTERRUPT"
+                    )) =>
+        {
+            false
+        }
         // SQLite undoes nothing of an interrupted query, although a virtual table may have written for it.
         Err(Failure::Sqlite(SqliteError::Timeout)) => {
             is_unchanged && state.written_row_count == initial_state.written_row_count

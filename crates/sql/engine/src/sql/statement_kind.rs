@@ -77,7 +77,7 @@ impl StatementKind {
     pub fn configures_stream(self, statement: &str) -> bool {
         use StatementKind::*;
         matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Savepoint)
-            || self == Other && Lexer::new(statement).accept(&["PRAGMA"])
+            || self == Other && is_pragma_assignment(statement)
     }
 
     /// Returns whether a compiled statement of this kind may run again.
@@ -162,6 +162,17 @@ fn classify_rollback(lexer: Lexer) -> StatementKind {
         _ => false,
     };
     if is_valid { StatementKind::Rollback } else { StatementKind::Other }
+}
+
+/// `PRAGMA name(value)` assigns too, unless the pragma checks or describes the schema's objects.
+fn is_pragma_assignment(statement: &str) -> bool {
+    let mut lexer = Lexer::new(statement);
+    lexer.accept(&["PRAGMA"])
+        && lexer.parse_qualified_name().is_some_and(|(_, name)| {
+            let name = name.get_name().to_ascii_lowercase();
+            let is_query = ["_check", "info", "_list"].iter().any(|suffix| name.ends_with(suffix));
+            lexer.next().is_some_and(|token| token.is("=") || token.is("(") && !is_query)
+        })
 }
 
 fn classify_pragma(mut lexer: Lexer) -> StatementKind {

@@ -33,7 +33,8 @@ fn send_until_timeout(client: &mut Client, statements: &[&str]) -> Response {
 
 #[test]
 fn statements_do_not_run_behind_a_begin_or_pragma_without_memory() {
-    for first_sql in ["BEGIN", "SAVEPOINT a", "PRAGMA foreign_keys = OFF"] {
+    for first_sql in ["BEGIN", "SAVEPOINT a", "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys(0)"]
+    {
         let mut client = create_client_with_little_memory();
         // The database is throttled, and its idle connection needs burst memory for its statements.
         client.execute_error("SELECT length(randomblob(20000000))");
@@ -47,6 +48,44 @@ fn statements_do_not_run_behind_a_begin_or_pragma_without_memory() {
         let result = client.try_send(build_requests(&[first_sql, INSERT]));
         assert_eq!(client.execute(COUNT), "0", "{first_sql}");
         assert_eq!(get_refusal(result), "OUT_OF_MEMORY");
+    }
+}
+
+#[test]
+fn reading_pragma_without_memory_fails_only_its_statement() {
+    let mut client = create_client_with_little_memory();
+    client.execute("CREATE TABLE t (size CHECK (length(randomblob(size)) > 0))");
+    client
+        .execute_all(&["PRAGMA ignore_check_constraints = ON", "INSERT INTO t VALUES (20000000)"]);
+    client.execute_all(&["PRAGMA ignore_check_constraints = OFF", "CREATE TEMP TABLE notes (a)"]);
+    for sql in ["PRAGMA integrity_check", "PRAGMA main.quick_check(10)"] {
+        assert_starts_with(client.execute_error(sql), "SQLITE_NOMEM");
+        assert_eq!(client.execute("SELECT count(*) FROM notes"), "0");
+    }
+}
+
+#[test]
+fn full_text_flush_without_memory_aborts_its_transaction() {
+    // The sizes decide which allocation of the flush fails.
+    for word_count in [10, 410, 810, 1210] {
+        let mut client = create_client_with_little_memory();
+        let insert = "INSERT INTO documents VALUES ('needle'), ('needle')";
+        client.execute("CREATE VIRTUAL TABLE documents USING fts5(body)");
+        client.execute("INSERT INTO documents (documents, rank) VALUES ('pgsz', 32000)");
+        let large_insert = "INSERT INTO items SELECT zeroblob(100000) FROM generate_series(1, 30)";
+        let words: String = (0..word_count).map(|index| format!("w{index} ")).collect();
+        let first_insert = format!("INSERT INTO documents VALUES ('{words}'), ('needle')");
+        // The first `insert` compiles the statements of the flush.
+        client.execute_all(&[insert, "BEGIN", large_insert, &first_insert]);
+        client.open_stream().execute_error("SELECT length(randomblob(20000000))");
+        let sql = "CREATE TABLE t AS SELECT zeroblob(100000) FROM generate_series(1, 100)";
+        let mut holders = [2, 3].map(|database_id| client.open_database(database_id));
+        holders.iter_mut().for_each(|holder| holder.execute_all(&["BEGIN", sql]));
+        client.send_statements(&[insert]);
+        holders.iter_mut().for_each(|holder| holder.execute_all(&["ROLLBACK"]));
+        client.send_statements(&["COMMIT", "ROLLBACK"]);
+        let sql = "SELECT (SELECT count(*) FROM documents WHERE +body = 'needle') - count(*) FROM documents('needle')";
+        assert_eq!(client.execute(sql), "0", "the index lacks a row with word_count {word_count}");
     }
 }
 
