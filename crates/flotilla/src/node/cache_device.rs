@@ -7,12 +7,15 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use flotilla_pages::CacheDevice;
+use flotilla_system::suspend_job_during;
 use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
 
 const THREAD_COUNT: usize = 16;
 /// For each MiB or part of one. The kernel pauses a writer for up to 200 ms while it writes dirty pages.
 const TIMEOUT: Duration = Duration::from_secs(1);
+/// A healthy disk responds sooner, so its callers keep their slots and allocator caches.
+const SUSPENSION_DELAY: Duration = Duration::from_millis(1);
 
 /// Reads what the kernel has cached directly, and leaves any call that may block to `DiskThreads`.
 pub struct CacheFile {
@@ -93,7 +96,10 @@ impl DiskThreads {
             drop(sender.send(call()));
             drop(thread_overdue);
         })));
-        receiver.recv_timeout(timeout).unwrap_or_else(|_| {
+        let result = receiver
+            .recv_timeout(SUSPENSION_DELAY)
+            .or_else(|_| suspend_job_during(|| receiver.recv_timeout(timeout)));
+        result.unwrap_or_else(|_| {
             if self.overdue_count.fetch_add(1, SeqCst) == 0 {
                 tracing::error!(?timeout, "the cache disk stalls; pages are read from the store");
             }
@@ -121,6 +127,33 @@ mod tests {
             threads.run_call(LONG_TIMEOUT, || Ok(())).is_ok()
         });
         assert!(has_recovered);
+    }
+
+    /// Without suspension, at most 34 jobs start in each 250 ms, so these would need 2 s.
+    #[test]
+    fn jobs_that_wait_for_the_disk_do_not_delay_others() {
+        const JOB_COUNT: usize = 300;
+        let platform = flotilla_system::SystemPlatform::with_core_count(2).unwrap();
+        let runtime = flotilla_runtime::Runtime::new(platform.clone());
+        let threads = Arc::new(DiskThreads::start().unwrap());
+        let measure_duration = || {
+            let state = Arc::new((AtomicUsize::new(0), OnceLock::new()));
+            let start_time = runtime.get_monotonic_time();
+            let jobs = (0..JOB_COUNT).map(|_| {
+                let (threads, state) = (threads.clone(), state.clone());
+                runtime.run_blocking(move || {
+                    let (started_count, last_start) = &*state;
+                    if started_count.fetch_add(1, SeqCst) + 1 == JOB_COUNT {
+                        last_start.set(true).unwrap();
+                    }
+                    threads.run_call(Duration::from_secs(30), move || Ok(*state.1.wait()))
+                })
+            });
+            platform.run_main(futures::future::join_all(jobs));
+            runtime.get_monotonic_time() - start_time
+        };
+        // A saturated machine can delay any one attempt.
+        assert!((0..10).any(|_| measure_duration() < Duration::from_secs(2)));
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod thread_cache;
 mod tokio_runtime;
 
 pub use descriptors::reserve_descriptors;
+pub use foreground::suspend_job_during;
 pub use platform::SystemPlatform;
 pub use thread_cache::{ThreadCache, disable_thread_cache, enable_thread_cache};
 

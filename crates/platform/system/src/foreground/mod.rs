@@ -23,7 +23,8 @@ pub use run_queue::JobPriority;
 use run_queue::Work;
 use scheduler::Scheduler;
 pub use worker::{
-    block_on, get_job_waiting_time, is_job_interrupted, set_job_interruption, yield_job,
+    block_on, get_job_waiting_time, is_job_interrupted, set_job_interruption, suspend_job_during,
+    yield_job,
 };
 
 pub struct ForegroundPool(Arc<Scheduler>);

@@ -72,6 +72,14 @@ fn park_until_ready(mut future: Pin<&mut (impl Future + ?Sized)>) {
     });
 }
 
+/// Calls `wait`, which blocks for a bounded time. A calling job frees its core meanwhile.
+pub fn suspend_job_during<T>(wait: impl FnOnce() -> T) -> T {
+    call_in_job(Worker::suspend_job);
+    let result = wait();
+    call_in_job(Worker::resume_job);
+    result
+}
+
 /// Outside the pool, as in a background task, this only yields the core.
 pub fn yield_job() {
     match WORKER.with(|cell| cell.get().is_some()) {
