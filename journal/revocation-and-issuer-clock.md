@@ -11,7 +11,7 @@ issued after the response is valid.
 
 **Twin.** A database that was deleted and created again within the offset also accepted such a token. The owner now delays a creation, import or fork until 5 s after the deletion of that name.
 It does not know a previous owner's deletions, so it also waits until 5 s after its claim of the shard. A slow deletion would not cover a creation by another client, or a lost response.
-`deletion_covers_an_issuer_whose_clock_is_ahead_within_the_limit` failed before. It replaces an expected failure with an offset of 15 s, which is the case that cannot be fixed.
+`deletion_covers_an_issuer_whose_clock_is_ahead_within_the_limit` failed before. Its sibling `..._beyond_the_limit`, with an offset of 15 s, is expected to fail.
 
 **Tests.** `revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit`. Its sibling `..._beyond_the_limit` is expected to fail.
 

@@ -28,3 +28,5 @@ Half of that was never touched, and resident only as a part of a huge page. The 
 
 **Open.** A takeover, the page cache and the buffers of transfers and snapshots ignore the resident size, so a node near its bound can still pass it, which was not observed. A takeover that waited
 would leave its shards without an owner. Lower limits or a higher bound would weaken a promise. `limits_of_the_pools_fit_in_the_memory_bound` is expected to fail.
+
+An independent model tester measured that an idle connection keeps about 92 KiB after a large request, outside every pool: 1.4 GB for 14,700 connections.

@@ -143,6 +143,8 @@ async fn threads_of_large_queries_stay_within_the_memory_bound() -> Result<()> {
         run_statement(name, baton, &sql).await
     });
     drop(tokio::time::timeout(Duration::from_secs(15), join_all(queries)).await);
+    let job_count = client.get_metrics().await?.get_value("flotilla_sql_long_jobs_total");
+    ensure!(job_count >= 256.0, "only {job_count} of {} queries became long jobs", streams.len());
 
     let pid = cluster.get_node(0).get_pid().expect("the node runs");
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
