@@ -42,7 +42,7 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 | `CREATE TABLE AS` with `CAST` in a compound stored floats that the next `UPDATE` made integers | The column is `REAL` if all terms are. If the first is not, it is `NUM` and converts at once |
 | `USING` and `*` read the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The merged column precedes that column. SQLite's later fix would reorder `*` in other joins too |
 | `RETURNING id` was NULL for a generated id of an R-Tree, like `docid` of FTS4 | It reads a copy of the row that has the id |
-| An `INSERT` into an FTS5 table from its `fts5vocab` read its own rows, or failed in a self-join | It first collects its rows. `vocabulary_is_scanned_repeatedly_while_its_table_is_written` had expected the former |
+| An `INSERT` into an FTS5 table from its `fts5vocab` read its own rows, or failed in a self-join | It first collects its rows. `vocabulary_is_scanned_repeatedly_while_its_table_is_written` had expected the former. It no longer reaches the flush before a repeated scan, which `repeated_vocabulary_scan_flushes_pending_terms` now tests |
 
 ## Open
 

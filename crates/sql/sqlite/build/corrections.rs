@@ -249,10 +249,14 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
         "pItem->bOBPayload = 0;",
         "$0 pOBList->a[0].pExpr->flags |= pExpr->x.pList->a[0].pExpr->flags & EP_SubtArg;",
     ),
-    // An aggregate query reads each column once, through its first reference.
+    // An aggregate query reads each column once, through its GROUP BY term or else its first reference.
     patch_unique(
         "fix_up_expr:",
-        "$0 if( flotillaNeedsColumnSubtype(pExpr) ) ExprSetProperty(pCol->pCExpr, EP_SubtArg);",
+        "$0 if( flotillaNeedsColumnSubtype(pExpr) ){
+           ExprList *terms = pAggInfo->pGroupBy;
+           ExprSetProperty(pCol->pCExpr, EP_SubtArg);
+           if( terms && pCol->iSorterColumn<terms->nExpr ) ExprSetProperty(terms->a[pCol->iSorterColumn].pExpr, EP_SubtArg);
+         }",
     ),
     // A record of GROUP BY's sorter has no subtypes, so those of virtual columns follow its values.
     patch_unique("struct AggInfo_col {", "$0 int flotillaSubtypeField;"),

@@ -70,9 +70,9 @@ impl Connection {
         let mut violations =
             TableViolations { hashes: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
         let sql = format!("PRAGMA main.foreign_key_check({})", quote_identifier(table_name));
-        self.visit_violations(&sql, |row| {
+        self.visit_violations(&sql, "main", &NameIds::default(), |identity| {
             let mut hasher = DefaultHasher::new();
-            hasher.write(&build_identity("main", row, &NameIds::default())?);
+            hasher.write(&identity);
             violations.charge.add_bytes(2 * size_of::<u64>())?;
             violations.hashes.push(hasher.finish());
             Ok(())
@@ -81,16 +81,33 @@ impl Connection {
         Ok(violations)
     }
 
-    /// Calls `visit_row` for each row of `sql`, which is a `PRAGMA foreign_key_check`.
+    /// Calls `visit_identity` for each row of `sql`, which is a `PRAGMA foreign_key_check` in `schema`.
     fn visit_violations(
         &self,
         sql: &str,
-        mut visit_row: impl FnMut(&Statement) -> Result<(), Error>,
+        schema: &str,
+        name_ids: &NameIds,
+        mut visit_identity: impl FnMut(Identity) -> Result<(), Error>,
     ) -> Result<(), Error> {
+        // The names and the identity's prefix for each violated key of the current table.
+        let mut prefixes: Vec<([Vec<u8>; 3], Vec<u8>)> = Vec::new();
         let mut run_check = || {
             let mut statement = Statement::new(self, RawStatement::prepare(self, sql)?, None);
             while statement.step()? {
-                visit_row(&statement)?;
+                // The row is that of `flotillaIdentifyViolation`.
+                let get_bytes = |index| {
+                    Ok::<_, Error>(
+                        statement.get_value(index)?.as_bytes().expect("a name or a record"),
+                    )
+                };
+                let names = [get_bytes(0)?, get_bytes(2)?, get_bytes(3)?];
+                let index = prefixes.iter().position(|(key_names, _)| *key_names == names);
+                let index = index.unwrap_or_else(|| {
+                    prefixes.retain(|([child, ..], _)| child == names[0]);
+                    prefixes.push((names.map(Vec::from), build_prefix(schema, names, name_ids)));
+                    prefixes.len() - 1
+                });
+                visit_identity([&prefixes[index].1, get_bytes(1)?].concat().into())?;
             }
             Ok(())
         };
@@ -110,8 +127,7 @@ impl Connection {
             for schema in &schemas {
                 let Value::Text(name) = &schema[1] else { unreachable!("a schema has a name") };
                 let sql = format!("PRAGMA {name}.foreign_key_check");
-                self.visit_violations(&sql, |row| {
-                    let identity = build_identity(name, row, &name_ids)?;
+                self.visit_violations(&sql, name, &name_ids, |identity| {
                     size_bytes += identity.len() + 2 * size_of::<Identity>();
                     violations.charge.grow(size_bytes)?;
                     violations.identities.push(identity);
@@ -179,18 +195,15 @@ impl Connection {
     }
 }
 
-/// `row` is that of `flotillaIdentifyViolation`.
-fn build_identity(schema: &str, row: &Statement, name_ids: &NameIds) -> Result<Identity, Error> {
-    let get_bytes =
-        |index| Ok::<_, Error>(row.get_value(index)?.as_bytes().expect("a name or a record"));
-    let get_text = |index| get_bytes(index).map(String::from_utf8_lossy);
-    let child_id = name_ids.get_table_id(&get_text(0)?);
-    let mut identity = Vec::from(schema);
-    identity.extend(child_id.to_le_bytes());
-    identity.extend(name_ids.get_table_id(&get_text(2)?).to_le_bytes());
-    for column in Lexer::new(&get_text(3)?).filter(|token| !token.is(",")) {
-        identity.extend(name_ids.get_column_id(child_id, &column.get_name()).to_le_bytes());
+/// Builds the part of an `Identity` that all violations of one key share.
+fn build_prefix(schema: &str, names: [&[u8]; 3], name_ids: &NameIds) -> Vec<u8> {
+    let [child, parent, columns] = names.map(String::from_utf8_lossy);
+    let child_id = name_ids.get_table_id(&child);
+    let mut prefix = Vec::from(schema);
+    prefix.extend(child_id.to_le_bytes());
+    prefix.extend(name_ids.get_table_id(&parent).to_le_bytes());
+    for column in Lexer::new(&columns).filter(|token| !token.is(",")) {
+        prefix.extend(name_ids.get_column_id(child_id, &column.get_name()).to_le_bytes());
     }
-    identity.extend(get_bytes(1)?);
-    Ok(identity.into())
+    prefix
 }

@@ -654,3 +654,20 @@ fn damage_to_a_temporary_file_fails_its_transfer() {
         },
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: LIKE indexes that need different settings")]
+fn dump_with_two_indexes_that_were_filled_under_case_sensitive_like_is_imported() {
+    let original = save_file(&create_file_bytes(
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'a%';
+         CREATE TABLE u(a); CREATE INDEX k ON u(a) WHERE a LIKE 'b%';
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('A'), ('a'); INSERT INTO u VALUES ('B')",
+    ));
+    let dump = dump_database(original.path()).into_bytes();
+    let mut result = None;
+    run_test(
+        |_| {},
+        async |fixture| result = Some(fixture.import_bytes("app", &dump, Default::default()).await),
+    );
+    result.unwrap().expect("known issue: LIKE indexes that need different settings");
+}

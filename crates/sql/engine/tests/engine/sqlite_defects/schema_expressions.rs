@@ -191,3 +191,20 @@ fn unchanged_stored_column_is_json_in_another_column_and_in_a_trigger() {
     assert_eq!(client.execute("SELECT document FROM users"), "[2,[7]]");
     assert_eq!(client.execute("SELECT entry FROM log"), "[[7]]");
 }
+
+#[test]
+fn indexed_virtual_column_is_json_as_a_sorted_group_by_term() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(author, document, tags AS (document -> 'tags'))",
+        "CREATE INDEX by_author ON posts(author, tags)",
+        r#"INSERT INTO posts VALUES (1, '{"tags":[1]}'), (2, '{"tags":[1]}')"#,
+    ]);
+    for (columns, expected_rows) in [
+        ("json_array(tags, count(*))", "[[1],2]"),
+        ("tags || json_group_array(tags)", "[1][[1],[1]]"),
+    ] {
+        let sql = format!("SELECT {columns} FROM posts WHERE author IN (1, 2) GROUP BY tags");
+        assert_eq!(client.execute(&sql), expected_rows, "{sql}");
+    }
+}

@@ -126,6 +126,25 @@ fn vocabulary_is_scanned_repeatedly_while_its_table_is_written() {
     assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,1,1,1");
 }
 
+/// `REPLACE` does not collect its rows for a delete trigger, so the second scan starts with pending terms.
+#[test]
+fn repeated_vocabulary_scan_flushes_pending_terms() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE notes USING fts5(body, row_count UNINDEXED)",
+        "CREATE VIRTUAL TABLE terms USING fts5vocab(notes, row)",
+        "INSERT INTO notes VALUES ('a b c', 0)",
+        "CREATE TABLE repetitions(n)",
+        "INSERT INTO repetitions VALUES (1), (2)",
+        "CREATE TABLE latest(id PRIMARY KEY, doc)",
+        "PRAGMA recursive_triggers = ON",
+        "CREATE TRIGGER copy AFTER DELETE ON latest BEGIN INSERT INTO notes VALUES ('a b c', old.doc); END",
+        "REPLACE INTO latest SELECT 1, doc FROM repetitions CROSS JOIN terms",
+    ]);
+    assert_eq!(client.execute("SELECT group_concat(row_count) FROM notes"), "0,1,1,1,3,3");
+    assert_eq!(client.execute("SELECT count(DISTINCT segid) FROM notes_idx"), "3");
+}
+
 #[test]
 fn insert_returns_the_generated_rowid() {
     let mut client = Client::new();
