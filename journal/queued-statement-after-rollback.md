@@ -6,13 +6,14 @@
 
 **Cause.** A conflict clause returned the stream to autocommit mode, which a client of Hrana 2 cannot see.
 
-**Fix.** The rule for [a cursor of one step](failed-commit-before-close.md#a-rollback-that-a-cursor-hid) now covers each batch that stops at its first error, in a pipeline without
-`get_autocommit`: the transaction is aborted until `ROLLBACK`. A first version covered only pipelines of one batch, but over HTTP this client joins queued batches.
+**Fix.** The client sends `BEGIN` and its first statement as one batch that stops at an error. A conflict clause aborts a transaction that began so, as it does in
+[a cursor of one step](failed-commit-before-close.md#a-rollback-that-a-cursor-hid). A first version went by the form of the failing batch. The comparison with plain SQLite showed that this
+also changed the results of programs that send batches of one step themselves.
 
 **Test.** "a statement that is queued behind a conflict clause does not autocommit" in `libsql-client.test.ts`, which failed before over both protocols.
 
-**Twins.** `execute` and `sequence` requests keep SQLite's behaviour, on which programs that speak Hrana directly rely. So does `executeMultiple` in a transaction, which sends a
-`sequence`: "expected failure: a statement that is queued behind a script's conflict clause does not autocommit".
+**Twins.** A transaction that starts with `executeMultiple` has a plain `BEGIN`, and keeps SQLite's behaviour:
+ "expected failure: a statement that is queued behind a script's conflict clause does not autocommit".
 An independent model tester of this fix found the same with `Promise.all` in the serverless client, which sees the rollback but sends its queue regardless. A program that catches the error and
 continues, as the manual promises, sends the same requests. `serverless.test.ts` has that expected failure.
 

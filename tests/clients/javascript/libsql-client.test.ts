@@ -64,7 +64,6 @@ for (const scheme of SCHEMES) {
     test("expected failure: a statement that is queued behind a script's conflict clause does not autocommit", async (context) => {
       const { client } = await createMigratedDatabase(context);
       const transaction = await client.transaction("write");
-      await transaction.execute("SELECT 1");
       await Promise.allSettled([
         transaction.executeMultiple("INSERT OR ROLLBACK INTO authors VALUES (1, 'a')"),
         transaction.execute("INSERT INTO authors VALUES (2, 'b')"),

@@ -48,8 +48,9 @@ struct Execution<'a> {
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
     requests_autocommit: bool,
-    /// Whether the running batch's client cannot see that a conflict clause has ended its transaction. Its later
-    /// statements may already be queued (journal/queued-statement-after-rollback.md).
+    /// Whether the running request has the form in which `@libsql/client` begins a transaction.
+    is_chained_batch: bool,
+    /// Whether the request is a cursor of one step, whose client cannot see that a conflict clause has ended its transaction.
     hides_autocommit: bool,
     /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
     follows_failed_commit: bool,
@@ -169,7 +170,9 @@ impl<'a> Execution<'a> {
             last_error: None,
             begin_kind: None,
             requests_autocommit: job.plan.requests_autocommit(),
-            hides_autocommit: false,
+            is_chained_batch: false,
+            hides_autocommit: endpoint == Endpoint::Cursor
+                && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
             follows_failed_commit,
             omits_close: follows_failed_commit && job.plan.is_balanced_script(),
             aborts_on_step_error: job.plan.aborts_on_step_error(),
@@ -211,8 +214,8 @@ impl<'a> Execution<'a> {
         if self.is_closed {
             return Err(Error::new("STREAM_CLOSED", "an earlier request closed the stream").into());
         }
-        self.hides_autocommit = !self.requests_autocommit
-            && matches!(request, StreamRequest::Batch(steps) if stops_at_first_error(steps));
+        self.is_chained_batch = !self.requests_autocommit
+            && matches!(request, StreamRequest::Batch(steps) if steps.len() > 1 && stops_at_first_error(steps));
         match request {
             StreamRequest::Close => {
                 self.is_closed = true;
