@@ -49,8 +49,7 @@ impl Node {
                 self.shards.find_oldest_snapshot().unwrap_or((ShardId(0), Duration::ZERO));
             let segment_time = self.context.log.get_segment_upload_time();
             let download_time = self.context.store.get_download_time();
-            self.cluster
-                .check_checkpoints(shard, snapshot_time.max(segment_time).max(download_time));
+            self.cluster.check_checkpoints(shard, snapshot_time.max(segment_time), download_time);
             if self.cluster.is_suspended() {
                 self.context.replay_cancellation.notify_waiters();
             }

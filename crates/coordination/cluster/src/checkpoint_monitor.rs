@@ -50,13 +50,23 @@ impl CheckpointMonitor {
     }
 
     /// A checkpoint that has run for `elapsed_time` may only be paced, which a small upload tells from a hang.
-    pub fn check_uploads(self: &Arc<Self>, shard: ShardId, elapsed_time: Duration) {
-        if elapsed_time < MAX_TIMEOUT || self.is_checking.swap(true, Relaxed) {
+    pub fn check_uploads(
+        self: &Arc<Self>,
+        shard: ShardId,
+        upload_time: Duration,
+        download_time: Duration,
+    ) {
+        let checks_downloads = download_time >= MAX_TIMEOUT;
+        if upload_time.max(download_time) < MAX_TIMEOUT || self.is_checking.swap(true, Relaxed) {
             return;
         }
         let monitor = self.clone();
         self.runtime.spawn(Pool::Log, async move {
-            select(pin!(monitor.probe_store(shard)), pin!(monitor.watch_probe(shard))).await;
+            select(
+                pin!(monitor.probe_store(shard, checks_downloads)),
+                pin!(monitor.watch_probe(shard)),
+            )
+            .await;
             if monitor.is_stalled.swap(false, Relaxed) {
                 tracing::info!("the checkpoint uploads of this node make progress again");
             }
@@ -66,9 +76,10 @@ impl CheckpointMonitor {
         });
     }
 
-    /// Completes once this node has stored and read an object beside its segments and blobs, the packs of `shard`, the
-    /// manifests and the node records.
-    pub async fn probe_store(&self, shard: ShardId) {
+    /// Completes once this node has stored an object beside its segments, the packs of `shard`, the manifests and the
+    /// node records. If it `checks_downloads`, it also reads those and a blob. A full link is probed all the time, and
+    /// has no rate to spare for that.
+    pub async fn probe_store(&self, shard: ShardId, checks_downloads: bool) {
         let (incarnation, id) =
             (self.directory.own.incarnation, self.runtime.generate_random_u64());
         let [manifest_key, node_key] = format_checkpoint_probe_keys(incarnation);
@@ -76,24 +87,26 @@ impl CheckpointMonitor {
         let keys = [
             format_segment_key(incarnation, id),
             format_pack_key(shard, PackId { epoch: 0, id }),
-            self.health_monitor.generate_probe_key(),
             manifest_key,
             node_key,
         ];
         let store = &self.health_monitor.store;
         let probe = |key: String| async move {
             store.put(&key, PROBE_BYTES).await;
-            // A bulk GET has few hedges, which may all hang in a partial fault that the peers have too. A small one
-            // has many, which would load a full link, so it starts late.
-            let read_range = async {
-                self.runtime.sleep(MAX_TIMEOUT).await;
-                store.get(&key, Some(0..MAX_SMALL_BYTES)).await
-            };
-            let read_object = store.get_sized(&key, None, PROBE_BYTES.len() as u64);
-            select(pin!(read_object), pin!(read_range)).await;
+            if checks_downloads {
+                // A bulk GET has few hedges, which may all hang in a partial fault that the peers have too. A small one
+                // has many, which would load a full link, so it starts late.
+                let read_range = async {
+                    self.runtime.sleep(MAX_TIMEOUT).await;
+                    store.get(&key, Some(0..MAX_SMALL_BYTES)).await
+                };
+                let read_object = store.get_sized(&key, None, PROBE_BYTES.len() as u64);
+                select(pin!(read_object), pin!(read_range)).await;
+            }
             store.enqueue_deletion(vec![key]);
         };
-        join_all(keys.map(probe)).await;
+        let blob_key = checks_downloads.then(|| self.health_monitor.generate_probe_key());
+        join_all(keys.into_iter().chain(blob_key).map(probe)).await;
     }
 
     /// Runs for as long as this node's probe hangs.

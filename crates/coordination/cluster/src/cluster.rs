@@ -196,9 +196,14 @@ impl Cluster {
             || self.checkpoint_monitor.is_stalled()
     }
 
-    /// Call it periodically with the longest time for which a segment, or a snapshot of `shard`, has been running.
-    pub fn check_checkpoints(&self, shard: ShardId, elapsed_time: Duration) {
-        self.checkpoint_monitor.check_uploads(shard, elapsed_time);
+    /// Call it periodically with the longest time for which a segment, or a snapshot of `shard`, has been running, and that of a GET.
+    pub fn check_checkpoints(
+        &self,
+        shard: ShardId,
+        upload_time: Duration,
+        download_time: Duration,
+    ) {
+        self.checkpoint_monitor.check_uploads(shard, upload_time, download_time);
     }
 
     /// Returns whether this node takes a shard that another wants to move to it now.
@@ -313,7 +318,7 @@ impl Cluster {
                 return encode_reply(&epochs, Bytes::new());
             }
             ControlRequest::ProbeCheckpoints(shard) => {
-                let probe = self.checkpoint_monitor.probe_store(shard);
+                let probe = self.checkpoint_monitor.probe_store(shard, true);
                 if self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_none() {
                     return Message::default();
                 }
