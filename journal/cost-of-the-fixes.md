@@ -1,4 +1,4 @@
-# What the fixes of 0.4.0 cost
+# What the fixes of 0.4.0 and 0.4.1 cost
 
 ## At the standard load
 
@@ -28,3 +28,21 @@ and no run had a violation. The runs' totals had 37-42 failed requests on 0.3.0 
 | Rolling restart | 250, 376, 581 | 333, 289, 259 |
 | Throttled store | 665, 632, 4,449 | 3,272, 3,687, 2,079 |
 | Outage of 5 s | 7,002, 6,720, 6,572 | 6,391, 6,395, 6,604 |
+
+## 0.4.1
+
+Both cases again, for `93908e4`, which precedes the corrections that its testers caused. No run had a violation or a fenced node, and no event a failed commit.
+
+| | 0.3.0 | `93908e4` |
+|---|---|---|
+| Commit p50 (ms) | 11.0 (10.8-11.1) | 10.9 (10.9-11.2) |
+| Commit p99 (ms) | 15.4 (14.6-16.0) | 14.6 (14.5-15.3) |
+| Read p99 / floor p99 | 1.18 (1.16-1.21) | 1.14 (1.14-1.18) |
+| Node CPU per commit (µs) | 630 (560-655) | 690 (658-778) |
+| Peak node memory (MB) | 872 (855-915) | 846 (835-863) |
+| Longest commit after a kill (ms) | 1,521, 1,397, 1,427 | 1,561, 1,314, 1,415 |
+| In a rolling restart | 366, 369, 334 | 287, 335, 188 |
+| On a throttled store | 3,518, 542, 1,671 | 777, 2,515, 2,828 |
+| In an outage of 5 s | 6,218, 6,715, 6,793 | 5,929, 5,615, 5,783 |
+
+CPU per commit is 10% higher. A separate run attributes 6% to [the end of shared statements](statement-cache-timing.md). The peak throughput was not measured again, and is probably lower by as much.

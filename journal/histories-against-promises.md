@@ -52,3 +52,11 @@ Two further upgrades of the first tester had corrupt databases, a stale read and
 After `83d0255`, the tie of two nodes, shedding after throttling, the drain's repair of manifests, R-Tree splits and two rules for scripts changed.
 Another tester then recorded 442,582 operations at `a89dbd6`, one run a rolling upgrade, without a violation. One takeover between two nodes, after a pause and an isolation, took 5.9 s; repetitions took 4.0-5.2 s, and 4.4-4.9 s on 0.3.0.
 Five buckets of each earlier release, written until a kill under load, opened whole with their tokens.
+
+## Histories of 0.4.0 and 0.4.1
+
+| Build | Record | Result |
+|---|---|---|
+| `c6187c9` | 13 runs, about 870,000 operations and 623 rounds of faults, with disk faults and an upgrade from 0.3.0 | No lost commit or wrong answer. Two runs with tiny caches had partly applied batches: one showed `STATEMENT_TIMEOUT`, and the other's clients had left. Retention of receipts and garbage collection held |
+| `c6187c9` | Directed scripts | Takeover and health **broke** for [a stalled cache disk](stalled-cache-disk.md), [hanging downloads](hanging-downloads.md), [a restart during a cut](restart-during-a-cut.md) and [a suspended node](takeover-by-a-suspended-node.md) |
+| `72b92c0` | 180,000 operations in rolling upgrades from 0.3.0 and 0.4.0, and about 400 full restarts | No lost commit. Twice, an export from the bucket had an unacknowledged commit that a later read lacked, as the manual allows |

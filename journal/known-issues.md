@@ -12,7 +12,11 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
-| Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [stale-indexes-in-imports.md](stale-indexes-in-imports.md) |
+| Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md) |
+| Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
+| A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
+| Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |
+| Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](hanging-downloads.md), [restart-during-a-cut.md](restart-during-a-cut.md), [tie-during-a-stall.md](tie-during-a-stall.md) |
 | Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [detached-script-regressions.md](detached-script-regressions.md) |
 | Partitions and shedding under throttling | [partition-after-a-stall.md](partition-after-a-stall.md), [slow-node-after-a-stall.md](slow-node-after-a-stall.md) |
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
@@ -45,6 +49,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Resources**
 
+- An idle connection keeps about 92 KiB after a large request, so 32,768 could hold a node near its memory bound, where it also fails new health checks.
 - An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays and dry runs may be charged to a rate limit.
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
@@ -53,6 +58,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 **SQL and clients**
 
 - `ALTER COLUMN`'s guard ignores a full-text table whose content query fails, and a trigger that indexes only `typeof`.
+- Changing a `WITHOUT ROWID` key from `INT` to `REAL` once failed on another column's orphan. An inner stored JSON column was once quoted in an outer one after an upsert.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
 - Django's `executemany` outside `atomic()` once committed the rows after a failed one, and Django over WebSocket once lost a write.
 - `foreign_keys = SUSPEND` outlasts an aborted transaction. A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.

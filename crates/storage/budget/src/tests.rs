@@ -161,6 +161,19 @@ fn a_successor_replays_512_mib_and_admits_small_writes() {
 }
 
 #[test]
+fn a_full_budget_of_compressible_commits_replays_within_the_inherited_limit() {
+    let budget = WriteBudget::new(MAX_BYTES);
+    let (account, mut charges) = (budget.create_account(), Vec::new());
+    while budget.create_account().try_admit(Demand::Write).is_some() {
+        let reservation = account.force_charge(Kind::Reserved, 0);
+        let pages = account.force_charge(Kind::Pages, MIB);
+        let record_bytes = budget.compute_min_record_bytes(MIB, &reservation);
+        charges.push((pages, account.force_charge(Kind::Records, record_bytes)));
+    }
+    assert_eq!(charges.len() as u64 * MIB, budget.get_max_inherited_bytes());
+}
+
+#[test]
 fn a_pause_stops_writes_but_not_commits_or_claims() {
     let budget = WriteBudget::new(MAX_BYTES);
     let account = budget.create_account();
