@@ -15,3 +15,12 @@ A return to 0.4.0, followed by one of the two triggers and another upgrade, is s
 
 **Tests and cost.** The scenarios `abandoned-log` and `abandoned-pack`, of which 6 of 6 seeds failed without the fix, and `undone-snapshot-of-inherited-commits`.
 An outdated copy whose later objects are all of 0.4.0 is accepted, as that release accepts it. A claim that finds a pack of a later epoch lists the incarnations.
+
+## Still open: a second upgrade
+
+An independent model tester of this fix showed that last twin on real processes, in 2 of 2 runs: back up under 0.4.0, upgrade, write, copy the backup over the bucket without deleting the newer objects,
+return to 0.4.0, write, and upgrade again. The shard serves after the rolling upgrade, but the next cold start refuses its latest manifest as an outdated copy, and `verify` exits with 4. A restore that deletes the newer objects avoids it.
+
+**Cause.** The abandoned log is of a release that has the check, so it counts as proof, although 0.4.0 has continued from the older manifest. A claim with a grant skips the check, which delays the refusal.
+
+**Test.** The scenario `abandoned-log-after-downgrade` is expected to fail. It emulates 0.4.0 by temporarily lowering the `version` of that log's node record. No fix was attempted.

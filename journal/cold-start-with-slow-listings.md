@@ -11,3 +11,11 @@ Found by an independent model tester of the unreleased [check for outdated manif
 **Test and cost.** The scenario `cold-start-with-slow-listings` took 7.9 s without the fix. A cold start may open 96 more connections to the store, and still takes ten rounds of listings more than in 0.4.0.
 The tester's script now measures 2.0 s, and 4.8 s instead of 22.1 s with listings of 300 ms.
 One listing of all packs was not tried: its pages are sequential, and every node would read all of them.
+
+## Still open: throttled listings
+
+Found by an independent model tester of this fix. While the store accepted 100 listings per second, the same restart took 10.3 to 11.2 s, against 0.7 to 3.4 s in 0.4.0 and 1.0 s without the limit. No data is lost.
+
+**Cause.** The fix raised the concurrency of the listings, but a cold start still makes one for each shard.
+
+**Test.** The scenario `cold-start-with-throttled-listings` is expected to fail. No fix was attempted.

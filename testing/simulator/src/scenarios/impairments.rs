@@ -575,3 +575,22 @@ pub async fn run_shared_hanging_downloads() -> Result<(), Failure> {
     })
     .await
 }
+
+/// The store rejects all but 100 listings in each second. The only node must still be ready within 5 s.
+pub async fn run_cold_start_with_throttled_listings() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {
+        let mut counts_by_second = BTreeMap::<u64, u32>::new();
+        let _fault = cluster.intercept_store(Phase::Request, Effect::Fail, move |request| {
+            if request.method != Method::List {
+                return false;
+            }
+            let listing_count = counts_by_second.entry(get_time().as_secs()).or_default();
+            *listing_count += 1;
+            *listing_count > 100
+        });
+        cluster.machines[0].kill();
+        let (result, duration) = measure_duration(cluster.start_machines(1)).await;
+        result.and(require_duration("the restart", duration, Duration::from_secs(5)))
+    })
+    .await
+}

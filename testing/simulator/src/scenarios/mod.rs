@@ -304,6 +304,10 @@ pub enum Scenario {
     AbandonedLog,
     /// The same for a pack.
     AbandonedPack,
+    /// Release 0.4.0 has abandoned a log of this release.
+    AbandonedLogAfterDowngrade,
+    /// The only node of 1,024 shards restarts while the store accepts 100 listings per second.
+    ColdStartWithThrottledListings,
 }
 
 impl Scenario {
@@ -442,6 +446,12 @@ impl Scenario {
                 impairments::run_cold_start_with_slow_listings().await
             }
             Self::SharedHangingDownloads => impairments::run_shared_hanging_downloads().await,
+            Self::AbandonedLogAfterDowngrade => {
+                copied_objects::run_abandoned_log_after_downgrade().await
+            }
+            Self::ColdStartWithThrottledListings => {
+                impairments::run_cold_start_with_throttled_listings().await
+            }
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

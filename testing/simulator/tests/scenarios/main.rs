@@ -695,3 +695,22 @@ fn cold_start_ends_within_5_s_despite_slow_listings() {
 fn partial_hang_of_all_downloads_suspends_no_node() {
     assert_seeds_pass(Scenario::SharedHangingDownloads, 6);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a cold start makes one listing per shard")]
+fn cold_start_ends_within_5_s_despite_throttled_listings() {
+    let failure_count =
+        count_failures(Scenario::ColdStartWithThrottledListings, 1, "the restart took");
+    assert_eq!(failure_count, 0, "known issue: a cold start makes one listing per shard");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second upgrade refuses the latest manifest")]
+fn log_abandoned_after_a_downgrade_refuses_no_manifest() {
+    let experiment = Experiment { scenario: Scenario::AbandonedLogAfterDowngrade, mutation: None };
+    let failures = experiment.run_seeds(0..2, 1, |_, _| true).failures;
+    let is_expected =
+        |failure: &Failure| failure.description.contains("outdated copy without record");
+    assert!(failures.values().all(is_expected), "{failures:#?}");
+    assert!(failures.is_empty(), "known issue: a second upgrade refuses the latest manifest");
+}
