@@ -6,4 +6,4 @@
 
 **Cause.** The [provisional definition](unrestorable-exports.md) makes the first column NULL, and kept the constraint of the second.
 
-**Fix.** Columns that read a replaced one are replaced too. A first version only removed their `NOT NULL`, and a second tester's expression failed on the NULL itself. `dump_restores_failing_expressions_beside_types_and_collations` failed before.
+**Fix.** Columns that read a replaced one are replaced too. A first version only removed their `NOT NULL`, and a second tester's expression failed on the NULL itself. A third found columns that cannot be replaced, so those still lose their `NOT NULL`. `dump_restores_failing_expressions_beside_types_and_collations` failed before.

@@ -19,6 +19,10 @@ Seed 30 has six nodes, and fails in both scenarios. Two causes remain:
 
 A third effect makes both worse: after an import, the budget takes a database's next write for an equally large one, so it waits longer than other small writes.
 
+Three nodes fail too, and which seeds do changes with any change of timing. In `faults-with-default-base-load`, seeds 5 and 7 failed in an incomplete run of 0.4.0, and 5, 13 and 30 of the first 48 at `9cb5a32`.
+That build's [probes of downloads](hanging-downloads.md) had added a PUT and five GETs to each probe, which a full link makes all the time. They now run only while a download is late.
+Seed 13, which CI runs, then passed again, but the 48 seeds were not repeated, so that may be chance.
+
 ## Tests and cost
 
 `upload_on_a_full_link_is_hedged_only_after_its_time_in_the_queue`, and the seeds in `testing/simulator/tests/scenarios/limited_links.rs`. `six_nodes_on_nearly_full_links_recover_in_time` and

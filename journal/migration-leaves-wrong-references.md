@@ -8,7 +8,8 @@
 | A rebuild lost a parent row, and a later rename hid the orphan | The check used the name at the time of the `DROP TABLE` | It follows renames |
 | With `foreign_keys` and `legacy_alter_table` on, a rename left the children without a parent table | `ON` only restores the default, under which such a rename keeps the references | The file fails if a key names the old table, and none has taken that name |
 
-**Test.** Six cases in `migration_formats.rs`, which failed before.
+**Test.** Eight cases in `migration_formats.rs`, which failed before.
 
 An independent model tester of this fix found that its first version checked rows, which missed an empty child and failed on an unrelated mismatched key. It also missed a rename after `OFF`.
 If a new table takes the old name, it owns the children, unlike in SQLite. That is a rebuild, which the manual promises to keep.
+A third tester found that such a rebuild could omit a referenced row, and that a view passed for the new table. Both now fail.

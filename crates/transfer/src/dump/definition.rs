@@ -26,8 +26,13 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
             edits.push((name.get_end()..last.get_end(), " ANY AS (NULL)"));
             continue;
         }
+        // A generated column that is not replaced can still read one that is.
+        let may_be_null = !failing_columns.is_empty() && item.iter().any(|token| token.is("AS"));
         for offset in 0..item.len() {
             match &item[offset..] {
+                [not, null, ..] if may_be_null && not.is("NOT") && null.is("NULL") => {
+                    edits.push((not.start..not.get_end(), ""));
+                }
                 [keyword, open, close, ..] if keyword.is("CHECK") && open.is("(") => {
                     edits.push((open.get_end()..close.start, "1"));
                 }

@@ -137,7 +137,8 @@ fn dump_restores_failing_expressions_beside_types_and_collations() {
     for sql in [
         "CREATE TABLE t(a); INSERT INTO t VALUES (''); ALTER TABLE t ADD b AS (a ->> 'b');
          ALTER TABLE t ADD c AS (iif(a = '', 0, b)) NOT NULL ON CONFLICT IGNORE; INSERT INTO t VALUES ('{b:1}');
-         ALTER TABLE t ADD d NOT NULL AS (c); ALTER TABLE t ADD e AS (json(ifnull(c, '')))",
+         ALTER TABLE t ADD d NOT NULL AS (c); ALTER TABLE t ADD e AS (json(ifnull(c, '')));
+         ALTER TABLE t ADD f AS (c) NOT NULL ON CONFLICT IGNORE REFERENCES stored",
         "CREATE TABLE t(a TEXT) STRICT; INSERT INTO t VALUES (''); ALTER TABLE t ADD b ANY AS (a ->> 'b')",
         "CREATE TABLE t(a, b); INSERT INTO t VALUES ('', 1); PRAGMA writable_schema = ON;
          UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a COLLATE custom, b CHECK (custom(b)))'",

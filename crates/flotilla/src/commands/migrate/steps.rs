@@ -1,6 +1,6 @@
 //! Translates a file's statements, so that each has its effect inside the command's transaction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_sqlite::get_default_setting;
@@ -85,6 +85,8 @@ struct FileState {
     temporary_names: BTreeSet<String>,
     /// The tables whose children the end of the file checks, in lower case.
     checked_parents: BTreeSet<String>,
+    /// By the new name of a legacy rename in lower case, the check of the children that have kept the old one.
+    legacy_rename_assertions: BTreeMap<String, String>,
     final_statements: BTreeSet<String>,
 }
 
@@ -135,12 +137,16 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     );
     if state.has_enabled_foreign_keys
         && state.has_legacy_renames
-        && let Some((table, _)) = parse_rename(lexer.clone())
+        && let Some((table, new_name)) = parse_rename(lexer.clone())
     {
         state.final_statements.insert(build_reference_assertion(table));
+        let new_name = new_name.get_name().to_ascii_lowercase();
+        state.legacy_rename_assertions.insert(new_name, build_orphan_assertion(table));
     }
     if let Some(table) = find_removed_parent(lexer.clone(), state) {
-        state.checked_parents.insert(table.get_name().to_ascii_lowercase());
+        let name = table.get_name().to_ascii_lowercase();
+        state.final_statements.extend(state.legacy_rename_assertions.remove(&name));
+        state.checked_parents.insert(name);
         state.final_statements.insert(build_orphan_assertion(table));
     }
     let renamed_table = || parse_temporary_rename(lexer.clone(), &state.temporary_names);
@@ -251,7 +257,7 @@ fn build_reference_assertion(table: Token) -> String {
     build_assertion(&format!(
         "SELECT name || ' still references ' || {table} || '; turn legacy_alter_table off' \
          FROM sqlite_schema, pragma_foreign_key_list(name) WHERE \"table\" = {table} COLLATE NOCASE \
-         AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE name = {table} COLLATE NOCASE)"
+         AND NOT EXISTS (SELECT 1 FROM sqlite_schema WHERE type = 'table' AND name = {table} COLLATE NOCASE)"
     ))
 }
 
