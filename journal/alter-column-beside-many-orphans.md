@@ -11,3 +11,5 @@
 **Tests.** The identities are unchanged, and `deferred_keys.rs` covers them. No test measures the duration.
 
 **Open.** The duration still grows with the number of orphans. The original case still times out in a debug build, and no release build was measured.
+
+On a release build, an independent model tester's statement beside 6,000,000 orphans succeeded in 7.5 s.

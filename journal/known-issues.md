@@ -14,6 +14,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md) |
 | Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
+| Hanging reads of manifests | [move-with-hanging-manifest-reads.md](move-with-hanging-manifest-reads.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |
 | Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](hanging-downloads.md), [restart-during-a-cut.md](restart-during-a-cut.md), [tie-during-a-stall.md](tie-during-a-stall.md) |
@@ -39,6 +40,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
+- A peer's probe always reads, so slow downloads on the peers may hide one node's hanging uploads.
 - A live node could rewrite its own damaged node record.
 - The sealer trusts one GET of each slot. Receipts of idle shards that moved often expired after 11 minutes. Late PUTs can leave objects under `probes/`.
 - With one link cut for good, a write once took 25 s, and an end of the cut was fenced three times.
