@@ -9,3 +9,5 @@ got `OUTCOME_UNKNOWN` after 60 s. New requests succeeded, and no row was lost or
 
 **Options,** of which none was tried: use the route in the target's reply; bound the wait and seal the log; or read only the probes of packs and blobs.
 The earlier fix stays, since without it databases answered nothing for as long as the fault lasted.
+
+**Test.** `hanging_reads_of_manifests_hold_no_forwarded_write` is expected to fail.

@@ -506,6 +506,25 @@ pub async fn run_hanging_downloads() -> Result<(), Failure> {
     .await
 }
 
+/// A node whose reads of manifests hang gives away its shards. The writes that it gets meanwhile must not hang too.
+pub async fn run_hanging_manifest_reads() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 12, 24), async |cluster| {
+        let _fault = cluster.hold_requests(0, Method::Get, "shards/");
+        cluster.machines[2].kill();
+        let write_databases = async |index: u32| {
+            sleep(Duration::from_millis(100) * index).await;
+            let writes = cluster.run_on_all_databases(Target::Only(1), OperationKind::Write);
+            require_duration(
+                "the writes",
+                measure_duration(writes).await.1,
+                Duration::from_secs(15),
+            )
+        };
+        join_all((0..150).map(write_databases)).await.into_iter().collect()
+    })
+    .await
+}
+
 /// One of two nodes has given away its shards, since its uploads of packs hang. It must serve them as soon as it
 /// has sealed the log of the other, which is killed.
 pub async fn run_takeover_by_suspended_node() -> Result<(), Failure> {

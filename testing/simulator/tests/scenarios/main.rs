@@ -714,3 +714,10 @@ fn log_abandoned_after_a_downgrade_refuses_no_manifest() {
     assert!(failures.values().all(is_expected), "{failures:#?}");
     assert!(failures.is_empty(), "known issue: a second upgrade refuses the latest manifest");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a move waits for its read of the manifest")]
+fn hanging_reads_of_manifests_hold_no_forwarded_write() {
+    let failure_count = count_failures(Scenario::HangingManifestReads, 3, "the writes took");
+    assert_eq!(failure_count, 0, "known issue: a move waits for its read of the manifest");
+}
