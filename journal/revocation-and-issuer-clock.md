@@ -16,3 +16,5 @@ It does not know a previous owner's deletions, so it also waits until 5 s after 
 **Tests.** `revocation_covers_an_issuer_whose_clock_is_ahead_within_the_limit`. Its sibling `..._beyond_the_limit` is expected to fail.
 
 **Cost.** A revocation takes 5 s longer with `--jwt-key-file`, and tokens that are issued meanwhile are revoked too. With that flag, a creation can take up to 5 s.
+
+The test of a deletion at exactly 5 s of skew failed once. By the code, the creation can fall in the millisecond of the token's `iat`, which is valid. Both waits now include that millisecond.

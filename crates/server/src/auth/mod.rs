@@ -128,7 +128,8 @@ impl Authenticator {
 
     /// Returns `None` unless the node accepts tokens of an external issuer.
     pub fn get_max_issuer_skew(&self) -> Option<Duration> {
-        self.keys.has_external_keys().then_some(claims::MAX_CLOCK_SKEW)
+        // Issue times are compared in whole milliseconds, and an equal one is valid.
+        self.keys.has_external_keys().then_some(claims::MAX_CLOCK_SKEW + Duration::from_millis(1))
     }
 
     /// Returns the index of `token` among the admin tokens.
