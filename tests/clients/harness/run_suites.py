@@ -9,13 +9,15 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from fixture import STREAM_IDLE_TIMEOUT_SECONDS
+from fixture import STREAM_IDLE_TIMEOUT_SECONDS, TIMEOUT_SECONDS
 
 ROOT = Path(__file__).resolve().parent.parent
 CLUSTER_SIZE = 3
@@ -58,6 +60,25 @@ class SuiteResult:
     output: str
 
 
+def wait_until_balanced(urls: list[str], admin_token: str) -> None:
+    """Nodes are ready before balancing ends, and a later move would change a database's owner."""
+    headers = {"Authorization": f"Bearer {admin_token}"}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    for url in urls:
+        request = urllib.request.Request(f"{url}/v1/status", headers=headers)
+        while True:
+            with opener.open(request, timeout=TIMEOUT_SECONDS) as response:
+                status = json.load(response)
+            counts = [member["shard_count"] for member in status["members"]]
+            is_complete = len(counts) == len(urls) and sum(counts) == status["shard_count"]
+            if is_complete and max(counts) - min(counts) <= 1:
+                break
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the nodes own {counts} shards after {TIMEOUT_SECONDS} s")
+            time.sleep(0.05)
+
+
 @contextmanager
 def start_cluster(binary: Path, data_directory: Path) -> Iterator[dict[str, str]]:
     """Yields the environment through which `fixture.py` finds the cluster."""
@@ -76,6 +97,7 @@ def start_cluster(binary: Path, data_directory: Path) -> Iterator[dict[str, str]
                 output += line
             child_pids = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
             (store_pid,) = set(child_pids.split()) - {pid for _, pid in nodes}
+            wait_until_balanced([url for url, _ in nodes], environment["FLOTILLA_ADMIN_TOKEN"])
             yield environment | {
                 "FLOTILLA_STORE_PID": store_pid,
                 "FLOTILLA_NODES": json.dumps([{"url": url, "pid": int(pid)} for url, pid in nodes]),
