@@ -102,7 +102,7 @@ impl Takeover {
     pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
         let cluster = environment.get_local_cluster().context("this scenario needs --local")?;
         let store = environment.get_store_control().context("this scenario needs a store")?;
-        let (faults, nodes) = (self.list_faults(), cluster.get_nodes());
+        let faults = self.list_faults();
         let mut measurements = Vec::new();
         let mut result = Ok(());
         for (index, &fault) in
@@ -115,10 +115,7 @@ impl Takeover {
                 self.interval
             })
             .await;
-            let victim_count = 1 + usize::from(self.second_kill_after.is_some());
-            let victims: Vec<_> =
-                nodes.iter().cycle().skip(index).take(victim_count).cloned().collect();
-            let measurement = self.measure_takeover(run, cluster, &store, fault, &victims).await;
+            let measurement = self.measure_takeover(run, cluster, &store, fault, index).await;
             // Rebalancing needs snapshots, which the throttle would delay indefinitely.
             for id in throttles {
                 store.remove_fault(id).await?;
@@ -163,17 +160,26 @@ impl Takeover {
         cluster: &Cluster,
         store: &ControlClient,
         fault: FaultKind,
-        victims: &[Arc<Node>],
+        takeover_index: usize,
     ) -> Result<Measurement> {
-        let victim_databases = list_owned_databases(run, victims).await?;
+        let (nodes, owners) = (cluster.get_nodes(), run.balancer.list_owners().await?);
+        let is_owner = |node: &Node, database: u32| {
+            owners.get(&run.dataset.get_database(database).name) == Some(&node.peer_address)
+        };
         let mut candidates: Vec<_> = run.dataset.get_group(LARGE_GROUP).collect();
         match self.probe_all {
             true => candidates.extend(run.dataset.get_group(WORKLOAD_GROUP)),
             false => candidates.extend(run.active_set.list_databases(run.get_elapsed())),
         }
+        let victim_count = 1 + usize::from(self.second_kill_after.is_some());
+        let victims = choose_victims(&nodes, takeover_index, victim_count, |node| {
+            candidates.iter().any(|&database| is_owner(node, database))
+        })?;
+        let victim_databases: BTreeSet<_> = (0..run.dataset.databases.len() as u32)
+            .filter(|&database| victims.iter().any(|node| is_owner(node, database)))
+            .collect();
         candidates.retain(|database| victim_databases.contains(database));
         let probed_database_count = candidates.len();
-        ensure!(probed_database_count > 0, "node {} owns no active database", victims[0].index);
         let worker = run.start_worker(probed_database_count.min(PROBE_CONCURRENCY)).await?;
         let metrics_before = scrape_nodes(&run.balancer).await;
 
@@ -181,7 +187,7 @@ impl Takeover {
         let mut rng = create_rng(run.seed, SCENARIO_STREAM + run.get_elapsed().as_secs());
         tokio::time::sleep(Duration::from_secs_f64(rng.random_range(0.5..2.5))).await;
 
-        let victim = &victims[0];
+        let victim = victims[0];
         let (mut store_fault, mut kills) = (None, Vec::new());
         let fault_time = run.get_elapsed();
         match fault {
@@ -200,7 +206,7 @@ impl Takeover {
         // The probes cover the second victim's databases too, so they must follow its fault.
         if let Some(delay) = self.second_kill_after {
             run.sleep_until(fault_time + delay).await;
-            kills.push(kill_node(&victims[1])?);
+            kills.push(kill_node(victims[1])?);
         }
         let probing =
             worker.spawn(probe_databases(worker.clone(), candidates, victim.index, fault_time));
@@ -232,11 +238,16 @@ impl Takeover {
     }
 }
 
-async fn list_owned_databases(run: &Run, nodes: &[Arc<Node>]) -> Result<BTreeSet<u32>> {
-    let owners = run.balancer.list_owners().await?;
-    let is_owned = |name| nodes.iter().any(|node| owners.get(name) == Some(&node.peer_address));
-    let databases = (0..).zip(&run.dataset.databases);
-    Ok(databases.filter(|(_, database)| is_owned(&database.name)).map(|(index, _)| index).collect())
+/// Rotates through `nodes`, but skips those that random placement left with nothing to probe.
+fn choose_victims<T>(
+    nodes: &[T],
+    takeover_index: usize,
+    victim_count: usize,
+    has_active_database: impl Fn(&T) -> bool,
+) -> Result<Vec<&T>> {
+    ensure!(nodes.iter().any(&has_active_database), "no node owns an active database");
+    let rotation = nodes.iter().cycle().skip(takeover_index);
+    Ok(rotation.skip_while(|node| !has_active_database(node)).take(victim_count).collect())
 }
 
 /// Returns once each of `databases` has acknowledged an update sent through another node.
@@ -346,5 +357,17 @@ impl Measurement {
         }
         report.add_event(self.fault_time, format!("{} {}", takeover.fault, takeover.victims[0]));
         report.takeovers.push(takeover);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_victim_has_an_active_database() {
+        let choose = |index| choose_victims(&[0, 1, 2], index, 2, |node| *node != 0).unwrap();
+        assert_eq!([0, 1, 2, 3].map(choose), [[&1, &2], [&1, &2], [&2, &0], [&1, &2]]);
+        assert!(choose_victims(&[0, 1], 0, 1, |_| false).is_err());
     }
 }
