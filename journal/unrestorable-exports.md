@@ -39,5 +39,4 @@ A unique partial index with `LIKE` can be filled under that pragma with rows tha
 either setting. A dump creates the index first, and inserts the rows under the pragma, which costs up to two checks of that table.
 The tests are `dump_restores_a_unique_index_that_was_filled_under_case_sensitive_like` and `unique_index_that_was_filled_under_case_sensitive_like_is_imported`.
 
-**Open.** An index that was filled under both settings is corrupt under each, and one that ignored the pragma would miss rows in queries.
-`dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like` is expected to fail.
+Indexes that were filled under both settings have [their own entry](mixed-like-indexes.md).

@@ -12,7 +12,7 @@ use crate::TransferError;
 use crate::dump::definition::quote_defaults;
 use crate::integrity::{
     build_table_check, check_integrity, check_integrity_with_like, is_expression_error,
-    passes_check,
+    list_unique_like_indexes, passes_check,
 };
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
@@ -59,6 +59,15 @@ fn repair_case_sensitive_file(path: &Path, supervisor: &Supervisor) -> Result<bo
     if objects.is_empty() {
         return Ok(false);
     }
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
+        // One index may need the pragma while others were filled without it, and a check has one setting for all.
+        if !list_unique_like_indexes(connection, "true")?.is_empty() {
+            connection.pragma_update(None, "synchronous", "off")?;
+            connection.pragma_update(None, "case_sensitive_like", true)?;
+            ignore_invalid_rows(rebuild_expression_indexes(connection))?;
+        }
+        Ok(())
+    })?;
     match check_integrity_with_like(path, supervisor, true) {
         Err(TransferError::Invalid(_)) => return Ok(false),
         result => result?,
@@ -67,15 +76,24 @@ fn repair_case_sensitive_file(path: &Path, supervisor: &Supervisor) -> Result<bo
         // The journal stays on, since it undoes a failed REINDEX.
         connection.pragma_update(None, "synchronous", "off")?;
         for (name, _) in list_definitions(connection, &format!("type = 'index' AND {HAS_LIKE}"))? {
-            match connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(&name))) {
-                Err(error)
-                    if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation)
-                        || is_expression_error(&error) => {}
-                result => result?,
-            }
+            let sql = format!("REINDEX main.{}", quote_identifier(&name));
+            ignore_invalid_rows(connection.execute_batch(&sql))?;
         }
         Ok(true)
     })
+}
+
+/// An index stays as it is if its rows are invalid under the connection's `case_sensitive_like`.
+fn ignore_invalid_rows(rebuild_result: rusqlite::Result<()>) -> rusqlite::Result<()> {
+    match rebuild_result {
+        Err(error)
+            if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation)
+                || is_expression_error(&error) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 fn rebuild_expression_indexes(connection: &Connection) -> rusqlite::Result<()> {

@@ -339,8 +339,8 @@ fn ignored_statement_without_its_semicolon_fails_the_import() {
 #[should_panic(expected = "known issue: an index that was filled under both settings")]
 fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like() {
     let original = create_database(
-        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%'; INSERT INTO t VALUES ('XY');
-         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(a LIKE 'x'); INSERT INTO t VALUES ('X');
+         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X')",
     );
     let dump = dump_database(original.path());
     restore_database(dump.as_bytes())

@@ -227,6 +227,12 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
     const LIKE_INDEX: &str = "
         CREATE TABLE t(a); CREATE UNIQUE INDEX folded ON t(lower(a)) WHERE a LIKE 'x%';
         CREATE UNIQUE INDEX i ON t(a) WHERE a LIKE 'x%'; PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('x'), ('X');";
+    // Only `folded` needs the pragma. Its entries, and those of `i`, follow both settings.
+    const MIXED_LIKE_INDEXES: &str = "
+        CREATE TABLE t(a); CREATE UNIQUE INDEX folded ON t(lower(a)) WHERE a LIKE 'x%';
+        CREATE TABLE u(a); CREATE INDEX i ON u(a) WHERE a LIKE 'x%';
+        INSERT INTO t VALUES ('XY'); INSERT INTO u VALUES ('XY');
+        PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('x'), ('X'); INSERT INTO u VALUES ('X');";
     const STALE_PARTIAL_INDEX: &str = "
         CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');";
@@ -256,6 +262,18 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     7,
                 ),
                 ("like", LIKE_INDEX, "SELECT count(*) FROM t INDEXED BY i WHERE a LIKE 'x%'", 2),
+                (
+                    "mixed",
+                    MIXED_LIKE_INDEXES,
+                    "SELECT count(*) + (SELECT count(*) FROM t) FROM u INDEXED BY i WHERE a LIKE 'x%'",
+                    5,
+                ),
+                (
+                    "two-indexes",
+                    &MIXED_LIKE_INDEXES.replace("XY", "Y"),
+                    "SELECT count(*) + (SELECT count(*) FROM t) FROM u INDEXED BY i WHERE a LIKE 'x%'",
+                    4,
+                ),
                 ("function", UNKNOWN_FUNCTION, "SELECT b FROM t", 7),
                 (
                     "partial",
@@ -653,21 +671,4 @@ fn damage_to_a_temporary_file_fails_its_transfer() {
             assert_eq!(result.unwrap_err().code, ErrorCode::TransferFailed);
         },
     );
-}
-
-#[test]
-#[should_panic(expected = "known issue: LIKE indexes that need different settings")]
-fn dump_with_two_indexes_that_were_filled_under_case_sensitive_like_is_imported() {
-    let original = save_file(&create_file_bytes(
-        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'a%';
-         CREATE TABLE u(a); CREATE INDEX k ON u(a) WHERE a LIKE 'b%';
-         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('A'), ('a'); INSERT INTO u VALUES ('B')",
-    ));
-    let dump = dump_database(original.path()).into_bytes();
-    let mut result = None;
-    run_test(
-        |_| {},
-        async |fixture| result = Some(fixture.import_bytes("app", &dump, Default::default()).await),
-    );
-    result.unwrap().expect("known issue: LIKE indexes that need different settings");
 }
