@@ -13,3 +13,6 @@
 An independent model tester of this fix found that its first version checked rows, which missed an empty child and failed on an unrelated mismatched key. It also missed a rename after `OFF`.
 If a new table takes the old name, it owns the children, unlike in SQLite. That is a rebuild, which the manual promises to keep.
 A third tester found that such a rebuild could omit a referenced row, and that a view passed for the new table. Both now fail.
+
+A fourth found that the omitted row went unnoticed unless the same file dropped the renamed table under its first new name. That condition is gone: every such rename checks the old name's children.
+The check reads only those children, so an unrelated mismatched key no longer fails it, nor a `DROP TABLE`. Three more cases cover this.

@@ -1,6 +1,6 @@
 //! Translates a file's statements, so that each has its effect inside the command's transaction.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_sqlite::get_default_setting;
@@ -85,8 +85,6 @@ struct FileState {
     temporary_names: BTreeSet<String>,
     /// The tables whose children the end of the file checks, in lower case.
     checked_parents: BTreeSet<String>,
-    /// By the new name of a legacy rename in lower case, the check of the children that have kept the old one.
-    legacy_rename_assertions: BTreeMap<String, String>,
     final_statements: BTreeSet<String>,
 }
 
@@ -137,16 +135,14 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
     );
     if state.has_enabled_foreign_keys
         && state.has_legacy_renames
-        && let Some((table, new_name)) = parse_rename(lexer.clone())
+        && let Some((table, _)) = parse_rename(lexer.clone())
     {
+        // The children keep the old name, so the table that has it at the end must have their parents.
         state.final_statements.insert(build_reference_assertion(table));
-        let new_name = new_name.get_name().to_ascii_lowercase();
-        state.legacy_rename_assertions.insert(new_name, build_orphan_assertion(table));
+        state.final_statements.insert(build_orphan_assertion(table));
     }
     if let Some(table) = find_removed_parent(lexer.clone(), state) {
-        let name = table.get_name().to_ascii_lowercase();
-        state.final_statements.extend(state.legacy_rename_assertions.remove(&name));
-        state.checked_parents.insert(name);
+        state.checked_parents.insert(table.get_name().to_ascii_lowercase());
         state.final_statements.insert(build_orphan_assertion(table));
     }
     let renamed_table = || parse_temporary_rename(lexer.clone(), &state.temporary_names);
@@ -243,11 +239,14 @@ fn find_removed_parent<'a>(mut lexer: Lexer<'a>, state: &FileState) -> Option<To
     Some(lexer.parse_qualified_name()?.1)
 }
 
+/// Checks only the children of `table`, since a mismatched key of any checked table is an error.
 fn build_orphan_assertion(table: Token) -> String {
+    let table = quote_name(table);
     build_assertion(&format!(
-        "SELECT 'DROP TABLE ' || parent || ' leaves orphans in ' || \"table\" || '; DELETE its rows first' \
-         FROM pragma_foreign_key_check WHERE parent = {} COLLATE NOCASE",
-        quote_name(table)
+        "WITH children AS MATERIALIZED (SELECT DISTINCT name FROM sqlite_schema, pragma_foreign_key_list(name, 'main') \
+         WHERE \"table\" = {table} COLLATE NOCASE) \
+         SELECT 'the removal of ' || parent || ' leaves orphans in ' || name || '; DELETE its rows first' \
+         FROM children, pragma_foreign_key_check(name, 'main') WHERE parent = {table} COLLATE NOCASE"
     ))
 }
 
