@@ -40,6 +40,12 @@ impl Credential {
         }
     }
 
+    /// Returns whether the credential follows a revocation that `database` lacks, as after a restore of the bucket.
+    pub(crate) fn is_newer_than(&self, database: &DatabaseMetadata) -> bool {
+        matches!(*self, Self::Token { scope: TokenScope::Exact { database_id, token_generation }, .. }
+            if database_id == database.id && token_generation > database.settings.token_generation)
+    }
+
     /// Repeats the check of `is_valid_for` after a wait.
     pub(crate) fn is_still_valid_for(&self, database: &DatabaseMetadata) -> bool {
         self.is_valid_for(database) || is_mutated(Mutation::CheckTokenOnce)

@@ -13,6 +13,7 @@ mod pipelines;
 mod proxy;
 mod repair;
 mod repair_beside_nodes;
+mod restored_bucket;
 mod shell;
 mod status;
 mod top;

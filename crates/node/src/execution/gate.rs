@@ -67,6 +67,11 @@ impl Execution {
             self.check(self.shard.find_database(&self.request.database)).await?;
         self.wait_unless_abandoned(self.executor.context.log.wait_until_durable(metadata_lsn))
             .await?;
+        // From `Unauthorized`, the entry node would infer that all older tokens are revoked.
+        if self.request.credential.is_newer_than(&database.metadata) {
+            let message = "the token is newer than the backup from which the database was restored";
+            return Err(NodeError::new(ErrorCode::AuthInvalid, message).into());
+        }
         if !self.request.credential.is_valid_for(&database.metadata) {
             self.wait_for_accepted_commits(database.metadata.id).await?;
             return self.check(Err(ShardError::Unauthorized)).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, Operation, Request};
+use flotilla_node::{Credential, ErrorCode, Operation, Request};
 
 use super::claims::check_expiry;
 use crate::error::ApiError;
@@ -47,7 +47,8 @@ impl ServerState {
                 body: Bytes::new(),
             };
             if let Err(error) = self.node.execute(request).await
-                && revocations.record_error(database, credential, &error)
+                && (revocations.record_error(database, credential, &error)
+                    || error.code == ErrorCode::AuthInvalid)
             {
                 return error.into();
             }
