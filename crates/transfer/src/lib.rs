@@ -7,6 +7,7 @@ mod checksums;
 mod completeness;
 mod dump;
 mod error;
+mod full_text;
 mod header;
 mod integrity;
 mod local;

@@ -5,41 +5,47 @@ use std::path::Path;
 
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use rusqlite::config::DbConfig;
-use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::TransferError;
 use crate::dump::definition::quote_defaults;
+use crate::full_text::FullTextTable;
 use crate::integrity::{
     build_table_check, check_integrity, check_integrity_with_like, is_expression_error,
     list_unique_like_indexes, passes_check,
 };
 use crate::sandbox::{Supervisor, run_in_sandbox};
-use crate::statement::{RawStatement, query_texts};
+use crate::statement::query_texts;
 
-/// Makes a file that has failed its integrity check pass it, or returns an error.
+/// Returns `Invalid` if the file is damaged or may have stale indexes.
+pub(crate) fn check_indexes(path: &Path, supervisor: &Supervisor) -> Result<(), TransferError> {
+    check_integrity(path, supervisor)?;
+    match list_unchecked_float_tables(path, supervisor)?.is_empty() {
+        true => Ok(()),
+        false => {
+            Err(TransferError::Invalid("a full-text index of floats cannot be rebuilt".into()))
+        }
+    }
+}
+
+/// Repairs a file that has failed `check_indexes`, or returns an error.
 pub(crate) fn rebuild_stale_indexes(
     path: &Path,
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
-    if repair_case_sensitive_file(path, supervisor)? {
+    if repair_float_tokens(path, supervisor)? || repair_case_sensitive_file(path, supervisor)? {
         return Ok(());
     }
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
-        connection.pragma_update(None, "journal_mode", "off")?;
-        connection.pragma_update(None, "synchronous", "off")?;
+        disable_journal(connection)?;
         connection.pragma_update(None, "ignore_check_constraints", true)?;
         rebuild_expression_indexes(connection)?;
         for (name, sql) in list_definitions(connection, "type = 'table' AND rootpage > 0")? {
             store_old_defaults(connection, &name, &sql)?;
         }
-        for (name, sql) in
-            list_definitions(connection, "type = 'table' AND ifnull(rootpage, 0) = 0")?
-        {
-            if is_stale_full_text_table(connection, &name, &sql)? {
-                let table = quote_identifier(&name);
-                connection
-                    .execute_batch(&format!("INSERT INTO {table}({table}) VALUES ('rebuild')"))?;
+        for table in list_full_text_tables(connection)? {
+            if table.is_stale(connection)? {
+                table.rebuild_index(connection)?;
             }
         }
         Ok(())
@@ -173,35 +179,43 @@ fn list_definitions(
     Ok(query_column("name")?.zip(query_column("sql")?).collect())
 }
 
-/// Without a float or a NUL in the table's own content, a mismatch is damage, which a rebuild would hide.
-fn is_stale_full_text_table(
-    connection: &Connection,
-    name: &str,
-    sql: &str,
-) -> rusqlite::Result<bool> {
-    let module = Lexer::new(sql).skip_while(|token| !token.is("USING")).nth(1);
-    let module = module.map(|token| token.get_name().to_ascii_lowercase());
-    let content_table = format!("{name}_content");
-    if !matches!(module.as_deref(), Some("fts3" | "fts5"))
-        || !connection.table_exists(None, content_table.as_str())?
-    {
+fn list_full_text_tables(connection: &Connection) -> rusqlite::Result<Vec<FullTextTable>> {
+    let tables = list_definitions(connection, "type = 'table' AND ifnull(rootpage, 0) = 0")?;
+    Ok(tables
+        .into_iter()
+        .filter_map(|(name, sql)| FullTextTable::from_definition(name, &sql))
+        .collect())
+}
+
+fn list_unchecked_float_tables(
+    path: &Path,
+    supervisor: &Supervisor,
+) -> Result<Vec<FullTextTable>, TransferError> {
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+        let mut tables = list_full_text_tables(connection)?;
+        tables.retain(|table| table.has_unchecked_float(connection));
+        Ok(tables)
+    })
+}
+
+/// Returns whether the file has full-text indexes of floats that its integrity check omits, and needs no further repair.
+fn repair_float_tokens(path: &Path, supervisor: &Supervisor) -> Result<bool, TransferError> {
+    let tables = list_unchecked_float_tables(path, supervisor)?;
+    if tables.is_empty() {
         return Ok(false);
     }
-    let check = format!("PRAGMA integrity_check({})", quote_identifier(name));
-    if query_texts(connection, &check)? == [b"ok"] {
-        return Ok(false);
+    run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
+        disable_journal(connection)?;
+        let mut stale_tables = tables.iter().filter(|table| table.has_old_float_tokens(connection));
+        Ok(stale_tables.try_for_each(|table| table.rebuild_index(connection))?)
+    })?;
+    match check_integrity(path, supervisor) {
+        Err(TransferError::Invalid(_)) => Ok(false),
+        result => result.map(|()| true),
     }
-    let query = format!("SELECT * FROM {}", quote_identifier(&content_table));
-    let mut rows = RawStatement::prepare(connection, query.as_bytes())?;
-    while rows.step()? {
-        for index in 0..rows.get_column_count() {
-            let value = rows.get_value(index)?;
-            if matches!(value, ValueRef::Real(_))
-                || matches!(value, ValueRef::Text(text) if text.contains(&0))
-            {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
+}
+
+fn disable_journal(connection: &Connection) -> rusqlite::Result<()> {
+    connection.pragma_update(None, "journal_mode", "off")?;
+    connection.pragma_update(None, "synchronous", "off")
 }

@@ -78,10 +78,14 @@ impl Harness {
 
     /// Runs the command on a pseudo-terminal, whose input and output are those of the process.
     pub fn spawn_on_terminal(&self, arguments: &str) -> Child {
+        self.spawn_on_terminal_of_type(arguments, "dumb")
+    }
+
+    pub fn spawn_on_terminal_of_type(&self, arguments: &str, terminal_type: &str) -> Child {
         let command = format!("exec '{BINARY}' {}", self.expand_arguments(arguments));
         (self.build_command("script").args(["--quiet", "--command", &command, "/dev/null"]))
             .env("HOME", self.directory.path())
-            .env("TERM", "dumb")
+            .env("TERM", terminal_type)
             .spawn()
             .expect("script, of util-linux, is installed")
     }

@@ -156,3 +156,22 @@ async fn long_statement_with_mixed_line_ends_is_read_in_linear_time() {
     let outcome = tokio::time::timeout(std::time::Duration::from_secs(60), run).await.unwrap();
     assert!(outcome.expect_success().contains("6000000"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_runs_after_a_pasted_quit_or_the_error_comment_of_a_dump() {
+    let harness = Harness::start(1).await;
+    harness.run_command("db create app").await.expect_success();
+    let mut shell = harness.spawn_on_terminal_of_type("shell app", "xterm");
+    send_input(&mut shell, "").await;
+    let mut input = shell.stdin.take().unwrap();
+    let paste = b"\x1b[200~CREATE TABLE first(a);\n.quit\nCREATE TABLE second(a);\x1b[201~\r";
+    input.write_all(paste).await.unwrap();
+    Outcome::wait_for_process(shell).await;
+
+    let dump = "BEGIN;\nCREATE TABLE third(a);\n/****** CORRUPTION ERROR *******/\nCOMMIT;\n";
+    let outcome = harness.run_with_input("shell app", dump).await;
+    let client = harness.cluster.get_client(0);
+    let names = client.execute_sql("app", &["SELECT name FROM sqlite_schema"]).await.unwrap();
+    assert_eq!(names, [["first"]]);
+    outcome.expect_failure(1, "line 3: the dump has an ERROR comment");
+}

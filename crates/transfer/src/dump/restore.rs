@@ -13,9 +13,8 @@ use super::decode::TextDecoder;
 use super::splitter::count_newlines;
 use super::{Splitter, Statement};
 use crate::TransferError;
-use crate::integrity::check_integrity;
 use crate::local::append_suffix;
-use crate::repair::rebuild_stale_indexes;
+use crate::repair::{check_indexes, rebuild_stale_indexes};
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
 
@@ -71,7 +70,7 @@ pub fn restore_dump(
         return Ok(());
     }
     // A dump has the entries of full-text indexes, as its version of SQLite computed them.
-    match check_integrity(path, supervisor) {
+    match check_indexes(path, supervisor) {
         Err(damage @ TransferError::Invalid(_)) => match rebuild_stale_indexes(path, supervisor) {
             Err(TransferError::Invalid(_)) => Err(damage),
             result => result,
@@ -109,6 +108,7 @@ impl Restoration<'_> {
                 }
                 self.execute_statement(statement)?;
             }
+            splitter.check_dump_comments()?;
             self.supervisor.check_job()?;
             if let Some(Statement { sql, line_number, .. }) = splitter.get_pending_statement()
                 && sql.len() > MAX_STATEMENT_BYTES

@@ -2,6 +2,12 @@
 
 use flotilla_sqlite::lexer::{StatementScanner, scan_element};
 
+use crate::TransferError;
+
+/// The starts of the comments with which `.dump` reports a damaged source. It may still end in `COMMIT`.
+const ERROR_COMMENTS: [&[u8]; 3] =
+    [b"/****** CORRUPTION ERROR *******/", b"/**** ERROR: (", b"/****** ERROR: "];
+
 /// One statement with its final semicolon, and without leading comments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Statement<'a> {
@@ -25,6 +31,7 @@ pub struct Splitter {
     missing_quote: Option<u8>,
     /// The number of lines before `start_offset`.
     newline_count: u64,
+    error_line_number: Option<u64>,
 }
 
 impl Splitter {
@@ -53,6 +60,9 @@ impl Splitter {
             let line_number = self.get_line_number();
             let range =
                 std::mem::replace(&mut self.start_offset, self.scan_offset)..self.scan_offset;
+            if ERROR_COMMENTS.iter().any(|start| self.text[range.clone()].starts_with(start)) {
+                self.error_line_number.get_or_insert(line_number);
+            }
             self.newline_count += count_newlines(&self.text[range.clone()]);
             if is_final {
                 let remainder = &self.text[range.end..];
@@ -60,6 +70,14 @@ impl Splitter {
             }
         }
         None
+    }
+
+    /// Returns an error if `.dump` has reported a damaged source in the text that has been split.
+    pub fn check_dump_comments(&self) -> Result<(), TransferError> {
+        let Some(line_number) = self.error_line_number else { return Ok(()) };
+        Err(TransferError::Invalid(format!(
+            "line {line_number}: the dump has an ERROR comment, which `.dump` writes if it could not read the database"
+        )))
     }
 
     /// Returns the line on which the text after the last complete statement or comment starts.

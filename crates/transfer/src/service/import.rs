@@ -19,10 +19,9 @@ use super::{RequestExecutor, Transfers};
 use crate::header::{
     FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
 };
-use crate::integrity::check_integrity;
 use crate::local::read_prefix;
 use crate::quota::run_with_quota;
-use crate::repair::rebuild_stale_indexes;
+use crate::repair::{check_indexes, rebuild_stale_indexes};
 use crate::vector::import_vector_indexes;
 use crate::{Supervisor, TransferError, restore_dump};
 
@@ -112,7 +111,7 @@ async fn run_import(
     let validation = job.runtime.run_blocking({
         let (file, supervisor) = (file.clone(), supervisor.clone());
         move || match needs_integrity_check {
-            true => Ok(check_integrity(file.get_path(), &supervisor)?),
+            true => Ok(check_indexes(file.get_path(), &supervisor)?),
             false => Ok(()),
         }
     });

@@ -45,6 +45,8 @@ fn incomplete_or_unusable_dumps_are_refused() {
         ("COMMIT; DELETE FROM t", "line 4: the dump is truncated"),
         ("ROLLBACK;", "commits neither a table nor a transaction"),
         ("COMMIT; BEGIN;\nROLLBACK; -- due to errors", "line 5: the dump has a ROLLBACK"),
+        ("/****** CORRUPTION ERROR *******/\nCOMMIT;", "line 4: the dump has an ERROR comment"),
+        ("/**** ERROR: (11) database disk image is malformed *****/\nCOMMIT;", "ERROR comment"),
         ("INSERT INTO sqlite_sequence VALUES (1); COMMIT;", "1 values were supplied"),
         ("CREATE INDEX i ON t(a COLLATE LOCALIZED); COMMIT;", "LOCALIZED"),
         ("DELETE FROM t WHERE 'a' = 'b' || a COLLATE LOCALIZED; COMMIT;", "LOCALIZED"),

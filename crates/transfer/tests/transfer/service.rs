@@ -243,6 +243,14 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
              UPDATE t_content SET {column} = {value} WHERE rowid = 1;"
         )
     };
+    let build_external_table = |module: &str, indexed_rows: &str| {
+        format!(
+            "CREATE TABLE c(price, name); INSERT INTO c VALUES (0.1 + 0.2, 'pen'), ('', 'ink');
+             CREATE VIRTUAL TABLE t USING {module}(price, name, content=c);
+             INSERT INTO t(rowid, price, name) VALUES {indexed_rows};"
+        )
+    };
+    let all_rows = "(1, 0.3, 'pen'), (2, '', 'ink')";
     let search = "SELECT count(*) FROM t WHERE t MATCH '30000000000000004 pen'";
     run_test(
         |_| {},
@@ -288,6 +296,10 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     search,
                     1,
                 ),
+                ("fts4", &build_full_text_table("fts4", "c0price", "0.1 + 0.2"), search, 1),
+                ("fts4-external", &build_external_table("fts4", all_rows), search, 1),
+                ("fts5-external", &build_external_table("fts5", all_rows), search, 1),
+                ("subset", &build_external_table("fts5", "(2, '', 'ink')"), search, 0),
                 ("fts3", &build_full_text_table("fts3", "c0price", "0.1 + 0.2"), search, 1),
             ] {
                 let bytes = create_file_bytes(sql);

@@ -185,6 +185,9 @@ impl Shell {
         let run_lines = async {
             for line in text.split('\n') {
                 self.run_line(line).await?;
+                if self.has_quit {
+                    break;
+                }
             }
             Ok(())
         };
@@ -213,6 +216,7 @@ impl Shell {
             let result = self.run_statement(&sql).await;
             self.add_line_context(result, line_number)?;
         }
+        self.splitter.check_dump_comments()?;
         Ok(())
     }
 
