@@ -54,7 +54,8 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
 
 /// Returns whether `item` is a virtual column without an index of its own that may read one of `names`.
 fn is_dependent_column(sql: &str, item: &Item, names: &BTreeSet<String>) -> bool {
-    !item.iter().skip(1).any(|token| token.is_any(&["STORED", "UNIQUE"]))
+    !item.iter().any(|token| token.is("UNIQUE"))
+        && !item.windows(4).any(starts_stored_expression)
         && item.array_windows().any(|[keyword, open, close]| {
             keyword.is("AS")
                 && Lexer::new(&sql[open.start..close.start])

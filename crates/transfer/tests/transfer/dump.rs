@@ -367,3 +367,23 @@ fn dump_restores_an_indexed_not_null_column_that_needs_case_sensitive_like() {
     let dump = dump_database(original.path());
     restore_database(dump.as_bytes()).unwrap();
 }
+
+#[test]
+fn dump_restores_a_dependent_column_that_references_a_table_named_stored() {
+    let original = create_database(
+        "PRAGMA foreign_keys = OFF; CREATE TABLE t(a); INSERT INTO t VALUES (''); ALTER TABLE t ADD b AS (a ->> 'x');
+         ALTER TABLE t ADD c AS (iif(a = '', 0, b)); ALTER TABLE t ADD d AS (json(ifnull(c, ''))) REFERENCES stored",
+    );
+    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
+    assert_eq!(query_rows(restored.path(), "SELECT d + 0 FROM t"), ["Integer(0)"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a blob that is read as UTF-16")]
+fn dump_restores_a_utf16_database_that_reads_a_blob_as_text() {
+    let original = create_database(
+        "PRAGMA encoding = 'UTF-16le'; CREATE VIRTUAL TABLE t USING fts5(a); INSERT INTO t VALUES (CAST('hello' AS BLOB))",
+    );
+    restore_database(dump_database(original.path()).as_bytes())
+        .expect("known issue: a blob that is read as UTF-16");
+}
