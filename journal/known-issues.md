@@ -12,7 +12,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
-| Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md) |
+| Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
 | Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
 | Hanging reads of manifests | [move-with-hanging-manifest-reads.md](move-with-hanging-manifest-reads.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
@@ -67,7 +67,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
-- Not tried: stock clients during an upgrade, SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
+- `PRAGMA optimize` can fail under `query_only`. Transactions beyond 256 streams of a WebSocket get `STREAM_NOT_OPEN`. The npm package `libsql` fails a statement that was prepared before its transaction, as Rust does.
+- Not tried: SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
 
 **Commands**
 
@@ -76,3 +77,5 @@ Independent model testers noted these, mostly from the code. None has been shown
 - The commands' timeout of 120 s once failed a migration that committed later. A file with an unknown FTS5 tokenizer is refused with only "SQL logic error".
 - A stored generated column whose name is not UTF-8 is not compared with its expression. Some dumps use `writable_schema` without need.
 - `2024-9-1-9-46_a` once ran after `20240901_1243_b`. The shell may take quadratic time for a long block comment, or a string with a quote on each line.
+- An import of SQLite 3.40 once changed old rows' added defaults `0xFFFFFFFF` and `1.0`. A dump with a trigram document of 1.8 MB once took 90 s. A dump omits `sqlite_stat4`.
+- A deferred violation or a savepoint passes between the migration files of one run. `V2.1__x.java` is probably ignored.
