@@ -10,4 +10,4 @@ second in the recorded runs, which harms all tenants. Nothing new was tried. `re
 prevent this for a client that never pauses. `drain_answers_a_websocket_request_that_is_in_transit` is expected to fail.
 
 The `drain` suite of `tests/clients` can show this on an overloaded machine: a debug build failed it in 3 of 16 runs at a load average of about 100 on 32 cores.
-Its clients pause for 300 ms, so probably a stall of that length lets their requests cross the close.
+See [drain-test-on-a-busy-machine.md](drain-test-on-a-busy-machine.md).

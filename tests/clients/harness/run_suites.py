@@ -50,6 +50,8 @@ SUITES = {
     "python-failover": ("python", [*PYTEST, "test_failover.py"]),
     "rust-failover": ("rust", [*CARGO_TEST, "--test", "failover"]),
 }
+# A stall of 100 ms can make its requests cross a close frame, so no other suite runs beside it.
+EXCLUSIVE_SUITES = {"drain"}
 BENCHMARKS = {"timing": ("javascript", [*NODE, "measure-interfaces.ts"])}
 
 
@@ -143,6 +145,13 @@ def run_suite(binary: Path, name: str) -> SuiteResult:
         return SuiteResult(passed_count, failed_count, output)
 
 
+def run_suites(binary: Path, names: list[str]) -> Iterator[tuple[str, SuiteResult]]:
+    concurrent_names = [name for name in names if name not in EXCLUSIVE_SUITES]
+    with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as executor:
+        yield from executor.map(lambda name: (name, run_suite(binary, name)), concurrent_names)
+    yield from ((name, run_suite(binary, name)) for name in names if name in EXCLUSIVE_SUITES)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/clients/run", description=__doc__)
     parser.add_argument("binary", type=Path, help="the flotilla executable")
@@ -159,14 +168,12 @@ def main() -> int:
     # The running suites then finish and stop their clusters.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     passed_count = failed_count = 0
-    with ThreadPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as executor:
-        results = executor.map(lambda name: run_suite(arguments.binary.resolve(), name), names)
-        for name, result in zip(names, results, strict=True):
-            if result.failed_count or name in BENCHMARKS:
-                print(result.output)
-            print(f"{name}: {result.passed_count} ok, {result.failed_count} not ok", flush=True)
-            passed_count += result.passed_count
-            failed_count += result.failed_count
+    for name, result in run_suites(arguments.binary.resolve(), names):
+        if result.failed_count or name in BENCHMARKS:
+            print(result.output)
+        print(f"{name}: {result.passed_count} ok, {result.failed_count} not ok", flush=True)
+        passed_count += result.passed_count
+        failed_count += result.failed_count
     print(f"{passed_count} passed, {failed_count} failed")
     return int(failed_count > 0)
 
