@@ -59,8 +59,9 @@ The server gets the same requests from a program that repairs its transaction on
 ## A rollback that a cursor hid
 
 The same tester saw Python's next write survive `rollback()` after `RAISE(ROLLBACK)` in a statement with `RETURNING`. The client sends that as a
-cursor of one step, which has no `get_autocommit`, so it took the transaction for open and omitted its next `BEGIN`. In such a cursor a conflict clause now
-aborts the transaction, which then needs a `ROLLBACK`. The test is `conflict_clause_of_a_single_statement_cursor_aborts_its_transaction`.
+cursor of one step, which has no `get_autocommit`, so it took the transaction for open and omitted its next `BEGIN`. 0.4.0 aborted the transaction in such a cursor.
+That [weakened a promise](queued-statement-after-rollback.md#the-first-fix-weakened-a-promise), and is undone: `conflict_clause_of_a_single_statement_cursor_returns_to_autocommit_mode`.
+The bug is open again, since no response to a cursor changes the client's flag. `test_rollback_undoes_a_write_after_the_conflict_clause_of_a_cursor` is expected to fail.
 
 ## A connection that nobody rolls back
 

@@ -1,7 +1,7 @@
 import contextlib
 
 import pytest
-from connections import PARENT_AND_CHILD, connect, start_lossy_proxy
+from connections import ABORTING_INSERT, PARENT_AND_CHILD, connect, start_lossy_proxy
 from fixture import Database, create_database
 
 MIGRATION = """
@@ -154,8 +154,8 @@ def test_tokens_are_limited_to_their_database_and_access(database: Database) -> 
 def test_script_in_an_aborted_transaction_runs_or_fails(database: Database) -> None:
     connection = connect(database)
     connection.execute("CREATE TABLE items (value NOT NULL)")
-    with pytest.raises(ValueError, match="NOT NULL"):
-        connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
+    with pytest.raises(ValueError, match="response"):
+        connection.execute(ABORTING_INSERT).fetchall()
     try:
         connection.executescript("INSERT INTO items VALUES (1);")
     except ValueError:
@@ -170,11 +170,22 @@ def test_script_runs_after_the_commit_of_an_aborted_transaction(
     connection = connect(database)
     connection.execute("CREATE TABLE items (value NOT NULL)")
     connection.execute("INSERT INTO items VALUES (0)")
-    with pytest.raises(ValueError, match="NOT NULL"):
-        connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
+    with pytest.raises(ValueError, match="response"):
+        connection.execute(ABORTING_INSERT).fetchall()
     with pytest.raises(ValueError, match="ROLLBACK"):
         connection.commit()
     connection.executescript(f"INSERT INTO items VALUES (1);{suffix}")
     assert not connection.in_transaction
     connection.commit()
     assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client omits its next BEGIN")
+def test_rollback_undoes_a_write_after_the_conflict_clause_of_a_cursor(database: Database) -> None:
+    connection = connect(database)
+    connection.execute("CREATE TABLE items (value NOT NULL)")
+    with pytest.raises(ValueError, match="NOT NULL"):
+        connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
+    connection.execute("INSERT INTO items VALUES (1)")
+    connection.rollback()
+    assert connect(database).execute("SELECT value FROM items").fetchall() == []

@@ -2,7 +2,7 @@ import pytest
 from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from alembic.operations import Operations
-from connections import PARENT_AND_CHILD, create_libsql_engine
+from connections import ABORTING_INSERT, PARENT_AND_CHILD, create_libsql_engine
 from fixture import Database
 from sqlalchemy import Column, ForeignKey, Integer, func, inspect, select, text
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
@@ -108,8 +108,8 @@ def test_aborted_transaction_fails_no_later_session(database: Database) -> None:
         connection.exec_driver_sql("CREATE TABLE items (value NOT NULL)")
     with pytest.raises(ValueError, match="ROLLBACK"), Session(engine) as session:
         session.execute(text("INSERT INTO items VALUES (0)"))
-        with pytest.raises(ValueError, match="NOT NULL"):
-            session.execute(text("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1")).all()
+        with pytest.raises(ValueError, match="response"):
+            session.execute(text(ABORTING_INSERT)).all()
         session.commit()
     with Session(engine) as session:
         assert session.scalar(text("SELECT count(*) FROM items")) == 0

@@ -48,10 +48,10 @@ struct Execution<'a> {
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
     requests_autocommit: bool,
-    /// Whether the running request has the form in which `@libsql/client` begins a transaction.
-    is_chained_batch: bool,
-    /// Whether the request is a cursor of one step, whose client cannot see that a conflict clause has ended its transaction.
-    hides_autocommit: bool,
+    /// The length of the running batch if it has the form of those in a transaction of `@libsql/client`, or else 0.
+    chained_step_count: usize,
+    /// Whether a conflict clause has aborted the transaction, which lasts only until the end of this request.
+    has_temporary_abort: bool,
     /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
     follows_failed_commit: bool,
     /// Whether this is a script that would close its stream if its client did not assume a transaction.
@@ -170,9 +170,8 @@ impl<'a> Execution<'a> {
             last_error: None,
             begin_kind: None,
             requests_autocommit: job.plan.requests_autocommit(),
-            is_chained_batch: false,
-            hides_autocommit: endpoint == Endpoint::Cursor
-                && matches!(&job.plan.pipeline.requests[..], [StreamRequest::Batch(steps)] if steps.len() == 1),
+            chained_step_count: 0,
+            has_temporary_abort: false,
             follows_failed_commit,
             omits_close: follows_failed_commit && job.plan.is_balanced_script(),
             aborts_on_step_error: job.plan.aborts_on_step_error(),
@@ -207,6 +206,9 @@ impl<'a> Execution<'a> {
             }
             self.output.check_total_size()?;
         }
+        if self.has_temporary_abort {
+            self.stream.transaction = Transaction::None;
+        }
         Ok(())
     }
 
@@ -214,8 +216,11 @@ impl<'a> Execution<'a> {
         if self.is_closed {
             return Err(Error::new("STREAM_CLOSED", "an earlier request closed the stream").into());
         }
-        self.is_chained_batch = !self.requests_autocommit
-            && matches!(request, StreamRequest::Batch(steps) if steps.len() > 1 && stops_at_first_error(steps));
+        self.chained_step_count = match request {
+            _ if self.requests_autocommit || self.aborts_on_step_error => 0,
+            StreamRequest::Batch(steps) if stops_at_first_error(steps) => steps.len(),
+            _ => 0,
+        };
         match request {
             StreamRequest::Close => {
                 self.is_closed = true;

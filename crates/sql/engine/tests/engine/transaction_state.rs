@@ -126,9 +126,36 @@ fn close_that_would_silently_end_a_transaction_aborts_it() {
     }
 }
 
-/// The Rust and Python clients send a statement with RETURNING this way, and would omit their next BEGIN.
+/// `@libsql/client` sends these batches.
 #[test]
-fn conflict_clause_of_a_single_statement_cursor_aborts_its_transaction() {
+fn conflict_clause_fails_the_queued_batches_and_returns_to_autocommit_mode() {
+    let build_batch = |statements: &[&str]| {
+        let steps = statements.iter().enumerate().map(|(index, sql)| {
+            let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
+            json!({"condition": condition, "stmt": {"sql": sql}})
+        });
+        json!({"type": "batch", "batch": {"steps": Vec::from_iter(steps)}})
+    };
+    let conflict = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1)";
+    for pipelines in [
+        vec![json!([build_batch(&["BEGIN", INSERT, conflict])])],
+        vec![
+            json!([build_batch(&["BEGIN", INSERT])]),
+            json!([build_batch(&[conflict]), build_batch(&[INSERT])]),
+        ],
+    ] {
+        let mut client = Client::with_table();
+        for requests in pipelines {
+            client.send(requests);
+        }
+        client.execute("INSERT INTO items VALUES (2)");
+        assert_eq!(client.open_stream().execute("SELECT * FROM items"), "2");
+    }
+}
+
+/// The Rust and Python clients send a statement with RETURNING this way.
+#[test]
+fn conflict_clause_of_a_single_statement_cursor_returns_to_autocommit_mode() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", INSERT]);
     let sql = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1) RETURNING rowid";
@@ -138,7 +165,8 @@ fn conflict_clause_of_a_single_statement_cursor_aborts_its_transaction() {
     let mut entries =
         serde_json::Deserializer::from_slice(&response).into_iter::<serde_json::Value>();
     client.baton = entries.next().unwrap().unwrap()["baton"].take();
-    assert_transaction_is_aborted(&mut client, "SQLITE_CONSTRAINT");
+    client.execute("INSERT INTO items VALUES (2)");
+    assert_eq!(client.open_stream().execute("SELECT * FROM items"), "2");
 }
 
 #[test]
