@@ -5,16 +5,16 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A script failed between `BEGIN` and `COMMIT`. Python's next `commit()` committed its first half, and Rust's later writes were never committed | The client normally sends `close` with it, which rolls back. Here it assumed a transaction, and sent none | A failed script with as many ends as `BEGIN`s is rolled back, and `get_autocommit` is true. That covers `SAVEPOINT` too |
-| The same script with the same baton ran three times | It moved to a new stream without consuming the baton | None, see below |
+| The same script with the same baton ran three times | It moved to a new stream without consuming the baton | The new stream's id is a hash of the old one and the script, so a repetition finds it used |
 
 **Tests.** `failed_script_after_a_failed_commit_rolls_back_unless_it_only_begins`, which failed before.
 The earlier test had sent a `close` that the client omits. `test_script_runs_after_the_commit_of_an_aborted_transaction` now has a failing script, with the real client.
 
 **Tried and undone.** The script consumed its baton. An independent model tester of streams then lost one response, and Python's next `executescript` silently ran nothing,
 because it hides `BATON_REUSED`. `script_after_a_failed_commit_runs_although_an_earlier_response_was_lost` failed with that change.
-A hash of the body would still drop a script that the program runs twice on purpose.
 
-**Open.** A repetition of such a script runs again, as one without a baton does. No stock client is known to resend it. `baton_of_a_failed_commit_runs_one_script` is expected to fail.
+**The hash** passes that test, and `baton_of_a_failed_commit_runs_one_script`, which failed before. The refusal returns the baton of an aborted transaction, since the client still assumes one.
+Its cost: if the response to the first script is lost and Python runs the same text again on purpose, it runs only once, without an error. Two different scripts can still share that baton.
 
 **A third tester** lost the response to the second script after a failed `COMMIT`, and Python hid the third one's `BATON_REUSED`. A script that omits its `close` now ends its stream, as that request would.
 `script_runs_after_the_response_to_the_second_one_was_lost` failed before. The same error after the lost response of a successful `COMMIT` is open, as in 0.3.0, since a used baton must run nothing:

@@ -85,10 +85,9 @@ impl Engine {
             (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
         let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
         let baton = plan.pipeline.baton.as_ref();
-        let baton = baton
-            .map(|text| accept_baton(text, &database, volume_id, access))
-            .transpose()?
-            .map(|baton| detach_script(baton, &plan, &database));
+        let client_baton =
+            baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
+        let baton = client_baton.map(|baton| detach_script(baton, &plan, &database));
         if baton.is_some_and(|baton| baton.has_transaction) {
             on_continuation();
         }
@@ -102,7 +101,9 @@ impl Engine {
         let job = Job { volume, plan, endpoint, access, baton, has_lost_stream };
         let mut stream = match stream {
             Ok(stream) => stream,
-            Err(error) => return job.reject(self, &database, &error),
+            Err(error) => {
+                return Job { baton: client_baton, ..job }.reject(self, &database, &error);
+            }
         };
         if job.plan.is_stream_close && stream.connection.is_none() {
             // It makes no call into SQLite, so it needs no thread and joins no queue.
@@ -217,7 +218,8 @@ fn detach_script(baton: Baton, plan: &Plan, database: &Database) -> Baton {
     }
     let stream = database.streams.lock().remove_state(&baton);
     drop(stream);
-    let stream_id = generate_stream_id(&database.runtime);
+    // A repetition finds its baton consumed. Another script, which follows a lost response, does not.
+    let stream_id = plan.hash_batch_texts(&baton.stream_id).to_le_bytes();
     Baton { stream_id, has_transaction: false, has_temporary_objects: false, ..baton }
 }
 

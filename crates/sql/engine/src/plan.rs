@@ -1,10 +1,13 @@
 //! A decoded request, and what it needs before it can run.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 
 use flotilla_hrana::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };
+use flotilla_sqlite::lexer::Lexer;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
@@ -91,14 +94,29 @@ impl Plan {
             if steps.len() == 1 && classify_first_step(steps) == Some(StatementKind::Commit))
     }
 
-    /// Returns whether this has the form of Python's `executescript`, and does not start by ending a transaction.
+    /// Returns whether this has the form of Python's `executescript`, and does not start by ending a transaction or a savepoint.
     /// That client's `execute` requests rows. Rust's does not, and differs only if it has arguments.
     pub fn is_script(&self) -> bool {
-        use StatementKind::{Commit, Rollback};
         use StreamRequest::{Batch, Close, GetAutocommit};
         matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit] | [Batch(steps), GetAutocommit, Close]
             if steps.iter().all(is_script_step)
-                && !matches!(classify_first_step(steps), None | Some(Commit | Rollback)))
+                && steps.first().is_some_and(|step| !ends_transaction_or_savepoint(step)))
+    }
+
+    /// Returns a hash of `seed` and the statements of the batches, without their arguments.
+    pub fn hash_batch_texts(&self, seed: &[u8]) -> u128 {
+        let mut hasher = Xxh3::new();
+        hasher.update(seed);
+        for request in &self.pipeline.requests {
+            let StreamRequest::Batch(steps) = request else { continue };
+            for step in steps {
+                match &step.statement.sql {
+                    SqlSource::Text(text) => text.hash(&mut hasher),
+                    SqlSource::Stored(sql_id) => sql_id.hash(&mut hasher),
+                }
+            }
+        }
+        hasher.digest128()
     }
 
     /// Returns whether this is a script without `close` that ends as many transactions as it begins.
@@ -161,6 +179,11 @@ fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
     !statement.returns_rows
         && statement.arguments.is_empty()
         && statement.named_arguments.is_empty()
+}
+
+fn ends_transaction_or_savepoint(step: &BatchStep) -> bool {
+    matches!(&step.statement.sql, SqlSource::Text(text)
+        if Lexer::new(text).accept(&["COMMIT", "END", "RELEASE", "ROLLBACK"]))
 }
 
 fn is_transactional_batch(steps: &[BatchStep]) -> bool {

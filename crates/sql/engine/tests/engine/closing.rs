@@ -202,14 +202,18 @@ fn script_after_a_failed_commit_runs_although_an_earlier_response_was_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the script runs twice")]
 fn baton_of_a_failed_commit_runs_one_script() {
     let mut client = fail_commit_of_aborted_transaction();
     let baton = client.baton.clone();
     send_script(&mut client, &[INSERT]);
     client.baton = baton;
+    let results = send_script(&mut client, &[INSERT]).results;
+    assert_eq!(client.open_stream().execute(COUNT), "1");
+    assert_starts_with(format_error(&results[0]), "BATON_REUSED");
+    // The client still assumes a transaction, so only a script may run.
+    assert_starts_with(client.execute_error(INSERT), "STREAM_EXPIRED");
     send_script(&mut client, &[INSERT]);
-    assert_eq!(client.open_stream().execute(COUNT), "1", "known issue: the script runs twice");
+    assert_eq!(client.open_stream().execute(COUNT), "2");
 }
 
 #[test]
@@ -234,4 +238,24 @@ fn script_runs_after_the_response_to_a_commit_was_lost() {
     send_script(&mut client, &[INSERT]);
     let row_count = client.open_stream().execute(COUNT);
     assert_eq!(row_count, "2", "known issue: the script gets an error that Python hides");
+}
+
+#[test]
+fn refused_script_after_a_failed_commit_can_be_repeated() {
+    let mut client = fail_commit_of_aborted_transaction();
+    let batch = json!({"steps": [{"stmt": {"sql": INSERT, "want_rows": false}}]});
+    let requests = json!([{"type": "batch", "batch": batch}, {"type": "get_autocommit"}]);
+    client.volume.fail_next_commit(VolumeError::Overloaded("injected".to_owned()));
+    assert!(client.try_send(requests.clone()).is_err());
+    client.send(requests);
+    assert_eq!(client.open_stream().execute(COUNT), "1");
+}
+
+#[test]
+fn end_of_a_savepoint_after_a_failed_commit_leaves_the_transaction_aborted() {
+    for sql in ["ROLLBACK TO point", "RELEASE point"] {
+        let mut client = fail_commit_of_aborted_transaction();
+        send_script(&mut client, &[sql]);
+        assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+    }
 }
