@@ -37,6 +37,15 @@ as for a script without them. `large_script_rolls_back` replays that, and is exp
 
 The tests of the last four rows were expected failures before. The rule that ignored all errors of pragmas but syntax errors is gone. `large_script.rs` lists
 the whole statements whose failure is harmless. The cost: the server cannot see the script's own `BEGIN`, so a `foreign_keys = OFF` after it applies too, unlike in SQLite.
-So does an `ON`. A fifth tester found two spellings that were still ignored, and an open cost: a parent that is inserted after `ON`, for a child from under `OFF`, offsets another
-row's deferred violation. SQLite has one counter for the transaction. Undoing the fix would delete rows again, which is worse.
-`large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` is expected to fail.
+So does an `ON`. A fifth tester found two spellings that were still ignored.
+
+## A deferred violation that committed
+
+The fifth tester also found this regression. A parent that was inserted after `ON`, for a child from under `OFF`, offset another row's deferred violation, since SQLite has one counter for the transaction.
+Its twin: a violation that was repaired under `OFF` still failed the `COMMIT`.
+
+**Fix.** If such a script has run with keys off and SQLite has counted any violation, its commit [counts the rows](foreign-key-default.md#deferred-keys).
+
+**Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` failed before.
+
+**Cost.** That commit scans the deferred keys, and also fails on an orphan from under `OFF`, as in 0.4.0. An explicit `SUSPEND` keeps SQLite's counter.

@@ -164,7 +164,6 @@ async fn small_script_cannot_turn_foreign_keys_off_in_a_transaction() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the orphan commits")]
 async fn large_script_checks_deferred_keys_after_it_has_turned_keys_on_again() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let script = [
@@ -180,5 +179,26 @@ async fn large_script_checks_deferred_keys_after_it_has_turned_keys_on_again() {
     let steps = script.iter().map(|sql| json!({"stmt": {"sql": sql}})).collect();
     let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
     send_statement(&client, &send_batch(&client, GO_VERSION, &baton, &steps).await, "COMMIT").await;
-    assert_eq!(count_items(&client).await, 0, "known issue: the orphan commits");
+    assert_eq!(count_items(&client).await, 0, "the orphan commits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_can_repair_or_leave_an_orphan_while_keys_are_off() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO children VALUES (1)",
+        "PRAGMA foreign_keys = OFF",
+        "INSERT INTO parents VALUES (1)",
+    ];
+    send_large_script(&client, &script).await;
+    let script = [
+        "PRAGMA foreign_keys = OFF",
+        "INSERT INTO children VALUES (2)",
+        "PRAGMA foreign_keys = ON",
+        "INSERT INTO children VALUES (1)",
+    ];
+    send_large_script(&client, &script).await;
+    assert_eq!(client.query_integer("app", "SELECT count(*) FROM children").await.unwrap(), 3);
 }
