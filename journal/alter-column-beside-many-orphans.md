@@ -6,10 +6,10 @@
 
 **Cause.** It [compares the identities](alter-column-violation-count.md) of the violations before and after. Each row lexed and hashed the names of its key again.
 
-**Partial fix.** That part of the identity is built once for each key. For 1,200,000 orphans, a debug build on a loaded machine took 2.5 and 2.6 CPU seconds, instead of 3.8 and 4.7.
+**Fix.** That part of the identity is built once for each key, after which a release build took 7.5 s. Now the alteration lists no violations if the column is on neither side of a key,
+and its table has no generated column and no temporary trigger. The original case takes under 0.1 s.
 
-**Tests.** The identities are unchanged, and `deferred_keys.rs` covers them. No test measures the duration.
+**Test.** `alteration_of_a_column_outside_all_keys_lists_no_orphans` failed before. It uses the limit on memory, which unlike a duration is deterministic.
 
-**Open.** The duration still grows with the number of orphans. The original case still times out in a debug build, and no release build was measured.
-
-On a release build, an independent model tester's statement beside 6,000,000 orphans succeeded in 7.5 s.
+**Open.** Other alterations still need time and memory for each orphan. A comparison of counts, as in 0.4.0, would let a new orphan commit.
+`key_column_can_be_altered_beside_many_orphans` is expected to fail.

@@ -91,7 +91,9 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         results.collect::<Result<Vec<_>, _>>()
     };
     let old_structure = get_structure()?;
-    let old_violations = list_foreign_key_violations(connection, table_name)?;
+    let old_violations = can_affect_foreign_keys(connection, alteration, old_sql)?
+        .then(|| list_foreign_key_violations(connection, table_name))
+        .transpose()?;
     let (table, column) = (format!("main.{}", quote_identifier(table)), quote_identifier(column));
     let conversion = build_conversion(connection, &table, &column)?;
     let count_inexact_keys = || count_inexact_keys(connection, alteration);
@@ -154,7 +156,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
                  indexed; first UPDATE them to their converted form, or drop that table and its triggers"
             )));
         }
-        check_foreign_keys(connection, table_name, &old_violations)
+        old_violations.map_or(Ok(()), |violations| check_foreign_keys(connection, table_name, &violations))
     })?
 }
 
@@ -181,16 +183,22 @@ fn rewrite_rows(
     table_name: ValueRef,
     update: &str,
 ) -> Result<(), SqliteError> {
-    const FIND_TRIGGER: &str =
-        "SELECT 1 FROM temp.sqlite_master WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
     let run_update = || connection.query(update, &[]).map(drop);
     // A temporary trigger can change other rows.
-    let has_trigger = connection.has_temporary_state()?
-        && !connection.query(FIND_TRIGGER, &[table_name])?.is_empty();
-    match has_trigger {
+    match has_temporary_trigger(connection, table_name)? {
         true => run_update(),
         false => connection.run_without_foreign_keys(run_update)?,
     }
+}
+
+fn has_temporary_trigger(
+    connection: &Connection,
+    table_name: ValueRef,
+) -> Result<bool, SqliteError> {
+    const FIND_TRIGGER: &str =
+        "SELECT 1 FROM temp.sqlite_master WHERE type = 'trigger' AND tbl_name = ?1 COLLATE NOCASE";
+    Ok(connection.has_temporary_state()?
+        && !connection.query(FIND_TRIGGER, &[table_name])?.is_empty())
 }
 
 /// Makes the table's row of `sqlite_sequence` at least the value of the expression `max_id`.
@@ -277,6 +285,24 @@ fn check_rows(connection: &Connection, table_name: ValueRef) -> Result<(), Failu
         Some([Value::Text(problem), _]) => Err(Error::new("SQLITE_CONSTRAINT", problem).into()),
         _ => Ok(()),
     }
+}
+
+/// Returns false if the column is on neither side of a foreign key, and no other value can change with it.
+fn can_affect_foreign_keys(
+    connection: &Connection,
+    ColumnAlteration { table, column, definition, .. }: &ColumnAlteration,
+    table_sql: &str,
+) -> Result<bool, SqliteError> {
+    const FIND_KEY: &str =
+        "SELECT 1 FROM main.sqlite_master AS master, pragma_foreign_key_list(master.name, 'main')
+         WHERE master.type = 'table' AND (master.name = ?1 COLLATE NOCASE AND \"from\" = ?2 COLLATE NOCASE
+             OR \"table\" = ?1 COLLATE NOCASE AND ifnull(\"to\" = ?2 COLLATE NOCASE,
+                 (SELECT pk FROM pragma_table_xinfo(?1, 'main') WHERE name = ?2 COLLATE NOCASE))) LIMIT 1";
+    let names = [table, column].map(|name| ValueRef::Text(name.as_bytes()));
+    Ok(Lexer::new(definition).any(|token| token.is("REFERENCES"))
+        || Lexer::new(table_sql).any(|token| token.is("AS"))
+        || has_temporary_trigger(connection, names[0])?
+        || !connection.query(FIND_KEY, &names)?.is_empty())
 }
 
 /// For the altered table and each table that refers to it, the references without a parent row,

@@ -345,12 +345,40 @@ fn alter_column_counts_the_rows_of_its_queries_as_memory() {
     let mut client = create_client(EngineConfig { memory, ..Default::default() });
     let table = "t".repeat(50_000);
     client.execute_all(&[
-        &format!("CREATE TABLE {table}(x)"),
+        &format!("CREATE TABLE {table}(x REFERENCES items)"),
         // The alteration reads this name, and returns `table` for each row.
         "CREATE VIEW pragma_foreign_keys AS SELECT 1 AS foreign_keys FROM generate_series(1, 500)",
     ]);
     let error = client.execute_error(&format!("ALTER TABLE {table} ALTER x TO x TEXT"));
     assert_starts_with(error, "SQLITE_NOMEM");
+}
+
+/// Returns a client whose memory limit is too small for a list of the orphans in its database.
+fn create_client_with_many_orphans() -> Client {
+    let memory = MemoryLimits { max_bytes_per_database: 4 * MIB, ..Default::default() };
+    let mut client = create_client(EngineConfig { memory, ..Default::default() });
+    client.execute_all(&[
+        "PRAGMA foreign_keys = OFF",
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY, note)",
+        "CREATE TABLE child(parent_id REFERENCES parent)",
+    ]);
+    for _ in 0..3 {
+        client.execute("INSERT INTO child SELECT 1 FROM generate_series(1, 50000)");
+    }
+    client.open_stream()
+}
+
+#[test]
+fn alteration_of_a_column_outside_all_keys_lists_no_orphans() {
+    create_client_with_many_orphans().execute("ALTER TABLE parent ALTER note TO note TEXT");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the list of orphans exceeds the limit")]
+fn key_column_can_be_altered_beside_many_orphans() {
+    let sql = "ALTER TABLE parent ALTER id TO id INTEGER PRIMARY KEY NOT NULL";
+    let results = create_client_with_many_orphans().send_statements(&[sql]).results;
+    assert_eq!(results[0]["type"], "ok", "known issue: the list of orphans exceeds the limit");
 }
 
 #[test]
