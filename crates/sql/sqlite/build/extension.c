@@ -363,16 +363,20 @@ void flotilla_clear_interrupt(sqlite3 *db){
   AtomicStore(&db->u1.isInterrupted, 0);
 }
 
+void flotilla_end_read_transaction(sqlite3 *db){
+  if( db->nVdbeActive ) return;
+  for(int index = 0; index < db->nDb; index++){
+    Btree *btree = db->aDb[index].pBt;
+    if( sqlite3BtreeTxnState(btree)==SQLITE_TXN_READ ) sqlite3BtreeCommit(btree);
+  }
+}
+
 /*
 ** A rollback keeps the read transaction for the blob handle of an R-Tree, and closes that handle only
 ** afterwards. SQLite would end the transaction with the next statement, which would still read its state.
 */
 void flotilla_end_implicit_transaction(sqlite3 *db){
-  if( !db->autoCommit || db->nVdbeActive ) return;
-  for(int index = 0; index < db->nDb; index++){
-    Btree *btree = db->aDb[index].pBt;
-    if( sqlite3BtreeTxnState(btree)==SQLITE_TXN_READ ) sqlite3BtreeCommit(btree);
-  }
+  if( db->autoCommit ) flotilla_end_read_transaction(db);
 }
 
 /* A blob handle counts as an active statement. */

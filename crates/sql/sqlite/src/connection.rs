@@ -181,6 +181,14 @@ impl Connection {
         self.context.file.borrow().get_lock_level() >= ffi::SQLITE_LOCK_SHARED
     }
 
+    /// Unpins the snapshot, unless the transaction has written or a statement is active.
+    pub fn end_read_transaction(&self) {
+        // SAFETY: The handle is open.
+        scope::enter(&self.context, || unsafe {
+            extension::flotilla_end_read_transaction(self.get_handle())
+        });
+    }
+
     /// Returns whether SQLite has no transaction, active statement or blob handle.
     pub(crate) fn is_idle(&self) -> bool {
         // SAFETY: The handle is open.

@@ -61,6 +61,7 @@ unsafe extern "C" {
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_end_read_transaction(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_is_idle(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_count_written_virtual_tables(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_get_savepoint_count(handle: *mut ffi::sqlite3) -> c_int;

@@ -332,7 +332,12 @@ impl<'a> Execution<'a> {
         match source {
             SqlSource::Text(text) => function(self, text),
             SqlSource::Stored(sql_id) => {
-                let text = self.stream.stored_sql.get_text(*sql_id)?;
+                let text =
+                    match (self.stream.stored_sql.get_text(*sql_id), &self.stream.transaction) {
+                        // The text may have been lost with the transaction.
+                        (Err(_), Transaction::Aborted(error)) => return Err(error.clone().into()),
+                        (result, _) => result?,
+                    };
                 // A short request can refer to a long text many times.
                 if text.len() > statement::MAX_ROLLBACK_BYTES {
                     self.check_progress()?;

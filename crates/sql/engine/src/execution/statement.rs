@@ -78,7 +78,13 @@ impl Execution<'_> {
         }
         let result = self.with_connection(StatementKind::Other, |connection, output| {
             let sql = rewrite_statement(connection, sql, kind)?;
-            let statement = connection.prepare(sql, Preparation::Description)?;
+            let was_pinned = connection.is_pinned();
+            let statement = connection.prepare(sql, Preparation::Description);
+            // A virtual table reads its configuration when it connects, which must not fix the transaction's snapshot.
+            if !was_pinned {
+                connection.end_read_transaction();
+            }
+            let statement = statement?;
             let parameter_names: Vec<_> = (0..statement.get_parameter_count())
                 .map(|index| statement.get_parameter_name(index))
                 .collect();

@@ -226,3 +226,36 @@ fn writer_queues_for_the_lock_behind_the_rollback_of_an_aborted_transaction() {
     assert_eq!(rows, ["", "", "1", "", ""]);
     wait_for(later_writer).unwrap();
 }
+
+/// The Rust and Python clients describe each statement before they run it.
+#[test]
+fn description_takes_no_snapshot_for_its_transaction() {
+    for module in ["fts5", "fts4", "rtree"] {
+        let mut client = Client::new();
+        client.execute(&format!("CREATE VIRTUAL TABLE search USING {module}(id, low, high)"));
+        client.simulate_takeover();
+        let insert = "INSERT INTO search VALUES (NULL, 1, 2)";
+        client.execute("BEGIN");
+        let description = json!([{"type": "describe", "sql": insert}]);
+        client.send(description.clone());
+        client.open_stream().execute(insert);
+        client.execute_all(&[insert, "COMMIT"]);
+        assert_eq!(client.open_stream().execute("PRAGMA integrity_check"), "ok");
+
+        // An earlier snapshot stays.
+        client.execute_all(&["BEGIN", "SELECT * FROM search"]);
+        client.send(description);
+        client.open_stream().execute(insert);
+        assert_eq!(client.execute("SELECT count(*) FROM search"), "2");
+    }
+}
+
+#[test]
+fn stored_statement_of_a_lost_transaction_reports_its_abort() {
+    let mut client = Client::with_table();
+    client.send(json!([{"type": "store_sql", "sql_id": 1, "sql": INSERT}]));
+    client.execute("BEGIN");
+    client.simulate_takeover();
+    let results = client.send(json!([{"type": "execute", "stmt": {"sql_id": 1}}])).results;
+    assert_starts_with(format_error(&results[0]), "STREAM_EXPIRED");
+}
