@@ -484,3 +484,27 @@ fn alteration_that_repairs_an_orphan_creates_no_other() {
         assert!(!alter_parent_collation(options, "(1, 'A'), (2, 'a ')"), "{options}");
     }
 }
+
+/// Knex reads the pragma before each rebuild, and afterwards sets the value that it has read.
+#[test]
+#[should_panic(expected = "known issue: the restored pragma makes DROP TABLE cascade")]
+fn rebuild_in_a_transaction_keeps_its_children_after_the_pragma_was_restored() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
+        "CREATE TABLE items(id REFERENCES parent ON DELETE CASCADE)",
+        "INSERT INTO parent VALUES (1)",
+        INSERT,
+        "PRAGMA foreign_keys",
+        "PRAGMA foreign_keys = OFF",
+        "PRAGMA foreign_keys = ON",
+        "BEGIN",
+        "PRAGMA foreign_keys = OFF",
+        "DROP TABLE parent",
+    ]);
+    assert_eq!(
+        client.execute(COUNT),
+        "1",
+        "known issue: the restored pragma makes DROP TABLE cascade"
+    );
+}
