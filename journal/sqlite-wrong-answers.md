@@ -43,6 +43,8 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 | `USING` and `*` read the first table's column of a parenthesized `FULL` or `RIGHT` join of three tables | The merged column precedes that column. SQLite's later fix would reorder `*` in other joins too |
 | `RETURNING id` was NULL for a generated id of an R-Tree, like `docid` of FTS4 | It reads a copy of the row that has the id |
 | An `INSERT` into an FTS5 table from its `fts5vocab` read its own rows, or failed in a self-join | It first collects its rows. `vocabulary_is_scanned_repeatedly_while_its_table_is_written` had expected the former. It no longer reaches the flush before a repeated scan, which `repeated_vocabulary_scan_flushes_pending_terms` now tests |
+| A virtual JSON column was a string in a query with a window function | The window's table gets a column for its subtype. Of 7,200 random window queries, 4,034 differed from the query without a window, and now none does. A first version marked references only by `Expr.iAgg`, which the parser leaves uninitialized, and crashed |
+| `-0.0` stayed a float if it was a text, or a default that `REPLACE` put in place of NULL | Both are converted like other assigned values. `negative_zero_keeps_its_index_key` now stores its float through `ADD COLUMN` |
 
 ## Open
 
@@ -52,7 +54,6 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 |---|---|
 | `-0.0` stays a float in a generated `INTEGER` column, and in a default that `REPLACE` puts in place of NULL | Every release must compute the same index keys from a stored row. The latter was not tried, and `negative_zero_keeps_its_index_key` stores its float that way |
 | `CREATE TABLE AS` with `CAST(... AS REAL)` in only some terms of a compound, or in a compound subquery, stores whole floats that an `UPDATE` makes integers | A column without a type [changed comparisons](untyped-column-from-a-compound.md). `REAL` and `NUM` each change values |
-| A virtual JSON column is a string in a query with a window function | The window's temporary table stores no subtypes. No patch was built. `json(column)` works |
 | `start of day` ignores the zone of a time without a date | Its patch changed index keys. Correcting only queries would make an answer depend on its index |
 
 SQLite's history has further fixes that were not tried here: for deliberately corrupt files, and for sorts of over 120 indexed expressions, which did not reproduce.

@@ -149,6 +149,11 @@ const WRITES: &[Patch] = &[
         "sqlite3VdbeAddOp3(v, OP_MakeRecord, dest.iSdst, dest.nSdst, regRec);",
         "for(int index=0; index<p->nCol; index++){ flotillaCodeZeroConversion(pParse, p, index, dest.iSdst); } $0",
     ),
+    patch(
+        "nSeenReplace++;",
+        "sqlite3VdbeJumpHere(v, addr1);",
+        "flotillaCodeZeroConversion(pParse, pTab, i, regNewData + 1); $0",
+    ),
     // CREATE TABLE AS declares a CAST in a compound as NUM, but stores whole floats, which any UPDATE then converts.
     patch_unique(
         "p->nCol = p->nNVCol = pSelTab->nCol;",
@@ -283,6 +288,28 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
         "if( pCol->flotillaSubtypeField ){
            sqlite3VdbeAddOp3(v, OP_Column, pAggInfo->sortingIdxPTab, pCol->flotillaSubtypeField, ++pParse->nMem);
            sqlite3VdbeAddOp2(v, OP_SetSubtype, pParse->nMem, target);
+         } $0",
+    ),
+    // Nor has the temporary table of a window, so it gets a column for each subtype that a function reads.
+    patch(
+        "static int selectWindowRewriteExprCb(",
+        "int iJoin = pExpr->w.iJoin;",
+        "$0 int subtypeIndex = flotillaAppendSubtype(pParse, &p->pSub, pExpr);
+         if( pParse->db->mallocFailed ) return WRC_Abort;",
+    ),
+    patch("static int selectWindowRewriteExprCb(", "int f = ", "if( iCol<0 ) iCol = p->pSub->nExpr - 1; $0"),
+    patch(
+        "static int selectWindowRewriteExprCb(",
+        "pExpr->flags = f;",
+        "$0 pExpr->iAgg = subtypeIndex;",
+    ),
+    patch("memcpy(pTab, pTab2, sizeof(Table));", "TF_Ephemeral", "$0 | FLOTILLA_WINDOW_TABLE"),
+    patch(
+        "iReg = sqlite3ExprCodeGetColumn(pParse, pExpr->y.pTab,",
+        "return iReg;",
+        "if( (pExpr->y.pTab->tabFlags & FLOTILLA_WINDOW_TABLE) && pExpr->iAgg>=0 ){
+           sqlite3VdbeAddOp3(v, OP_Column, iTab, pExpr->iAgg, ++pParse->nMem);
+           sqlite3VdbeAddOp2(v, OP_SetSubtype, pParse->nMem, iReg);
          } $0",
     ),
 ];

@@ -91,6 +91,7 @@ static int flotillaCodeNewColumn(struct Parse*, struct Table*, struct Column*, i
 static void flotillaDiscardExpiredEdits(struct sqlite3_context *call);
 static void flotillaCodeSubtypeCopy(struct Parse *parse, int sourceRegister, int targetRegister);
 static int flotillaNeedsColumnSubtype(struct Expr *expression);
+static int flotillaAppendSubtype(struct Parse *parse, struct ExprList **list, struct Expr *expression);
 static void flotillaRunOperation(struct sqlite3 *db, int operation, struct sqlite3_value *value);
 static void flotillaCodeZeroConversion(struct Parse *parse, struct Table *table, int columnIndex, int firstRegister);
 static void flotillaResolveCompoundTypes(struct Table *table, struct Select *select);
@@ -121,6 +122,8 @@ enum { FLOTILLA_STORED_EXPRESSION = 1, FLOTILLA_RECOMPUTED_EXPRESSION };
 #define FLOTILLA_RANDOM_ROWID 0x40000000
 #define FLOTILLA_HAS_RANDOM_ROWID(table) \
   (((table)->tabFlags & (FLOTILLA_RANDOM_ROWID|TF_Autoincrement))==FLOTILLA_RANDOM_ROWID)
+/* Another one. In a reference to such a table, `Expr.iAgg` is the index of the column with its subtype, or -1. */
+#define FLOTILLA_WINDOW_TABLE 0x20000000
 
 #include "sqlite3.c"
 #include "depth.c"
@@ -211,6 +214,7 @@ static void flotillaRunOperation(sqlite3 *db, int operation, Mem *value){
       db->flotillaJsonEpoch++;
       break;
     case FLOTILLA_CONVERT_ZERO:
+      if( value->flags & MEM_Str ) applyAffinity(value, SQLITE_AFF_NUMERIC, ENC(db));
       if( (value->flags & MEM_Real) && value->u.r==0 ) sqlite3VdbeMemSetInt64(value, 0);
       break;
     case FLOTILLA_NORMALIZE_KEY:

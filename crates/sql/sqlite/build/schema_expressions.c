@@ -84,3 +84,21 @@ static void flotillaCodeSubtypeCopy(Parse *parse, int sourceRegister, int target
   sqlite3VdbeAddOp2(vdbe, OP_SetSubtype, subtypeRegister, targetRegister);
   sqlite3VdbeJumpHere(vdbe, comparisonAddress);
 }
+
+/* Returns the index of `subtype(expression)` in `*list`, which it appends if necessary, or -1 if no function reads it. */
+static int flotillaAppendSubtype(Parse *parse, ExprList **list, Expr *expression){
+  if( expression->op!=TK_COLUMN || !flotillaNeedsColumnSubtype(expression) ) return -1;
+  if( (*list)->nExpr>=SQLITE_MAX_COLUMN ) return -1;
+  Token name;
+  sqlite3TokenInit(&name, "subtype");
+  ExprList *arguments = sqlite3ExprListAppend(parse, 0, sqlite3ExprDup(parse->db, expression, 0));
+  Expr *call = sqlite3ExprFunction(parse, arguments, &name, 0);
+  if( call ) call->w.iOfst = 0;
+  for(int index = 0; index < (*list)->nExpr; index++){
+    if( !parse->db->mallocFailed && sqlite3ExprCompare(0, (*list)->a[index].pExpr, call, -1) ) continue;
+    sqlite3ExprDelete(parse->db, call);
+    return index;
+  }
+  *list = sqlite3ExprListAppend(parse, *list, call);
+  return *list ? (*list)->nExpr - 1 : -1;
+}

@@ -10,13 +10,14 @@ fn negative_zero_keeps_its_index_key() {
     let mut client = Client::new();
     client.execute_all(&[
         // This stores the float, as an INSERT of 0.4.0 does.
-        "CREATE TABLE balances(cents INT NOT NULL DEFAULT (-1 * 0.0), note)",
-        "REPLACE INTO balances VALUES (NULL, NULL)",
+        "CREATE TABLE balances(note)",
+        "INSERT INTO balances VALUES (NULL)",
+        "ALTER TABLE balances ADD cents INT DEFAULT -0.0",
         "CREATE INDEX by_text ON balances(CAST(cents AS TEXT))",
         "UPDATE balances SET note = 1",
         "VACUUM",
     ]);
-    assert_eq!(client.execute("SELECT type FROM pragma_table_info('balances') LIMIT 1"), "INT");
+    assert_eq!(client.execute("SELECT typeof(cents) FROM balances"), "real");
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
     assert_eq!(
         client.execute("SELECT CAST(cents AS TEXT) = CAST(-1 * 0.0 AS TEXT) FROM balances"),

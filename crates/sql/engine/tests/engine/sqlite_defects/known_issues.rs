@@ -19,18 +19,6 @@ fn generated_integer_column_has_negative_zero_as_an_integer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: -0.0 stays a float")]
-fn default_that_replaces_null_has_negative_zero_as_an_integer() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE items(cents INTEGER NOT NULL DEFAULT (-1 * 0.0))",
-        "REPLACE INTO items VALUES (NULL)",
-    ]);
-    let sql = "SELECT typeof(cents) FROM items";
-    assert_eq!(client.execute(sql), "integer", "known issue: -0.0 stays a float");
-}
-
-#[test]
 #[should_panic(expected = "known issue: UPDATE converts a whole float")]
 fn table_from_a_compound_of_floats_and_integers_keeps_its_values() {
     let mut client = Client::new();
@@ -42,10 +30,11 @@ fn table_from_a_compound_of_floats_and_integers_keeps_its_values() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a window drops the JSON subtype")]
-fn virtual_column_is_json_in_a_window() {
+#[should_panic(expected = "known issue: the conversion stops at the NUL")]
+fn numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
     let mut client = Client::new();
-    client.execute_all(&["CREATE TABLE items(n, list AS (json_array(n)))", INSERT]);
-    let sql = "SELECT json_group_array(list) OVER () FROM items";
-    assert_eq!(client.execute(sql), "[[1]]", "known issue: a window drops the JSON subtype");
+    client.execute("CREATE TABLE items(code NUMERIC)");
+    client.execute("INSERT INTO items VALUES ('12' || char(0) || 'abc')");
+    let sql = "SELECT typeof(code) FROM items";
+    assert_eq!(client.execute(sql), "text", "known issue: the conversion stops at the NUL");
 }

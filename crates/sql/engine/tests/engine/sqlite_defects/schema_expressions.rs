@@ -208,3 +208,29 @@ fn indexed_virtual_column_is_json_as_a_sorted_group_by_term() {
         assert_eq!(client.execute(&sql), expected_rows, "{sql}");
     }
 }
+
+#[test]
+fn virtual_column_is_json_in_a_window() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, list AS (iif(n = 1, json_array(n), 'text')))",
+        "INSERT INTO items VALUES (2), (1)",
+    ]);
+    for setup in ["SELECT 1", "CREATE INDEX by_list ON items(n, list)"] {
+        client.execute(setup);
+        for (columns, expected_rows) in [
+            ("json_group_array(list) OVER (ORDER BY n)", r#"[[1]];[[1],"text"]"#),
+            ("json_group_array(list) OVER (ROWS CURRENT ROW)", r#"[[1]];["text"]"#),
+            ("list, json_array(list), count(*) OVER ()", r#"[1],[[1]],2;text,["text"],2"#),
+            (
+                "json_array(list), sum(n) OVER (), rank() OVER (ORDER BY -n)",
+                r#"[[1]],3,2;["text"],3,1"#,
+            ),
+        ] {
+            for grouping in ["", "GROUP BY -n"] {
+                let sql = format!("SELECT {columns} FROM items {grouping} ORDER BY n");
+                assert_eq!(client.execute(&sql), expected_rows, "{sql}");
+            }
+        }
+    }
+}

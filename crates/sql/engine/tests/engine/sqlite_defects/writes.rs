@@ -107,3 +107,19 @@ fn table_from_a_query_stores_negative_zero_by_its_declared_type() {
         "SELECT DISTINCT concat_ws(' ', typeof(a), typeof(b), typeof(c), typeof(d)) FROM copy";
     assert_eq!(client.execute(sql), "integer integer real real");
 }
+
+#[test]
+fn negative_zero_of_a_text_or_a_replacing_default_is_an_integer() {
+    for options in ["", "STRICT"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            &format!("CREATE TABLE items(cents INTEGER NOT NULL DEFAULT (-1 * 0.0)) {options}"),
+            "CREATE INDEX by_text ON items(CAST(cents AS TEXT))",
+            INSERT,
+            "UPDATE OR REPLACE items SET cents = NULL",
+            "REPLACE INTO items VALUES (NULL), ('-0.0')",
+        ]);
+        assert_eq!(client.execute("SELECT DISTINCT typeof(cents) FROM items"), "integer");
+        assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    }
+}
