@@ -8,4 +8,9 @@
 
 **Options,** of which none was built. An exemption for `DELETE` lets its triggers insert without a limit, and misses the markers that FTS5 writes at the `COMMIT`. A fixed allowance only moves the limit.
 
+Any exemption would also weaken the promise that growth past the limit fails.
+
+**Tried.** With FTS5's `secure-delete` option, which edits pages in place, the test's `DELETE` succeeded on a real node. It also raised the table's format from version 4 to 5,
+so the server cannot choose it for an application whose exports older versions of SQLite may read.
+
 **Test.** `known_issue_full_database_can_delete_full_text_rows` is expected to fail.

@@ -6,7 +6,10 @@
 
 **Cause.** Only the old owner's memory has the outcome. The new owner runs the duplicate, and expects the baton of a response that nobody reads.
 
-**Options,** of which none was built:
+**Tried and undone.** After the first request of an unknown stream without state, the owner accepted any baton but the consumed one. The test below passed.
+But on a real node, a late duplicate of an unkeyed write from before the move then ran twice, where it now gets `BATON_REUSED`. That is worse than one visible error.
+
+**Other options,** of which none was built:
 
 - A nonce that follows from the previous one covers only a duplicate of the last request, and lets an old baton predict all later ones.
 - A counter in the baton covers all, but nodes of 0.3.0 would refuse such batons during an upgrade.
