@@ -236,26 +236,47 @@ impl Node {
         shard.stop_if(|| may_abort)
     }
 
-    /// Returns the route in the stored manifest, once that has another owner or none. The target's reply
-    /// only tells when to look.
+    /// Returns the route of the stopped shard, once its manifest has another owner or none.
     async fn transfer_ownership(
         self: &Arc<Self>,
         shard: &Shard,
         target: Option<&Member>,
         grant: Grant,
     ) -> Route {
-        if let Some(target) = target {
-            let request = PeerRequest::ClaimShard(shard.id, grant.clone());
-            let call = self.cluster.call::<Route>(target, &request, Bytes::new());
-            self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await;
+        if let Some(target) = target
+            && let Some(route) = self.send_grant(shard, target, &grant).await
+        {
+            return route;
         }
-        match shard.release(&grant).await {
-            Ok((epoch, owner)) => Route { epoch, owner },
-            Err(error) => {
+        match select(pin!(shard.release(&grant)), pin!(self.repeat_grant(shard, &grant))).await {
+            Either::Left((Ok((epoch, owner)), _)) => Route { epoch, owner },
+            Either::Right((route, _)) => route,
+            Either::Left((Err(error), _)) => {
                 tracing::error!(shard = %shard.id, %error, "cannot release a shard");
                 // The seal ends this incarnation, and with it this task.
                 self.cluster.seal_own_log().await;
                 std::future::pending().await
+            }
+        }
+    }
+
+    /// Returns the route in the reply of `target` if it has a later epoch, which only a stored claim creates.
+    async fn send_grant(&self, shard: &Shard, target: &Member, grant: &Grant) -> Option<Route> {
+        let request = PeerRequest::ClaimShard(shard.id, grant.clone());
+        let call = self.cluster.call::<Route>(target, &request, Bytes::new());
+        let (route, _) = self.runtime.run_with_timeout(CLAIM_TIMEOUT, call).await?.ok()?;
+        (route.epoch > shard.epoch).then_some(route)
+    }
+
+    /// Sends `grant` to an accepting member while this node is suspended, since its release may then never end.
+    async fn repeat_grant(&self, shard: &Shard, grant: &Grant) -> Route {
+        loop {
+            self.runtime.sleep(CLAIM_TIMEOUT).await;
+            let target = self.cluster.get_view().find_preferred_member(shard.id).cloned();
+            if let Some(target) = target.filter(|_| self.cluster.is_suspended())
+                && let Some(route) = self.send_grant(shard, &target, grant).await
+            {
+                return route;
             }
         }
     }

@@ -12,6 +12,7 @@ use futures::future::{Either, join, join_all, select};
 
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
+    wait_for_match,
 };
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
@@ -543,6 +544,29 @@ pub async fn run_takeover_by_suspended_node() -> Result<(), Failure> {
         let writes = cluster.write_all_databases(Target::Only(survivor.index));
         let (result, duration) = measure_duration(writes).await;
         result.and(require_duration("the claims", duration, Duration::from_millis(300)))
+    })
+    .await
+}
+
+/// A node whose reads of manifests hang gives away its shards, and a receiver is killed before its claim is stored.
+pub async fn run_hanging_release() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 16, 64), async |cluster| {
+        let giver = cluster.machines[0].get_incarnation();
+        let is_owned = |shard: &ShardId| {
+            cluster.read_manifest(*shard).is_some_and(|manifest| manifest.owner == giver)
+        };
+        let keys: Vec<_> = (0..16).map(ShardId).filter(is_owned).map(format_manifest_key).collect();
+        let held_claims = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == 3 && request.method == Method::Put && keys.contains(&request.key)
+        });
+        let _fault = cluster.hold_requests(0, Method::Get, "shards/");
+        cluster.machines[2].kill();
+        wait_for_match(&held_claims).await?;
+        cluster.machines[3].kill();
+        held_claims.discard_messages();
+        let (result, duration) =
+            measure_duration(cluster.write_all_databases(Target::Only(1))).await;
+        require_duration("the writes", duration, Duration::from_secs(5)).and(result)
     })
     .await
 }

@@ -242,8 +242,10 @@ pub enum Scenario {
     HangingDownloads,
     /// The same for blobs, with the target of 5 s.
     TakeoverWithHangingDownloads,
-    /// A node's reads of manifests hang. It fails, since its moves wait for them.
+    /// A node's reads of manifests hang.
     HangingManifestReads,
+    /// The same, and the receiver of one of its shards is killed during the claim.
+    HangingRelease,
     /// The only peer of a node whose checkpoints hang is killed.
     TakeoverBySuspendedNode,
     /// A node restarts while its link to one peer is cut.
@@ -426,6 +428,7 @@ impl Scenario {
                 write_budget::run_drain_with_damaged_manifest(600).await
             }
             Self::HangingDownloads => impairments::run_hanging_downloads().await,
+            Self::HangingRelease => impairments::run_hanging_release().await,
             Self::HangingManifestReads => impairments::run_hanging_manifest_reads().await,
             Self::TakeoverAfterStall => impairments::run_takeover_after_stall().await,
             Self::TakeoverBetweenStalls => {

@@ -716,8 +716,7 @@ fn log_abandoned_after_a_downgrade_refuses_no_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a move waits for its read of the manifest")]
 fn hanging_reads_of_manifests_hold_no_forwarded_write() {
-    let failure_count = count_failures(Scenario::HangingManifestReads, 3, "the writes took");
-    assert_eq!(failure_count, 0, "known issue: a move waits for its read of the manifest");
+    assert_seeds_pass(Scenario::HangingManifestReads, 3);
+    assert_seeds_pass(Scenario::HangingRelease, 3);
 }
