@@ -221,7 +221,11 @@ impl Node {
         let has_answered =
             |id| self.cluster.get_member(id).is_some_and(|member| member.get_profile().is_some());
         let store = self.context.store.with_class(TrafficClass::Recovery);
-        let read_logs = || LogEnds::read_logs(&store, NodeRecord::FIRST_VERSION, has_answered);
+        let read_logs = || {
+            let orphan_count = self.cluster.get_view().get_orphans().len();
+            let is_cold_start = 2 * orphan_count > self.shard_count as usize;
+            LogEnds::read_logs(&store, NodeRecord::FIRST_VERSION, is_cold_start, has_answered)
+        };
         self.ownership.log_ends.get_or_init(read_logs).await.as_ref()
     }
 

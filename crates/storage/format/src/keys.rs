@@ -6,6 +6,7 @@ pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
+pub const PACK_PREFIX: &str = "layers/";
 pub const PROBE_PREFIX: &str = "probes/";
 
 pub fn format_node_key(incarnation: IncarnationId) -> String {
@@ -51,7 +52,7 @@ pub fn format_blob_keys(blob: BlobRef) -> impl Iterator<Item = String> {
 }
 
 pub fn format_pack_prefix(shard: ShardId) -> String {
-    format!("layers/{shard}/")
+    format!("{PACK_PREFIX}{shard}/")
 }
 
 pub fn format_pack_key(shard: ShardId, pack: PackId) -> String {

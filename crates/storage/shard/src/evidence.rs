@@ -7,15 +7,18 @@
 //! the stored one afterwards. `journal/outdated-manifest.md` has the reasons.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flotilla_format::keys::{
-    format_manifest_key, format_node_key, format_pack_key, format_pack_prefix, parse_pack_key,
+    PACK_PREFIX, format_manifest_key, format_node_key, format_pack_key, format_pack_prefix,
+    parse_pack_key,
 };
 use flotilla_format::{
     Epoch, FormatError, IncarnationId, Manifest, NodeRecord, NodeStatus, PackId, Sequence, ShardId,
 };
 use flotilla_log::{list_incarnations, read_log_tail};
 use flotilla_store::{ObjectError, Store};
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -27,6 +30,10 @@ pub(crate) const MARKERS_PER_RECORD: u64 = 64;
 /// A random pack id is taken for a marker of one incarnation with a probability of 2^-36.
 const MAX_MARKER_DISTANCE: u64 = 1 << 28;
 const MAX_CONCURRENT_LOGS: usize = 16;
+/// The pages of a listing are sequential, so in a large bucket concurrent listings of single shards are faster.
+const PACK_LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the first claims of a cold start. A later claim must also see the packs that were stored since.
+const PACK_LISTING_RETENTION: Duration = Duration::from_secs(5);
 
 /// Returns a pack id that `owner` may use only once record `sequence` is durable. The page cache identifies
 /// a pack without its shard, so the ids of different shards must differ as random ones do.
@@ -41,14 +48,31 @@ pub(crate) fn compute_marker_id(
 }
 
 /// For each shard, its last record in any log that is not collected.
-pub struct LogEnds(BTreeMap<ShardId, (Sequence, IncarnationId)>);
+pub struct LogEnds {
+    ends: BTreeMap<ShardId, (Sequence, IncarnationId)>,
+    /// The result of `list_all_packs`, and the time at which it expires.
+    pack_listing: Option<(BTreeMap<String, Vec<PackId>>, Duration)>,
+}
+
+/// Returns the packs by `format_pack_prefix`, or `None` after `PACK_LISTING_TIMEOUT`.
+async fn list_all_packs(store: &Store) -> Option<BTreeMap<String, Vec<PackId>>> {
+    let listing =
+        store.get_runtime().run_with_timeout(PACK_LISTING_TIMEOUT, store.list(PACK_PREFIX));
+    let mut packs = BTreeMap::<_, Vec<_>>::new();
+    for entry in listing.await? {
+        let prefix = entry.key.split_inclusive('/').take(2).collect();
+        packs.entry(prefix).or_default().extend(parse_pack_key(&entry.key));
+    }
+    Some(packs)
+}
 
 impl LogEnds {
     /// Skips unreadable logs, node records below `min_version`, and the incarnations that are `is_running`. Returns
-    /// `None` if the store has never had another incarnation.
+    /// `None` if the store has never had another incarnation. With `lists_packs`, one listing of packs serves all shards.
     pub async fn read_logs(
         store: &Store,
         min_version: u64,
+        lists_packs: bool,
         is_running: impl Fn(IncarnationId) -> bool,
     ) -> Option<Self> {
         let mut incarnations = list_incarnations(store).await;
@@ -74,14 +98,19 @@ impl LogEnds {
         };
         let reads = stream::iter(incarnations.into_keys()).map(read_log);
         let (mut logs, mut ends) = (reads.buffer_unordered(MAX_CONCURRENT_LOGS), BTreeMap::new());
-        while let Some(log) = logs.next().await {
-            let Some((incarnation, sequences)) = log else { continue };
-            for (shard, sequence) in sequences {
-                let end = ends.entry(shard).or_insert((sequence, incarnation));
-                *end = (sequence, incarnation).max(*end);
+        let merge_logs = async {
+            while let Some(log) = logs.next().await {
+                let Some((incarnation, sequences)) = log else { continue };
+                for (shard, sequence) in sequences {
+                    let end = ends.entry(shard).or_insert((sequence, incarnation));
+                    *end = (sequence, incarnation).max(*end);
+                }
             }
-        }
-        Some(Self(ends))
+        };
+        let listing = OptionFuture::from(lists_packs.then(|| list_all_packs(store)));
+        let (packs, ()) = join(listing, merge_logs).await;
+        let expiry_time = store.get_runtime().get_monotonic_time() + PACK_LISTING_RETENTION;
+        Some(Self { ends, pack_listing: packs.flatten().map(|packs| (packs, expiry_time)) })
     }
 }
 
@@ -94,9 +123,17 @@ pub(crate) struct Evidence {
 
 impl Evidence {
     pub async fn list_packs(store: &Store, shard: ShardId, log_ends: Option<&LogEnds>) -> Self {
-        let entries = store.list(&format_pack_prefix(shard)).await;
-        let packs = entries.iter().filter_map(|entry| parse_pack_key(&entry.key)).collect();
-        Self { shard, packs, log_end: log_ends.and_then(|ends| ends.0.get(&shard).copied()) }
+        let (prefix, now) = (format_pack_prefix(shard), store.get_runtime().get_monotonic_time());
+        let packs = match log_ends.and_then(|ends| ends.pack_listing.as_ref()) {
+            Some((packs, expiry_time)) if now < *expiry_time => {
+                packs.get(&prefix).cloned().unwrap_or_default()
+            }
+            _ => {
+                let entries = store.list(&prefix).await;
+                entries.iter().filter_map(|entry| parse_pack_key(&entry.key)).collect()
+            }
+        };
+        Self { shard, packs, log_end: log_ends.and_then(|logs| logs.ends.get(&shard).copied()) }
     }
 
     /// Looks only for the first pack of the snapshot that followed `manifest`, since a takeover waits for no listing.

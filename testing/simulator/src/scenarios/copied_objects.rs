@@ -141,6 +141,8 @@ pub enum Restart {
     None,
     Receiver,
     All,
+    /// The listing of all packs times out.
+    AllWithManyPacks,
 }
 
 /// The manifest from before a move names the giver. No node may load the shard from it, since the
@@ -270,6 +272,8 @@ pub async fn run_undone_snapshot(omission: Omission, restart: Restart) -> Result
     }
     let latest_manifest = cluster.store.get_object(&key).map(|object| object.bytes);
     cluster.store.replace_object(&key, outdated_manifest);
+    let _delay =
+        (restart == Restart::AllWithManyPacks).then(|| cluster.delay_listing_of_all_packs());
     if restart != Restart::None {
         cluster.start_machines(2).await?;
     }

@@ -583,9 +583,10 @@ pub async fn run_restart_during_cut() -> Result<(), Failure> {
     .await
 }
 
-/// Each claim of a cold start lists its shard's packs. With slow listings, the only node must be ready within 5 s.
-pub async fn run_cold_start_with_slow_listings() -> Result<(), Failure> {
+/// A cold start lists the packs. With slow listings, the only node must be ready within 5 s.
+pub async fn run_cold_start_with_slow_listings(has_many_packs: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {
+        let _delay = has_many_packs.then(|| cluster.delay_listing_of_all_packs());
         let delay = Effect::Delay(Duration::from_millis(100));
         let _fault = cluster
             .intercept_store(Phase::Request, delay, |request| request.method == Method::List);
@@ -620,8 +621,9 @@ pub async fn run_shared_hanging_downloads() -> Result<(), Failure> {
 }
 
 /// The store rejects all but 100 listings in each second. The only node must still be ready within 5 s.
-pub async fn run_cold_start_with_throttled_listings() -> Result<(), Failure> {
+pub async fn run_cold_start_with_throttled_listings(has_many_packs: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {
+        let _delay = has_many_packs.then(|| cluster.delay_listing_of_all_packs());
         let mut counts_by_second = BTreeMap::<u64, u32>::new();
         let _fault = cluster.intercept_store(Phase::Request, Effect::Fail, move |request| {
             if request.method != Method::List {

@@ -312,6 +312,12 @@ pub enum Scenario {
     AbandonedLogAfterDowngrade,
     /// The only node of 1,024 shards restarts while the store accepts 100 listings per second.
     ColdStartWithThrottledListings,
+    /// The same while a listing of all packs takes 10 s. It fails, since each claim then makes a listing.
+    LargeColdStartWithThrottledListings,
+    /// A listing of all packs takes 10 s, and any other takes 100 ms.
+    LargeColdStartWithSlowListings,
+    /// A cold start finds an outdated manifest while a listing of all packs takes 10 s.
+    UndoneSnapshotAndLargeColdStart,
 }
 
 impl Scenario {
@@ -449,14 +455,27 @@ impl Scenario {
                 copied_objects::run_abandoned_object(AbandonedObject::Pack).await
             }
             Self::ColdStartWithSlowListings => {
-                impairments::run_cold_start_with_slow_listings().await
+                impairments::run_cold_start_with_slow_listings(false).await
+            }
+            Self::LargeColdStartWithSlowListings => {
+                impairments::run_cold_start_with_slow_listings(true).await
             }
             Self::SharedHangingDownloads => impairments::run_shared_hanging_downloads().await,
             Self::AbandonedLogAfterDowngrade => {
                 copied_objects::run_abandoned_log_after_downgrade().await
             }
             Self::ColdStartWithThrottledListings => {
-                impairments::run_cold_start_with_throttled_listings().await
+                impairments::run_cold_start_with_throttled_listings(false).await
+            }
+            Self::LargeColdStartWithThrottledListings => {
+                impairments::run_cold_start_with_throttled_listings(true).await
+            }
+            Self::UndoneSnapshotAndLargeColdStart => {
+                copied_objects::run_undone_snapshot(
+                    Omission::CommitsOfLaterOwner,
+                    Restart::AllWithManyPacks,
+                )
+                .await
             }
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,

@@ -83,6 +83,13 @@ impl Cluster {
         })
     }
 
+    /// Emulates a bucket with 100,000 packs, whose listing has 100 sequential pages of 100 ms.
+    pub(super) fn delay_listing_of_all_packs(&self) -> Interception {
+        self.intercept_store(Phase::Request, Effect::Delay(Duration::from_secs(10)), |request| {
+            request.method == Method::List && request.key == "layers/"
+        })
+    }
+
     /// Keeps `owner` from learning through its node record that it is fenced.
     pub(super) fn hide_node_record(&self, owner: &Owner) -> Interception {
         let (machine, key) = (owner.index, format_node_key(owner.incarnation));

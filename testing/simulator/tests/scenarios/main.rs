@@ -689,6 +689,7 @@ fn manifest_from_before_a_snapshot_of_inherited_commits_is_an_error() {
 #[test]
 fn cold_start_ends_within_5_s_despite_slow_listings() {
     assert_seeds_pass(Scenario::ColdStartWithSlowListings, 1);
+    assert_seeds_pass(Scenario::LargeColdStartWithSlowListings, 1);
 }
 
 #[test]
@@ -697,10 +698,20 @@ fn partial_hang_of_all_downloads_suspends_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cold start makes one listing per shard")]
 fn cold_start_ends_within_5_s_despite_throttled_listings() {
+    assert_seeds_pass(Scenario::ColdStartWithThrottledListings, 1);
+}
+
+#[test]
+fn cold_start_with_many_packs_refuses_an_outdated_manifest() {
+    assert_seeds_pass(Scenario::UndoneSnapshotAndLargeColdStart, 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cold start makes one listing per shard")]
+fn cold_start_with_many_packs_ends_within_5_s_despite_throttled_listings() {
     let failure_count =
-        count_failures(Scenario::ColdStartWithThrottledListings, 1, "the restart took");
+        count_failures(Scenario::LargeColdStartWithThrottledListings, 1, "the restart took");
     assert_eq!(failure_count, 0, "known issue: a cold start makes one listing per shard");
 }
 

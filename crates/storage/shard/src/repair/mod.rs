@@ -141,7 +141,7 @@ impl Repairer {
             fence.clone().map_err(RepairError::Unfenced)?;
             // An earlier reset may have had a faster clock, or a repair may have followed it.
             let log_ends =
-                self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, 0, |_| false));
+                self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, 0, false, |_| false));
             let evidence = Evidence::list_packs(&self.store, shard, log_ends.await.as_ref()).await;
             manifest.epoch = manifest.epoch.max(evidence.get_max_epoch().saturating_add(1));
             manifest.checkpoint = manifest.checkpoint.max(evidence.get_last_sequence());
