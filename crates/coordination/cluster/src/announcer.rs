@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::control::{HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
-use crate::view::Phase;
+use crate::view::{Phase, WATCHED_MEMBER_COUNT};
 use crate::{Capacity, Directory, Member};
 
 /// The pause after an announcement, for each member that it went to. Later changes share the next one.
@@ -116,8 +116,33 @@ impl Announcer {
     /// Brings this node's and `peer`'s view of each other up to date. Returns `None` if that fails, or
     /// else what `peer` remembers of the capacity at this node's address.
     pub async fn exchange_announcements(&self, peer: &Member) -> Option<Option<Capacity>> {
-        let call = self.messenger.call_control(
+        self.exchange_announcements_through(peer, None).await
+    }
+
+    /// Exchanges announcements through a third member with each peer that has sent none. The views are then
+    /// those of a cut that began just after this node had joined.
+    pub async fn contact_unreachable_peers(&self) {
+        let peers = &self.directory.get_peers();
+        let exchanges = peers.iter().map(|peer| async move {
+            for relay in
+                peers.iter().filter(|relay| relay.is_accepting()).take(WATCHED_MEMBER_COUNT)
+            {
+                if peer.get_profile().is_none() {
+                    self.exchange_announcements_through(peer, Some(relay.incarnation)).await;
+                }
+            }
+        });
+        join_all(exchanges).await;
+    }
+
+    async fn exchange_announcements_through(
+        &self,
+        peer: &Member,
+        relay: Option<IncarnationId>,
+    ) -> Option<Option<Capacity>> {
+        let call = self.messenger.call_control_through(
             peer,
+            relay,
             ControlRequest::Exchange(self.directory.create_full_announcement()),
         );
         let (announcement, former_capacity) =

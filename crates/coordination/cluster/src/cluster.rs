@@ -138,6 +138,7 @@ impl Cluster {
         self.announcer.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
         self.runtime.spawn(Pool::Foreground, self.announcer.clone().gossip());
+        self.announcer.contact_unreachable_peers().await;
         loop {
             self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
             self.list_members().await;

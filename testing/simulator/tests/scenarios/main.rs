@@ -669,10 +669,8 @@ fn takeover_ends_within_5_s_despite_hanging_downloads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: announcements are not relayed")]
 fn node_that_restarts_during_a_cut_is_ready_within_5_s() {
-    let failure_count = count_failures(Scenario::RestartDuringCut, 2, "the restart took");
-    assert_eq!(failure_count, 0, "known issue: announcements are not relayed");
+    assert_seeds_pass(Scenario::RestartDuringCut, 2);
 }
 
 #[test]
