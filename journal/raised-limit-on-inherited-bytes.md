@@ -13,7 +13,7 @@ A first version charged every record half of its replay. A node then refused com
 ## Twins
 
 A replay also reserved its 32 largest blobs, up to 3/4 of the limit, which did not fit beside the other shards in 1 of 32 seeds. It now reads ahead at most an eighth of the limit, or one blob.
-A single shard with hundreds of MiB of small records still reserves them all. A full node of 0.4.0 can hold more pages than its upgraded successor replays at once.
+A single shard with hundreds of MiB of small records still reserves them all.
 
 ## Tests and cost
 
@@ -21,3 +21,10 @@ A single shard with hundreds of MiB of small records still reserves them all. A 
 On real nodes, the takeover behind checkpoints took 1.2 s, and the survivor of 14 nodes inherited at most 509 MiB.
 
 Above 304 MiB, commits that compress well fill the budget as fast as those that do not.
+
+## Still open: a full node of 0.4.0
+
+With compressible rows, a node of 0.4.0 holds 7/8 of the option as pages, and an upgraded successor replays 2/3. If that is the only survivor, the remaining shards wait for its snapshots.
+The successor could serve them sooner only by exceeding its limit, which is the bug above, or by replaying each database on demand, which was not built.
+
+The scenario `takeover-from-older-release` is expected to fail. It emulates 0.4.0 with a larger budget.

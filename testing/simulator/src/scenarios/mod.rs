@@ -218,6 +218,8 @@ pub enum Scenario {
     DeletedLatestBatches,
     /// A node with a full write budget is killed while no snapshot completes.
     TakeoverBehindCheckpoints,
+    /// The same for a node with as many pages as one of release 0.4.0. It fails, since they exceed the inherited limit.
+    TakeoverFromOlderRelease,
     /// One kind of an owner's checkpoint uploads hangs.
     HangingCheckpoints,
     /// One kind of checkpoint upload hangs on all nodes.
@@ -423,7 +425,10 @@ impl Scenario {
             Self::BusySealer => congestion::run_busy_sealer().await,
             Self::DeletedLatestBatches => named_damage::run_deleted_log_end(Duration::ZERO).await,
             Self::TakeoverBehindCheckpoints => {
-                write_budget::run_takeover_behind_checkpoints().await
+                write_budget::run_takeover_behind_checkpoints(false).await
+            }
+            Self::TakeoverFromOlderRelease => {
+                write_budget::run_takeover_behind_checkpoints(true).await
             }
             Self::HangingCheckpoints => impairments::run_hanging_checkpoints().await,
             Self::SharedHangingCheckpoints => impairments::run_shared_hanging_checkpoints().await,

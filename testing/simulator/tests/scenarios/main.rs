@@ -729,3 +729,10 @@ fn hanging_reads_of_manifests_hold_no_forwarded_write() {
     assert_seeds_pass(Scenario::HangingManifestReads, 3);
     assert_seeds_pass(Scenario::HangingRelease, 3);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full node of 0.4.0 exceeds the inherited limit")]
+fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
+    let failure_count = count_failures(Scenario::TakeoverFromOlderRelease, 2, "some databases of");
+    assert_eq!(failure_count, 0, "known issue: a full node of 0.4.0 exceeds the inherited limit");
+}
