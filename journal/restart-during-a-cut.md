@@ -1,11 +1,17 @@
-# A node that restarts while one link is cut is ready late (open)
+# A node that restarted while one link was cut was ready late
 
 Found by an independent model tester of clients' histories, also in 0.3.0. A node restarted while its link to one peer was cut. It joined after 0.7 s and took shards, but failed `/health` for 10.8 s among 4 nodes,
 and for 31 s among 8. That is 5 s for each further member. While the cut lasted, it had 106 shards and that peer 150. No data was lost.
 
-**Cause.** Members announce only their own state and shards, and announcements are not relayed. So the peer's shards stay orphans in the node's view, and it reads each manifest only when its rank is due.
-It is ready once it knows all owners. The peer counts as joining, and is not asked for shards.
+**Cause.** Members announce only their own state and shards, and announcements were not relayed. So the peer's shards stayed orphans in the node's view, and it read each manifest only when its rank was due.
+It is ready once it knows all owners.
 
-**Why it is open.** No fix was tried. Relayed announcements would remove the cause, but they change which members vote and which are replaced by a vote, and so need their own tests under partitions.
+**Fix.** After it has joined, a node exchanges announcements through a third member with each peer that has sent none. It tries up to three relays, once.
+Both views are then those of a cut that began just after the join, so votes and placement get no new case.
 
-**Test.** `node_that_restarts_during_a_cut_is_ready_within_5_s` is expected to fail.
+**Test and cost.** The scenario `restart-during-cut`. In the tester's script with 8 nodes, `/health` succeeds after 1.2 s. A peer that has died costs a joining node three more messages.
+
+## Still open: too few shards
+
+A node asks only peers whose load it has heard in the last 2 s, and later announcements are not relayed. So in that script it has 108 shards and the peer 146, until the cut ends.
+Relaying the pings would also change failure detection, and was not tried. The scenario `balancing-during-cut` is expected to fail.

@@ -583,6 +583,29 @@ pub async fn run_restart_during_cut() -> Result<(), Failure> {
     .await
 }
 
+/// After the same restart, that peer must have at most 15% more shards than the node.
+pub async fn run_balancing_during_cut() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 64, 1), async |cluster| {
+        cluster.machines[0].shut_down().await;
+        let _cuts = cluster
+            .cut_links(Effect::Hold, |source, target| matches!((source, target), (0, 2) | (2, 0)));
+        cluster.start_machines(1).await?;
+        sleep(Duration::from_secs(40)).await;
+        let [node_shard_count, peer_shard_count] = [0, 2].map(|index| {
+            let manifests = (0..64).filter_map(|shard| cluster.read_manifest(ShardId(shard)));
+            manifests
+                .filter(|manifest| manifest.owner == cluster.machines[index].get_incarnation())
+                .count()
+        });
+        require(100 * peer_shard_count <= 115 * node_shard_count, || {
+            format!(
+                "the restarted node has {node_shard_count} shards, and its peer {peer_shard_count}"
+            )
+        })
+    })
+    .await
+}
+
 /// A cold start lists the packs. With slow listings, the only node must be ready within 5 s.
 pub async fn run_cold_start_with_slow_listings(has_many_packs: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {

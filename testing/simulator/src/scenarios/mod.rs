@@ -252,6 +252,8 @@ pub enum Scenario {
     TakeoverBySuspendedNode,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
+    /// That node gets its share of the shards. It fails, since it does not ask that peer.
+    BalancingDuringCut,
     /// The only node of 1,024 shards restarts while each listing takes 100 ms.
     ColdStartWithSlowListings,
     /// Most downloads of packs hang, on all nodes alike.
@@ -482,6 +484,7 @@ impl Scenario {
                 )
                 .await
             }
+            Self::BalancingDuringCut => impairments::run_balancing_during_cut().await,
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

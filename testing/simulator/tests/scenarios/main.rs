@@ -674,6 +674,13 @@ fn node_that_restarts_during_a_cut_is_ready_within_5_s() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no shard is requested across a cut")]
+fn node_that_restarts_during_a_cut_gets_its_share_of_shards() {
+    let failure_count = count_failures(Scenario::BalancingDuringCut, 2, "the restarted node has");
+    assert_eq!(failure_count, 0, "known issue: no shard is requested across a cut");
+}
+
+#[test]
 fn abandoned_objects_of_an_earlier_release_refuse_no_manifest() {
     assert_seeds_pass(Scenario::AbandonedLog, 2);
     assert_seeds_pass(Scenario::AbandonedPack, 2);
