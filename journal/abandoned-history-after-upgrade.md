@@ -23,4 +23,14 @@ return to 0.4.0, write, and upgrade again. The shard serves after the rolling up
 
 **Cause.** The abandoned log is of a release that has the check, so it counts as proof, although 0.4.0 has continued from the older manifest. A claim with a grant skips the check, which delays the refusal.
 
-**Test.** The scenario `abandoned-log-after-downgrade` is expected to fail. It emulates 0.4.0 by temporarily lowering the `version` of that log's node record. No fix was attempted.
+**Test.** The scenario `abandoned-log-after-downgrade` is expected to fail. It emulates 0.4.0 by temporarily lowering the `version` of that log's node record.
+
+**Why it stays open.** Three designs were examined, and none was built:
+
+| Design | Problem |
+|---|---|
+| Accept a manifest that 0.4.0 wrote | The restored backup is such a manifest too, and omits acknowledged commits |
+| Ignore a log that is older than the manifest's writer | Node records have no order, and 0.4.0 would store none |
+| Delete the abandoned objects after a claim with a grant | In a mixed cluster, 0.4.0 may have accepted an outdated manifest by accident. Those objects are then the only copy of acknowledged commits |
+
+Only the operator knows which history is the intended one. [The manual](../docs/damage.md#an-outdated-manifest) has a procedure, after which the shard served in 4 of 4 runs on real processes.

@@ -24,7 +24,7 @@ A claim without a grant now looks in the bucket for an object that the manifest 
 | Evidence | Read by |
 |---|---|
 | A later record in any log that is not collected, sealed or not | The first claim after a start, once for all shards |
-| A pack of a later epoch, with any node's *marker* after the shard's last record | That claim, with one listing for each shard, and `verify` |
+| A pack of a later epoch, with any node's *marker* after the shard's last record | That claim, with a listing, and `verify` |
 | A pack of the same epoch with such a marker of its owner | The same. A takeover makes one GET, for the marker of the next snapshot |
 
 A pack that a manifest does not list proves nothing by itself: an interrupted import or compaction leaves one too. So the first pack of each snapshot and compaction has a marker as its id: a hash of the owner
@@ -45,6 +45,6 @@ The copy is accepted if the bucket has no such object, and then equals a healthy
 The scenarios `undone-move*` and `undone-snapshot*`. `manifest_from_before_a_snapshot_without_pages_is_an_error` is expected to fail.
 The check turned the loss under the mutation `ignore-manifest-epoch` into an error, so that mutation disables it too.
 
-A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start lists each shard's packs, 112 at a time on each node, and each node reads the indexes of all logs.
+A node that joins while a shard has no live owner makes one more round trip to its peers. A cold start [lists the packs](cold-start-with-slow-listings.md), and each node reads the indexes of all logs.
 The takeover of a shard without new records makes one more GET. A snapshot waits for its records before its uploads instead of after them.
 A backup that is copied over a bucket without deleting the newer objects is now refused.
