@@ -12,3 +12,8 @@ That shows no cause: it also failed at `93908e4`, so [late recovery on nearly fu
 
 **Test and cost.** The scenario `shared-hanging-downloads`, of which 24 of 25 seeds failed without the fix. A probe whose GET hangs repeats it twice a second.
 The tester's script had 4 and 5 evacuations in 70 s, and now has none.
+
+## All attempts of the small GET hung
+
+Found by that scenario, whose seed 0 failed after unrelated changes of timing. So did 13 of 1,000 seeds, and 5 of 1,000 before those changes.
+The small GET made about 13 attempts before the node's decision, most in its first second, and all could hang. A second small GET now starts 1.5 s after the first, unless a read has succeeded. None of the 1,000 seeds fails.

@@ -95,13 +95,16 @@ impl CheckpointMonitor {
             store.put(&key, PROBE_BYTES).await;
             if checks_downloads {
                 // A bulk GET has few hedges, which may all hang in a partial fault that the peers have too. A small one
-                // has many, which would load a full link, so it starts late.
-                let read_range = async {
-                    self.runtime.sleep(MAX_TIMEOUT).await;
-                    store.get(&key, Some(0..MAX_SMALL_BYTES)).await
+                // has many, which would load a full link, so it starts late. Most are in its first second, so another follows.
+                let key = &key;
+                let read_range = |delay| async move {
+                    self.runtime.sleep(delay).await;
+                    store.get(key, Some(0..MAX_SMALL_BYTES)).await
                 };
-                let read_object = store.get_sized(&key, None, PROBE_BYTES.len() as u64);
-                select(pin!(read_object), pin!(read_range)).await;
+                let read_object = store.get_sized(key, None, PROBE_BYTES.len() as u64);
+                let first_read = pin!(read_range(MAX_TIMEOUT));
+                let second_read = pin!(read_range(MAX_TIMEOUT * 3 / 2));
+                select(pin!(read_object), select(first_read, second_read)).await;
             }
             store.enqueue_deletion(vec![key]);
         };
