@@ -11,7 +11,7 @@ Every node reads once a second, so that covers GETs, and it covers the log if th
 ## Still open
 
 Blob uploads, calls to peers, and the log beside idle watchers still take 6-8 s, and any hang takes 30 s while the store throttles. A design in which the member reports a stall after 0.6 s
-was not built: watchers of release 0.3.0 would take two short stalls for one hang, and a shared stall of `log/` alone would fence a busy node sooner, since no probe covers that prefix.
+was not built: watchers of release 0.3.0 would take two short stalls for one hang, and a shared stall of `log/` alone would fence a busy node sooner, since no probe [covered that prefix](shared-stall-of-one-prefix.md) then.
 Nor was the watcher's wait shortened for blobs. After a shared stall of blobs alone, a member may take 8 s to repeat its upload, so a shorter wait would fence more healthy nodes.
 
 ## Tests and cost

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::{format_blob_keys, format_heartbeat_key};
+use flotilla_format::keys::{HEARTBEAT_PREFIX, LOG_PREFIX, format_blob_keys, format_heartbeat_key};
 use flotilla_format::{BlobRef, Heartbeat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
@@ -134,6 +134,18 @@ impl HealthMonitor {
     /// Completes once this node has shown that it can read, and write a blob.
     pub async fn probe_store(&self) {
         join(self.read_own_record(), self.write_probe(PROBE_BYTES)).await;
+    }
+
+    /// Completes once this node has written under the prefix whose PUTs hang in `impairment`, unless `probe_store`
+    /// covers that. The key is in no incarnation's log, and `parse_key_id` refuses it.
+    pub async fn probe_prefix(&self, impairment: Impairment) {
+        let prefix = match impairment {
+            Impairment::Writes => HEARTBEAT_PREFIX,
+            Impairment::Log => LOG_PREFIX,
+            Impairment::Reads | Impairment::Blobs | Impairment::Peers => return,
+        };
+        let key = format!("{prefix}probe-{:016x}", self.runtime.generate_random_u64());
+        self.write_probe_at(key, Bytes::from_static(&[0])).await;
     }
 
     /// Unlike `Log::confirm_read`, this is not satisfied by a log upload or a lease.

@@ -10,7 +10,7 @@ use flotilla_format::keys::format_checkpoint_probe_keys;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
@@ -206,7 +206,9 @@ impl Watcher {
     /// A takeover helps only if this node can do what the member cannot.
     async fn check_impairment(&self, watch: &Watch, impairment: Impairment) -> Option<String> {
         let start_time = self.runtime.get_monotonic_time();
-        self.runtime.run_with_timeout(MAX_TIMEOUT, self.health_monitor.probe_store()).await?;
+        let probe =
+            join(self.health_monitor.probe_store(), self.health_monitor.probe_prefix(impairment));
+        self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await?;
         let probe_time = self.runtime.get_elapsed_time(start_time);
         // The probe may have ended an outage, from which the member needs as long to recover. That time
         // starts earlier if this node's own requests of that kind have worked during the member's stall.

@@ -4,6 +4,7 @@ use crate::{BlobRef, IncarnationId, PackId, ShardId, Slot};
 
 pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
+pub const LOG_PREFIX: &str = "log/";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
 pub const PACK_PREFIX: &str = "layers/";
@@ -27,7 +28,7 @@ pub fn format_checkpoint_probe_keys(incarnation: IncarnationId) -> [String; 2] {
 }
 
 pub fn format_log_prefix(incarnation: IncarnationId) -> String {
-    format!("log/{incarnation}/")
+    format!("{LOG_PREFIX}{incarnation}/")
 }
 
 pub fn format_slot_key(incarnation: IncarnationId, slot: Slot) -> String {

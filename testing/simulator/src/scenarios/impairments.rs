@@ -606,6 +606,24 @@ pub async fn run_balancing_during_cut() -> Result<(), Failure> {
     .await
 }
 
+/// All nodes' PUTs under `prefix` hang for 8 s, while only one node has commits. No node may be fenced.
+pub async fn run_shared_hang_beside_idle_nodes(prefix: &'static str) -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let script = async {
+            sleep(Duration::from_secs(4)).await;
+            let fault = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+                request.is_request_for(Method::Put, prefix)
+            });
+            sleep(Duration::from_secs(8)).await;
+            drop(fault);
+            sleep(Duration::from_secs(10)).await;
+        };
+        run_beside_writes(cluster, TOOL_MACHINE, script).await;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
 /// A cold start lists the packs. With slow listings, the only node must be ready within 5 s.
 pub async fn run_cold_start_with_slow_listings(has_many_packs: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {

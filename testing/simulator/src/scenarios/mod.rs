@@ -184,6 +184,10 @@ pub enum Scenario {
     HangingBlobsUnderLoad,
     /// The log uploads or the GETs of all nodes hang for a time.
     SharedHang,
+    /// The log uploads of all nodes hang while only one has commits.
+    SharedLogHang,
+    /// The same for heartbeats.
+    SharedHeartbeatHang,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
     /// One node has all large commits. It fails, since placement counts requests.
@@ -409,6 +413,10 @@ impl Scenario {
                 impairments::run_hang_in_busy_cluster("blobs/", OperationKind::LargeWrite).await
             }
             Self::SlowLinkOfReceiver => impairments::run_slow_link_of_receiver().await,
+            Self::SharedLogHang => impairments::run_shared_hang_beside_idle_nodes("log/").await,
+            Self::SharedHeartbeatHang => {
+                impairments::run_shared_hang_beside_idle_nodes("heartbeats/").await
+            }
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,

@@ -580,6 +580,16 @@ fn hang_of_all_logs_or_all_reads_fences_no_node() {
 }
 
 #[test]
+fn hang_of_all_logs_beside_idle_nodes_fences_no_node() {
+    assert_seeds_pass(Scenario::SharedLogHang, 3);
+}
+
+#[test]
+fn hang_of_all_heartbeats_fences_no_node() {
+    assert_seeds_pass(Scenario::SharedHeartbeatHang, 3);
+}
+
+#[test]
 #[should_panic(expected = "known issue: hanging blob uploads take over 5 s to confirm")]
 fn busy_cluster_replaces_an_owner_with_hanging_blobs_within_5_s() {
     let failure_count = count_failures(Scenario::HangingBlobsUnderLoad, 2, "the takeover took");
