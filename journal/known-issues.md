@@ -13,6 +13,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
+| Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
 | Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
 | Hanging reads of manifests | [move-with-hanging-manifest-reads.md](move-with-hanging-manifest-reads.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |

@@ -16,3 +16,4 @@ A third tester found that such a rebuild could omit a referenced row, and that a
 
 A fourth found that the omitted row went unnoticed unless the same file dropped the renamed table under its first new name. That condition is gone: every such rename checks the old name's children.
 The check reads only those children, so an unrelated mismatched key no longer fails it, nor a `DROP TABLE`. Three more cases cover this.
+A fifth found that a later rename of the new table hid the orphan, so the check follows it. A rename that precedes `foreign_keys = ON` is not checked, and leaves the same orphan in SQLite.

@@ -12,4 +12,9 @@
 
 **Cost.** One more scan of these tables. With a float, the file is also checked and uploaded twice.
 
-**Twins.** Nothing shows which text a contentless or deliberately partial index was given. The manual says to fill those again.
+An independent model tester of the fix found that 3.40 rounds 0.27% of microsecond timestamps differently even at 15 digits. So a table with its own content is now rebuilt after any mismatch (`fts4-rounding`).
+The rebuild can pass the limits on memory, with a document of 11 MB, and on size. Those imports are now refused, as those of FTS3 and FTS5 tables were.
+The first tester's script still fails: it expects a search for the old text of an unchanged float to match, which no index that agrees with this version's deletions can do.
+
+**Open.** With external content, such a float prevents the rebuild, and one that a view has converted is not seen. A rebuild after any mismatch would fill an index that is partial by design.
+A contentless table has nothing to compare. `restored_index_of_external_content_has_the_tokens_of_its_floats` is expected to fail.

@@ -9,4 +9,4 @@ so that happens in about 1 of 500 runs. The only other exit at that point is a f
 
 **Fix.** The rotation skips nodes without an active database. The test's workload and assertions are unchanged.
 
-**Test.** `first_victim_has_an_active_database`.
+**Test.** `first_victim_has_an_active_database`. An independent model tester judged the load test as strict as before. With `--active 1`, 5 of 10 runs of the old generator failed with that error, and none of 32 of the new one.

@@ -52,6 +52,9 @@ impl FullTextTable {
         if connection.execute_batch(&check).is_ok() {
             return false;
         }
+        if !self.has_content_option {
+            return true;
+        }
         let digit_count = replace_float_digit_count(connection, OLD_FLOAT_DIGIT_COUNT);
         let result = connection.execute_batch(&check);
         replace_float_digit_count(connection, digit_count);

@@ -86,32 +86,20 @@ pub(crate) fn list_unique_like_indexes(
     Ok(definitions)
 }
 
-/// Returns whether the indexes have an entry for each row under the pragma, which proves that the rows are unique under
-/// it. Rows that were written without the pragma may have left further entries.
-pub(crate) fn is_indexed_with_case_sensitive_like(
+pub(crate) fn passes_with_case_sensitive_like(
     connection: &Connection,
     check: &str,
 ) -> rusqlite::Result<bool> {
     connection.pragma_update(None, "case_sensitive_like", true)?;
-    let result = matches_report(connection, check, |line| {
-        line == b"ok" || line.starts_with(b"wrong # of entries in index")
-    });
+    let result = passes_check(connection, check);
     connection.pragma_update(None, "case_sensitive_like", false)?;
     result
 }
 
 pub(crate) fn passes_check(connection: &Connection, check: &str) -> rusqlite::Result<bool> {
-    matches_report(connection, check, |line| line == b"ok")
-}
-
-fn matches_report(
-    connection: &Connection,
-    check: &str,
-    is_accepted: impl Fn(&[u8]) -> bool,
-) -> rusqlite::Result<bool> {
     match query_texts(connection, check) {
         Err(error) if is_expression_error(&error) => Ok(false),
-        result => Ok(result?.iter().all(|line| is_accepted(line))),
+        result => Ok(result? == [b"ok"]),
     }
 }
 

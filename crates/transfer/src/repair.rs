@@ -66,13 +66,7 @@ fn repair_case_sensitive_file(path: &Path, supervisor: &Supervisor) -> Result<bo
         return Ok(false);
     }
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
-        // One index may need the pragma while others were filled without it, and a check has one setting for all.
-        if !list_unique_like_indexes(connection, "true")?.is_empty() {
-            connection.pragma_update(None, "synchronous", "off")?;
-            connection.pragma_update(None, "case_sensitive_like", true)?;
-            ignore_invalid_rows(rebuild_expression_indexes(connection))?;
-        }
-        Ok(())
+        Ok(prepare_case_sensitive_check(connection)?)
     })?;
     match check_integrity_with_like(path, supervisor, true) {
         Err(TransferError::Invalid(_)) => return Ok(false),
@@ -82,23 +76,39 @@ fn repair_case_sensitive_file(path: &Path, supervisor: &Supervisor) -> Result<bo
         // The journal stays on, since it undoes a failed REINDEX.
         connection.pragma_update(None, "synchronous", "off")?;
         for (name, _) in list_definitions(connection, &format!("type = 'index' AND {HAS_LIKE}"))? {
-            let sql = format!("REINDEX main.{}", quote_identifier(&name));
-            ignore_invalid_rows(connection.execute_batch(&sql))?;
+            try_rebuild_index(connection, &name)?;
         }
         Ok(true)
     })
 }
 
-/// An index stays as it is if its rows are invalid under the connection's `case_sensitive_like`.
-fn ignore_invalid_rows(rebuild_result: rusqlite::Result<()>) -> rusqlite::Result<()> {
-    match rebuild_result {
+/// One index may need the pragma while others were filled without it, and a check has one setting for all.
+/// So this rebuilds under the pragma those that can be rebuilt under the default after the check.
+fn prepare_case_sensitive_check(connection: &Connection) -> rusqlite::Result<()> {
+    if list_unique_like_indexes(connection, "true")?.is_empty() {
+        return Ok(());
+    }
+    connection.pragma_update(None, "synchronous", "off")?;
+    for (name, sql) in list_definitions(connection, "type = 'index'")? {
+        if Lexer::new(&sql).any(|token| token.is("LIKE")) && try_rebuild_index(connection, &name)? {
+            connection.pragma_update(None, "case_sensitive_like", true)?;
+            try_rebuild_index(connection, &name)?;
+            connection.pragma_update(None, "case_sensitive_like", false)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns false, and keeps the index, if its rows are invalid under the connection's `case_sensitive_like`.
+fn try_rebuild_index(connection: &Connection, name: &str) -> rusqlite::Result<bool> {
+    match connection.execute_batch(&format!("REINDEX main.{}", quote_identifier(name))) {
         Err(error)
             if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation)
                 || is_expression_error(&error) =>
         {
-            Ok(())
+            Ok(false)
         }
-        result => result,
+        result => result.map(|()| true),
     }
 }
 

@@ -292,6 +292,7 @@ async fn pragmas_take_effect_or_are_refused() {
         ("PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON; ALTER TABLE parent RENAME TO a; CREATE TABLE parent (id PRIMARY KEY)", Err("leaves orphans")),
         ("PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON; ALTER TABLE parent RENAME TO a; DELETE FROM a; ALTER TABLE a RENAME TO parent", Err("leaves orphans")),
         ("PRAGMA foreign_keys = ON; CREATE TABLE t(a REFERENCES parent(name)); CREATE TABLE u(a); DROP TABLE u", Ok(&[1, 2])),
+        ("PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON; ALTER TABLE parent RENAME TO a; CREATE TABLE parent (id PRIMARY KEY); PRAGMA legacy_alter_table = OFF; ALTER TABLE parent RENAME TO b", Err("leaves orphans")),
         ("PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON; $DOWN; ALTER TABLE parent RENAME TO a", Err("still references")),
         ("PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON; CREATE TABLE t(a REFERENCES parent(name)); ALTER TABLE child RENAME TO a; ALTER TABLE a RENAME TO child", Ok(&[1, 2])),
         ("PRAGMA foreign_keys = ON; DROP TABLE parent; CREATE TABLE parent (id PRIMARY KEY); PRAGMA foreign_keys = OFF; ALTER TABLE parent RENAME TO a", Err("leaves orphans")),

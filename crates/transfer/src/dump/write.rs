@@ -16,8 +16,8 @@ use super::literal::write_literal;
 use super::restore::SEQUENCE_TABLE_SQL;
 use crate::TransferError;
 use crate::integrity::{
-    build_table_check, is_expression_error, is_indexed_with_case_sensitive_like,
-    list_unique_like_indexes, passes_check,
+    build_table_check, is_expression_error, list_unique_like_indexes, passes_check,
+    passes_with_case_sensitive_like,
 };
 use crate::sandbox::{SHARED_HEAP_BYTES, Supervisor, WRITE_CACHE_KIB, run_in_sandbox};
 use crate::statement::{RawStatement, query_texts};
@@ -164,7 +164,7 @@ fn find_case_sensitive_indexes(connection: &Connection) -> Result<IndexesByTable
         let check = build_table_check(&name);
         if !definitions.is_empty()
             && !passes_check(connection, &check)?
-            && is_indexed_with_case_sensitive_like(connection, &check)?
+            && passes_with_case_sensitive_like(connection, &check)?
         {
             indexes.insert(name, EarlyIndexes { definitions, needs_case_sensitive_like: true });
         }

@@ -227,11 +227,11 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
     const LIKE_INDEX: &str = "
         CREATE TABLE t(a); CREATE UNIQUE INDEX folded ON t(lower(a)) WHERE a LIKE 'x%';
         CREATE UNIQUE INDEX i ON t(a) WHERE a LIKE 'x%'; PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('x'), ('X');";
-    // Only `folded` needs the pragma. Its entries, and those of `i`, follow both settings.
+    // Only `folded` needs the pragma. The entries of `i` follow both settings.
     const MIXED_LIKE_INDEXES: &str = "
         CREATE TABLE t(a); CREATE UNIQUE INDEX folded ON t(lower(a)) WHERE a LIKE 'x%';
         CREATE TABLE u(a); CREATE INDEX i ON u(a) WHERE a LIKE 'x%';
-        INSERT INTO t VALUES ('XY'); INSERT INTO u VALUES ('XY');
+        INSERT INTO t VALUES ('xy'); INSERT INTO u VALUES ('XY');
         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('x'), ('X'); INSERT INTO u VALUES ('X');";
     const STALE_PARTIAL_INDEX: &str = "
         CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); CREATE INDEX i ON t(a) WHERE printf('%.15g', a) != '0.3';
@@ -297,6 +297,12 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     1,
                 ),
                 ("fts4", &build_full_text_table("fts4", "c0price", "0.1 + 0.2"), search, 1),
+                (
+                    "fts4-rounding",
+                    &build_full_text_table("fts4", "c0price", "0.1 + 0.2").replace("0.3,", "0.4,"),
+                    search,
+                    1,
+                ),
                 ("fts4-external", &build_external_table("fts4", all_rows), search, 1),
                 ("fts5-external", &build_external_table("fts5", all_rows), search, 1),
                 ("subset", &build_external_table("fts5", "(2, '', 'ink')"), search, 0),

@@ -138,6 +138,7 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         && let Some((table, _)) = parse_rename(lexer.clone())
     {
         // The children keep the old name, so the table that has it at the end must have their parents.
+        state.checked_parents.insert(table.get_name().to_ascii_lowercase());
         state.final_statements.insert(build_reference_assertion(table));
         state.final_statements.insert(build_orphan_assertion(table));
     }
@@ -245,7 +246,7 @@ fn build_orphan_assertion(table: Token) -> String {
     build_assertion(&format!(
         "WITH children AS MATERIALIZED (SELECT DISTINCT name FROM sqlite_schema, pragma_foreign_key_list(name, 'main') \
          WHERE \"table\" = {table} COLLATE NOCASE) \
-         SELECT 'the removal of ' || parent || ' leaves orphans in ' || name || '; DELETE its rows first' \
+         SELECT 'the removal of ' || parent || ' leaves orphans in ' || name || '; refill it in this file, or DELETE its rows first' \
          FROM children, pragma_foreign_key_check(name, 'main') WHERE parent = {table} COLLATE NOCASE"
     ))
 }
