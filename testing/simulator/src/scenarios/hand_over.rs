@@ -6,18 +6,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_checker::{OperationKind, get_database_name};
+use flotilla_node::Operation;
 use flotilla_shard::inspect::BucketReader;
 use futures::future::{join, join_all, try_join, try_join_all};
 use parking_lot::Mutex;
 use serde_json::Value;
 
+use super::damaged_objects::execute_sql;
 use super::script::{
     measure_duration, require_duration, require_success, run_script, wait_for_condition,
     wait_for_match,
 };
 use super::transactions::execute_request;
-use crate::client::Target;
+use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::{random, sleep};
@@ -345,6 +348,38 @@ pub async fn run_read_beside_busy_node() -> Result<(), Failure> {
         let (files, duration) = measure_duration(cluster.read_files_from_bucket()).await;
         require(files?.len() == 2, || "a database is missing from the bucket".to_owned())?;
         require_duration("the read", duration, Duration::from_secs(5))
+    })
+    .await
+}
+
+/// A tool reads a stored commit whose upload has no response for 2 s. A later read must not be older than its copy.
+pub async fn run_read_after_bucket_export() -> Result<(), Failure> {
+    const VALUE: &str = "value of a pending commit";
+    run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
+        let name = "exported".parse().expect("the name is valid");
+        let creation =
+            create_request("exported", Operation::Create { max_size_bytes: None }, Bytes::new());
+        let reply = cluster.send_request(Target::Any, 0, creation).await;
+        require(reply.is_ok(), || format!("{reply:?}"))?;
+        execute_sql(cluster, &name, "CREATE TABLE t (body)").await?;
+        let delay = Effect::Delay(Duration::from_secs(2));
+        let _fault = cluster.intercept_store(Phase::Response, delay, |request| {
+            request.is_request_for(Method::Put, "log/")
+        });
+        let compare_reads = async {
+            sleep(Duration::from_millis(100)).await;
+            let files = cluster.read_files_from_bucket().await?;
+            let is_exported = files
+                .values()
+                .any(|file| file.windows(VALUE.len()).any(|bytes| bytes == VALUE.as_bytes()));
+            let rows = execute_sql(cluster, &name, "SELECT * FROM t").await?;
+            require(!is_exported || rows.len() == 1, || "a read lacks an exported row".to_owned())
+        };
+        let insert = format!("INSERT INTO t VALUES ('{VALUE}')");
+        let (write_result, result) =
+            join(execute_sql(cluster, &name, &insert), compare_reads).await;
+        write_result?;
+        result
     })
     .await
 }

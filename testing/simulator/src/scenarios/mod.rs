@@ -106,6 +106,8 @@ pub enum Scenario {
     StalledListings,
     /// A distant tool reads the log of a busy node.
     ReadBesideBusyNode,
+    /// A read follows an export from the bucket. It fails, since the export has a commit that is not yet acknowledged.
+    ReadAfterBucketExport,
     /// Shards move while interactive transactions overlap.
     MovesBetweenTransactions,
     /// A node joins while some shards have transactions that stay open.
@@ -370,6 +372,7 @@ impl Scenario {
             Self::JoinBesideOpenTransactions => {
                 hand_over::run_join_beside_open_transactions().await
             }
+            Self::ReadAfterBucketExport => hand_over::run_read_after_bucket_export().await,
             Self::ReadBesideBusyNode => hand_over::run_read_beside_busy_node().await,
             Self::FaultsOnLimitedLinks => limited_links::run_fault_sequence(true).await,
             Self::FaultsWithDefaultBaseLoad => limited_links::run_fault_sequence(false).await,
