@@ -81,6 +81,15 @@ impl Stream {
         self.connection.is_some() || !self.stored_sql.is_empty()
     }
 
+    /// Drops the connection if `session` has all of its state, and otherwise most compiled statements.
+    pub fn release_restorable_memory(&mut self) {
+        if self.is_autocommit() && !self.has_temporary_objects {
+            (self.connection, self.permit) = (None, None);
+        } else if let Some(connection) = &self.connection {
+            connection.trim_statement_cache();
+        }
+    }
+
     pub fn abort_transaction(&mut self, code: &'static str, reason: &str) {
         let message = format!("the transaction was rolled back ({reason}); end it with ROLLBACK");
         self.transaction = Transaction::Aborted(Error::new(code, message));

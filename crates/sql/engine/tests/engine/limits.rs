@@ -391,3 +391,41 @@ fn known_issue_full_database_can_delete_full_text_rows() {
     client.volume.set_max_size(1);
     client.execute("DELETE FROM documents WHERE rowid % 7 = 0");
 }
+
+/// Returns a throttled client whose connection has run `sql`, and whose compiled statements need the exhausted burst pool.
+fn create_client_without_burst_memory(sql: &str) -> Client {
+    let mut client = create_client_with_little_memory();
+    client.execute_error("SELECT length(randomblob(20000000))");
+    client.execute(sql);
+    for index in 0..50 {
+        client.execute(&format!("SELECT {index}, {} FROM items", ["*"; 250].join(",")));
+    }
+    for database_id in [2, 3] {
+        let sql = "CREATE TABLE t AS SELECT zeroblob(100000) FROM generate_series(1, 110)";
+        client.open_database(database_id).execute_all(&["BEGIN", sql]);
+    }
+    client
+}
+
+#[test]
+fn refusal_frees_the_memory_that_its_stream_can_restore() {
+    for (setup, query) in [
+        ("PRAGMA analysis_limit = 400", "PRAGMA analysis_limit"),
+        ("CREATE TEMP TABLE notes AS SELECT 400", "SELECT * FROM notes"),
+    ] {
+        let mut client = create_client_without_burst_memory(setup);
+        assert_eq!(get_refusal(client.try_send(build_requests(&[query]))), "OUT_OF_MEMORY");
+        assert_eq!(client.execute(query), "400");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: cached statements count against the request")]
+fn small_query_needs_no_burst_memory_for_cached_statements() {
+    let mut client = create_client_without_burst_memory("SELECT 1");
+    let results = client.send_statements(&[COUNT]).results;
+    assert_eq!(
+        results[0]["type"], "ok",
+        "known issue: cached statements count against the request"
+    );
+}
