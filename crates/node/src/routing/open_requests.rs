@@ -34,3 +34,19 @@ impl Drop for OpenRequest<'_> {
         self.requests.0.lock().open_ids.remove(&self.id);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An owner keeps a response until `first_open_id` passes its request (journal/responses-behind-a-slow-request.md).
+    #[test]
+    #[should_panic(expected = "known issue: a slow request hides later finished ones")]
+    fn finished_request_is_reported_beside_a_slow_one() {
+        let requests = OpenRequests::default();
+        let _slow_request = requests.open_request();
+        let finished_id = requests.open_request().id;
+        let is_reported = finished_id < requests.open_request().first_open_id;
+        assert!(is_reported, "known issue: a slow request hides later finished ones");
+    }
+}
