@@ -15,7 +15,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
 | Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
 | Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
-| Hanging reads of manifests | [move-with-hanging-manifest-reads.md](move-with-hanging-manifest-reads.md) |
+| An export that is ahead of the owner | [export-ahead-of-the-owner.md](export-ahead-of-the-owner.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |
 | Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](hanging-downloads.md), [restart-during-a-cut.md](restart-during-a-cut.md), [tie-during-a-stall.md](tie-during-a-stall.md) |
@@ -48,6 +48,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - An entry node of 0.3.0 asks for no snapshot after a revocation.
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.
   Heartbeats that stall for 2 s pass for stopped nodes in the checks of the secrets.
+- Beside 0.4.0 peers, whose probes do not read, a shared stall of downloads may make a node give away its shards. One shard's hanging upload may hide a later hang of downloads.
+- Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
 - Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
 **Resources**

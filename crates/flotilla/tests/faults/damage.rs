@@ -129,6 +129,7 @@ async fn damaged_or_missing_node_record_is_an_error() -> Result<()> {
 /// A deleted batch at the end of a log cannot be told from one that was never uploaded.
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_log_batch_is_an_error() -> Result<()> {
-    let damages = ALL_DAMAGES.into_iter().filter(Option::is_some);
+    // A fixed offset can fall in a batch's summary, without which its records are still intact.
+    let damages = [Damage::FlipLastByte, Damage::Truncate { size: 3 }].map(Some);
     try_join_all(damages.map(|damage| damage_directory("log", Stage::Log, damage))).await.map(drop)
 }

@@ -91,6 +91,10 @@ fn damage_content(mut content: Vec<u8>, damage: Damage) -> anyhow::Result<Vec<u8
             ensure!(object_size > 0, "the object is empty");
             content[(offset % object_size) as usize] ^= 0xff;
         }
+        Damage::FlipLastByte => {
+            let offset = object_size.saturating_sub(1);
+            return damage_content(content, Damage::FlipByte { offset });
+        }
         Damage::Truncate { size } => {
             ensure!(
                 size < object_size,

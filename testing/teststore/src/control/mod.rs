@@ -20,6 +20,8 @@ pub(crate) const RELAY_ROUTE: &str = "/_control/relay";
 pub enum Damage {
     /// Inverts the byte at `offset` modulo the object's size.
     FlipByte { offset: u64 },
+    /// Inverts the object's last byte.
+    FlipLastByte,
     /// Keeps the first `size` bytes, which must be fewer than the object has.
     Truncate { size: u64 },
 }
