@@ -33,6 +33,11 @@ Rust's `execute` without parameters has the form of a script. After the failed `
 `script_runs_after_the_failed_commit_of_an_aborted_transaction` and the two tests after it in the engine's `closing.rs`, and
 `test_script_runs_after_the_commit_of_an_aborted_transaction` with the real client, which was an expected failure.
 
+## Stored SQL counted as a script
+
+An independent model tester of the fixes found this regression. After a failed `COMMIT`, a batch whose first step had a `sql_id` got a new stream, and later writes autocommitted.
+The rule excluded only texts that end a transaction. Now a script must begin with a text. `stored_statement_after_a_failed_commit_leaves_the_transaction_aborted` failed before.
+
 ## Open
 
 | Defect | Why it stays | Expected failure |

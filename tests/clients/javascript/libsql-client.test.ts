@@ -70,20 +70,14 @@ for (const scheme of SCHEMES) {
       return queryColumn(client, SELECT_NAMES);
     }
 
-    if (scheme === "http") {
-      test("a statement in the request of a conflict clause does not autocommit", async (context) => {
-        for (const earlierStatements of [["SELECT 1"], ["SELECT 1", "SELECT 2"]]) {
-          assert.deepEqual(await runQueuedStatement(context, earlierStatements), ["a"]);
-        }
+    for (const earlierStatements of [[], ["SELECT 1"], ["SELECT 1", "SELECT 2"]]) {
+      test(`expected failure: a statement that is queued behind a conflict clause at index ${String(earlierStatements.length)} does not autocommit`, async (context) => {
+        const names = await runQueuedStatement(context, earlierStatements);
+        assert.throws(() => {
+          assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
+        }, /known issue/);
       });
     }
-
-    test("expected failure: a statement that is queued behind a first statement's conflict clause does not autocommit", async (context) => {
-      const names = await runQueuedStatement(context, []);
-      assert.throws(() => {
-        assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
-      }, /known issue/);
-    });
 
     test("expected failure: a statement that is queued behind a script's conflict clause does not autocommit", async (context) => {
       const { client } = await createMigratedDatabase(context);

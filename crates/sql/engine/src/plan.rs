@@ -100,7 +100,7 @@ impl Plan {
         use StreamRequest::{Batch, Close, GetAutocommit};
         matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit] | [Batch(steps), GetAutocommit, Close]
             if steps.iter().all(is_script_step)
-                && steps.first().is_some_and(|step| !ends_transaction_or_savepoint(step)))
+                && steps.first().is_some_and(can_begin_script))
     }
 
     /// Returns a hash of `seed` and the statements of the batches, without their arguments.
@@ -141,10 +141,6 @@ impl Plan {
                 if is_transactional_batch(steps))
     }
 
-    pub fn requests_autocommit(&self) -> bool {
-        self.pipeline.requests.iter().any(|request| matches!(request, StreamRequest::GetAutocommit))
-    }
-
     pub fn starts_with_rollback(&self) -> bool {
         let first_source = self.pipeline.requests.iter().find_map(|request| match request {
             StreamRequest::Execute(statement) => Some(&statement.sql),
@@ -168,22 +164,15 @@ pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
 }
 
-/// Returns whether each step runs only if the previous one has succeeded.
-pub(crate) fn stops_at_first_error(steps: &[BatchStep]) -> bool {
-    steps.iter().skip(1).zip(0..).all(|(step, previous_index)| {
-        matches!(step.condition, Some(Condition::Ok(index)) if index == previous_index)
-    })
-}
-
 fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
     !statement.returns_rows
         && statement.arguments.is_empty()
         && statement.named_arguments.is_empty()
 }
 
-fn ends_transaction_or_savepoint(step: &BatchStep) -> bool {
+fn can_begin_script(step: &BatchStep) -> bool {
     matches!(&step.statement.sql, SqlSource::Text(text)
-        if Lexer::new(text).accept(&["COMMIT", "END", "RELEASE", "ROLLBACK"]))
+        if !Lexer::new(text).accept(&["COMMIT", "END", "RELEASE", "ROLLBACK"]))
 }
 
 fn is_transactional_batch(steps: &[BatchStep]) -> bool {

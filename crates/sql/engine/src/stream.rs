@@ -24,8 +24,6 @@ pub(crate) enum Transaction {
     Open {
         start_time: Duration,
         is_read_only: bool,
-        /// Its client cannot see a rollback, and may have queued further statements (journal/queued-statement-after-rollback.md).
-        hides_autocommit: bool,
         replay_base: Option<ReplayBase>,
         _counter_guard: CounterGuard,
     },

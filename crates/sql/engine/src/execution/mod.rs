@@ -28,7 +28,6 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
-use crate::plan::stops_at_first_error;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
@@ -47,11 +46,6 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
-    requests_autocommit: bool,
-    /// The length of the running batch if it has the form of those in a transaction of `@libsql/client`, or else 0.
-    chained_step_count: usize,
-    /// Whether a conflict clause has aborted the transaction, which lasts only until the end of this request.
-    has_temporary_abort: bool,
     /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
     follows_failed_commit: bool,
     /// Whether this is a script that would close its stream if its client did not assume a transaction.
@@ -169,9 +163,6 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
-            requests_autocommit: job.plan.requests_autocommit(),
-            chained_step_count: 0,
-            has_temporary_abort: false,
             follows_failed_commit,
             omits_close: follows_failed_commit && job.plan.is_balanced_script(),
             aborts_on_step_error: job.plan.aborts_on_step_error(),
@@ -206,9 +197,6 @@ impl<'a> Execution<'a> {
             }
             self.output.check_total_size()?;
         }
-        if self.has_temporary_abort {
-            self.stream.transaction = Transaction::None;
-        }
         Ok(())
     }
 
@@ -216,11 +204,6 @@ impl<'a> Execution<'a> {
         if self.is_closed {
             return Err(Error::new("STREAM_CLOSED", "an earlier request closed the stream").into());
         }
-        self.chained_step_count = match request {
-            _ if self.requests_autocommit || self.aborts_on_step_error => 0,
-            StreamRequest::Batch(steps) if stops_at_first_error(steps) => steps.len(),
-            _ => 0,
-        };
         match request {
             StreamRequest::Close => {
                 self.is_closed = true;

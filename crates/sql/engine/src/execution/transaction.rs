@@ -173,19 +173,15 @@ impl Execution<'_> {
         }
         if self.has_sqlite_transaction() {
             self.begin_kind = Some(kind);
-            self.has_temporary_abort = false;
             self.stream.transaction = Transaction::Open {
                 start_time: self.database.runtime.get_monotonic_time(),
                 is_read_only: kind == StatementKind::BeginReadOnly,
-                hides_autocommit: self.chained_step_count > 1,
                 replay_base: None,
                 _counter_guard: self.database.transaction_count.increment(),
             };
             return;
         }
         // SQLite rolls back the transaction after some errors. The client expects that only of its own conflict clauses.
-        let hides_autocommit = self.chained_step_count > 0
-            && matches!(self.stream.transaction, Transaction::Open { hides_autocommit: true, .. });
         self.stream.transaction = Transaction::None;
         match failure {
             Some(Failure::Statement(error)) => {
@@ -195,12 +191,6 @@ impl Execution<'_> {
                 if !error.is_constraint_violation() || !kind.changes_rows() =>
             {
                 self.stream.abort_transaction(error.get_code_name(), &error.to_string());
-            }
-            Some(Failure::Sqlite(error)) if hides_autocommit => {
-                let message = format!("an earlier statement rolled back the transaction ({error})");
-                self.stream.transaction =
-                    Transaction::Aborted(Error::new(error.get_code_name(), message));
-                self.has_temporary_abort = true;
             }
             _ => {}
         }

@@ -259,3 +259,11 @@ fn end_of_a_savepoint_after_a_failed_commit_leaves_the_transaction_aborted() {
         assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
     }
 }
+
+#[test]
+fn stored_statement_after_a_failed_commit_leaves_the_transaction_aborted() {
+    let mut client = fail_commit_of_aborted_transaction();
+    let batch = json!({"steps": [{"stmt": {"sql_id": 1, "want_rows": false}}]});
+    client.send(json!([{"type": "batch", "batch": batch}, {"type": "get_autocommit"}]));
+    assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+}

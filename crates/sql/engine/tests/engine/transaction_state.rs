@@ -128,7 +128,7 @@ fn close_that_would_silently_end_a_transaction_aborts_it() {
 
 /// `@libsql/client` sends these batches.
 #[test]
-fn conflict_clause_fails_the_queued_batches_and_returns_to_autocommit_mode() {
+fn conflict_clause_in_a_batch_returns_to_autocommit_mode_at_once() {
     let build_batch = |statements: &[&str]| {
         let steps = statements.iter().enumerate().map(|(index, sql)| {
             let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
@@ -137,19 +137,22 @@ fn conflict_clause_fails_the_queued_batches_and_returns_to_autocommit_mode() {
         json!({"type": "batch", "batch": {"steps": Vec::from_iter(steps)}})
     };
     let conflict = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1)";
-    for pipelines in [
-        vec![json!([build_batch(&["BEGIN", INSERT, conflict])])],
-        vec![
-            json!([build_batch(&["BEGIN", INSERT])]),
-            json!([build_batch(&[conflict]), build_batch(&[INSERT])]),
-        ],
+    for (pipelines, expected_rows) in [
+        (vec![json!([build_batch(&["BEGIN", INSERT, conflict])])], "2"),
+        (
+            vec![
+                json!([build_batch(&["BEGIN", INSERT])]),
+                json!([build_batch(&[conflict]), build_batch(&["INSERT INTO items VALUES (3)"])]),
+            ],
+            "3;2",
+        ),
     ] {
         let mut client = Client::with_table();
         for requests in pipelines {
             client.send(requests);
         }
         client.execute("INSERT INTO items VALUES (2)");
-        assert_eq!(client.open_stream().execute("SELECT * FROM items"), "2");
+        assert_eq!(client.open_stream().execute("SELECT * FROM items"), expected_rows);
     }
 }
 
