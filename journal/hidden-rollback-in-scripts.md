@@ -37,7 +37,8 @@ as for a script without them. `large_script_rolls_back` replays that, and is exp
 
 The tests of the last four rows were expected failures before. The rule that ignored all errors of pragmas but syntax errors is gone. `large_script.rs` lists
 the whole statements whose failure is harmless. The cost: the server cannot see the script's own `BEGIN`, so a `foreign_keys = OFF` after it applies too, unlike in SQLite.
-So does an `ON`. A fifth tester found two spellings that were still ignored.
+So does an `ON`, after which a `DELETE` cascades: `large_script_cannot_turn_foreign_keys_on_after_its_own_begin` is the expected failure.
+A fifth tester found two spellings that were still ignored.
 
 ## A deferred violation that committed
 
@@ -49,3 +50,6 @@ Its twin: a violation that was repaired under `OFF` still failed the `COMMIT`.
 **Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` failed before.
 
 **Cost.** That commit scans the deferred keys, and also fails on an orphan from under `OFF`, as in 0.4.0. An explicit `SUSPEND` keeps SQLite's counter.
+
+**Regression.** An independent model tester of this fix found that the commit also failed on an untouched key without a parent table or a unique index, which the count listed and its baseline omitted.
+The count now lists such keys only if a schema change of the transaction has skipped foreign keys, as before this fix. `large_script_commits_beside_a_key_without_a_parent_table_or_index` failed before.

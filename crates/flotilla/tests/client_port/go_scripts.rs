@@ -202,3 +202,49 @@ async fn large_script_can_repair_or_leave_an_orphan_while_keys_are_off() {
     send_large_script(&client, &script).await;
     assert_eq!(client.query_integer("app", "SELECT count(*) FROM children").await.unwrap(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_commits_beside_a_key_without_a_parent_table_or_index() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let schema = [
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
+        "CREATE TABLE dropped (id PRIMARY KEY)",
+        "CREATE TABLE orphans (id REFERENCES dropped (id) DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO dropped VALUES (1)",
+        "INSERT INTO orphans VALUES (1)",
+    ];
+    client.execute_sql("app", &schema).await.unwrap();
+    let script = [
+        "PRAGMA foreign_keys = OFF",
+        "PRAGMA foreign_keys = ON",
+        "INSERT INTO children SELECT count(*) + 1 FROM parents",
+        "INSERT INTO parents VALUES (NULL)",
+        INSERT,
+    ];
+    for sql in ["DROP TABLE dropped", "CREATE TABLE dropped (id)"] {
+        client.execute_sql("app", &[sql]).await.unwrap();
+        send_large_script(&client, &script).await;
+    }
+    assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the pragma applies, and the DELETE cascades")]
+async fn large_script_cannot_turn_foreign_keys_on_after_its_own_begin() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [
+        "PRAGMA foreign_keys = OFF",
+        "BEGIN",
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE)",
+        "INSERT INTO parents VALUES (1)",
+        "INSERT INTO children VALUES (1)",
+        "PRAGMA foreign_keys = ON",
+        "DELETE FROM parents",
+        "COMMIT",
+    ];
+    send_large_script(&client, &script).await;
+    let row_count = client.query_integer("app", "SELECT count(*) FROM children").await.unwrap();
+    assert_eq!(row_count, 1, "known issue: the pragma applies, and the DELETE cascades");
+}

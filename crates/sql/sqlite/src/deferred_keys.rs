@@ -53,7 +53,8 @@ impl Connection {
             return Ok(());
         }
         // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
-        let violations = self.list_violations(!has_counted_violations)?;
+        // The baseline omits such keys, so they are listed only after a schema change of this transaction.
+        let violations = self.list_violations(!(has_counted_violations && has_skipped_keys))?;
         let count = self.count_new_violations(violations, account)?;
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_set_violation_count(self.get_handle(), count) };
