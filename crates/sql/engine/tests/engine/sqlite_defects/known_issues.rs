@@ -38,3 +38,17 @@ fn numeric_column_keeps_a_text_with_a_nul_after_its_digits() {
     let sql = "SELECT typeof(code) FROM items";
     assert_eq!(client.execute(sql), "text", "known issue: the conversion stops at the NUL");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the window drops the subtype")]
+fn window_over_a_view_keeps_the_json_subtype_of_a_virtual_column() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(n, list AS (json_array(n)))",
+        "CREATE VIEW item_view AS SELECT * FROM items",
+        INSERT,
+    ]);
+    assert_eq!(client.execute("SELECT json_array(list) FROM item_view"), "[[1]]");
+    let sql = "SELECT json_array(list), count(*) OVER () FROM item_view";
+    assert_eq!(client.execute(sql), "[[1]],1", "known issue: the window drops the subtype");
+}
