@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrayvec::ArrayString;
+use flotilla_sqlite::CancellationFlag;
 use flotilla_sqlite::lexer::Lexer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -68,7 +67,7 @@ impl Statement {
 struct State {
     name: ArrayString<MAX_NAME_BYTES>,
     /// With the cancellation flags of their connections.
-    running: Vec<(Statement, Arc<AtomicBool>)>,
+    running: Vec<(Statement, Arc<CancellationFlag>)>,
     /// With its end time.
     slowest: Option<(Statement, Duration)>,
     finished_time: Duration,
@@ -83,7 +82,7 @@ impl Activity {
         &self,
         name: &str,
         sql: &str,
-        cancellation: &Arc<AtomicBool>,
+        cancellation: &Arc<CancellationFlag>,
         now: Duration,
     ) {
         let statement = Statement { sql: truncate_text(sql), start_time: now };
@@ -92,11 +91,12 @@ impl Activity {
             state.name = truncate_text(name);
             state.running.reserve_exact(1);
         }
+        cancellation.reset_state();
         state.running.push((statement, cancellation.clone()));
     }
 
     /// Returns whether the statement was cancelled. That does not affect the connection's next one.
-    pub fn end_statement(&self, cancellation: &Arc<AtomicBool>, now: Duration) -> bool {
+    pub fn end_statement(&self, cancellation: &Arc<CancellationFlag>, now: Duration) -> bool {
         let mut state = self.0.lock();
         let index = state.running.iter().position(|(_, flag)| Arc::ptr_eq(flag, cancellation));
         let (statement, _) = state.running.swap_remove(index.expect("the statement has begun"));
@@ -109,7 +109,7 @@ impl Activity {
         }) {
             state.slowest = Some((statement, now));
         }
-        cancellation.swap(false, Relaxed)
+        cancellation.reset_state()
     }
 
     /// Returns the time of all statements up to `now`, and the number that have ended.
@@ -133,7 +133,7 @@ impl Database {
         let wait_until_cancelled = async {
             loop {
                 let signal = self.cancellation_signal.notified();
-                if cancellation.load(Relaxed) {
+                if cancellation.is_cancelled() {
                     return;
                 }
                 signal.await;
@@ -151,14 +151,14 @@ impl Database {
 }
 
 impl Engine {
-    /// Cancels the volume's running statement `statement_id`, or all of them. Returns their number.
+    /// Cancels the volume's running statement `statement_id`, or all of them. Returns their number, which omits
+    /// those that have begun to commit.
     pub fn cancel_statements(&self, id: VolumeId, statement_id: Option<u64>) -> usize {
         let Some(database) = self.databases.read().get(&id).cloned() else { return 0 };
         let (state, mut count) = (database.activity.0.lock(), 0);
         for (statement, cancellation) in &state.running {
             if statement_id.is_none_or(|id| id == statement.get_id()) {
-                cancellation.store(true, Relaxed);
-                count += 1;
+                count += usize::from(cancellation.try_cancel());
             }
         }
         drop(state);

@@ -1,7 +1,6 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -21,8 +20,8 @@ use crate::session::{
 };
 use crate::statement::{RawStatement, Statement};
 use crate::{
-    Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot, VolumeError, extension,
-    scope,
+    CancellationFlag, Error, MemoryAccount, PageChanges, Reuse, Schema, Session, Snapshot,
+    VolumeError, extension, scope,
 };
 
 const STATEMENT_CACHE_CAPACITY: usize = 1024;
@@ -168,7 +167,7 @@ impl Connection {
     }
 
     /// Returns a flag that makes statements fail with `Error::Timeout` while it is set.
-    pub fn get_cancellation_flag(&self) -> &Arc<AtomicBool> {
+    pub fn get_cancellation_flag(&self) -> &Arc<CancellationFlag> {
         &self.context.cancellation
     }
 
@@ -513,7 +512,13 @@ impl Connection {
                     Error::new(ffi::SQLITE_ABORT, "SQLite rolled back the transaction")
                 }));
             }
-            return Ok(code);
+            return match cause {
+                // A read can spill a page past the size limit, which `PRAGMA integrity_check` reports as damage.
+                Some(cause) if code == ffi::SQLITE_ROW && cause.get_code() == ffi::SQLITE_FULL => {
+                    Err(cause)
+                }
+                _ => Ok(code),
+            };
         }
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_clear_interrupt(self.get_handle()) };

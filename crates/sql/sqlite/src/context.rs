@@ -3,8 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -15,7 +13,7 @@ use crate::extension::State;
 use crate::meter::Meter;
 use crate::page_file::PageFile;
 use crate::relocation::PendingRelocation;
-use crate::{Error, MemoryAccount, Reuse, VolumeError, scope};
+use crate::{CancellationFlag, Error, MemoryAccount, Reuse, VolumeError, scope};
 
 /// SQLite's default charge for an opcode keeps the checks within milliseconds for smaller values.
 const MIN_LARGE_VALUE_BYTES: usize = 16 * 1024;
@@ -38,7 +36,7 @@ pub(crate) struct Context {
     /// The monotonic time at which statements are interrupted, if their job never waits for a core.
     pub deadline: Cell<Duration>,
     /// Another thread sets it to make a finite deadline pass at once.
-    pub cancellation: Arc<AtomicBool>,
+    pub cancellation: Arc<CancellationFlag>,
     /// The statement that is inside `sqlite3_step`, or null.
     pub running_statement: Cell<*mut ffi::sqlite3_stmt>,
     /// Whether the current call has committed. It must then succeed, however late.
@@ -143,6 +141,20 @@ impl Context {
         unsafe { self.state.get().as_mut() }.map(function).unwrap_or_default()
     }
 
+    /// Call it after a read of pages, whose wait for the store does not count as work.
+    pub fn interrupt_after_deadline(&self) {
+        if self.has_deadline_passed() {
+            self.with_state(|state| state.work_budget = -1);
+        }
+    }
+
+    fn has_deadline_passed(&self) -> bool {
+        let runtime = self.runtime.borrow();
+        runtime.get_monotonic_time()
+            >= self.deadline.get().saturating_add(runtime.get_job_waiting_time())
+            || self.cancellation.is_cancelled() && self.deadline.get() != Duration::MAX
+    }
+
     /// A preemption point. Returns whether the current call may continue.
     pub fn check_progress(&self) -> bool {
         let runtime = self.runtime.borrow();
@@ -154,10 +166,7 @@ impl Context {
             self.set_cause(VolumeError::Closed.into());
             return false;
         }
-        if runtime.get_monotonic_time()
-            >= self.deadline.get().saturating_add(runtime.get_job_waiting_time())
-            || self.cancellation.load(Relaxed) && self.deadline.get() != Duration::MAX
-        {
+        if self.has_deadline_passed() {
             self.set_cause(Error::Timeout);
             return false;
         }

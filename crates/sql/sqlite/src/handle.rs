@@ -58,6 +58,7 @@ fn open_in_scope(context: &Context, page_size: u32) -> rusqlite::Result<rusqlite
         let handle = handle.handle();
         context.state.set(extension::flotilla_get_state(handle));
         ffi::sqlite3_set_authorizer(handle, Some(authorize), argument);
+        ffi::sqlite3_commit_hook(handle, Some(begin_commit), argument);
         ffi::sqlite3_progress_handler(
             handle,
             COMPILER_STEPS_PER_PROGRESS_CHECK,
@@ -106,4 +107,18 @@ unsafe extern "C" fn check_progress(context: *mut c_void) -> c_int {
     // SAFETY: `open_handle` registered this pointer.
     let context = unsafe { &*context.cast::<Context>() };
     c_int::from(!context.check_progress())
+}
+
+/// Turns the commit of a cancelled statement into a rollback.
+unsafe extern "C" fn begin_commit(context: *mut c_void) -> c_int {
+    // SAFETY: `open_handle` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    // A query continues after the commit of a statement that it has run, and must stay cancellable.
+    // SAFETY: The statement is running or null.
+    let is_nested = unsafe { extension::flotilla_is_nested_call(context.running_statement.get()) };
+    if is_nested != 0 || context.cancellation.try_begin_commit() {
+        return 0;
+    }
+    context.set_cause(Error::Timeout);
+    1
 }

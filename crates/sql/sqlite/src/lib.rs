@@ -6,6 +6,7 @@
 #[allow(unsafe_code)]
 mod allocator;
 mod authorizer;
+mod cancellation;
 #[allow(unsafe_code)]
 mod connection;
 #[allow(unsafe_code)]
@@ -44,6 +45,7 @@ mod transaction_state;
 #[allow(unsafe_code)]
 mod vfs;
 
+pub use cancellation::CancellationFlag;
 pub use connection::{Connection, Preparation};
 pub use deferred_keys::TableViolations;
 pub use error::Error;

@@ -175,6 +175,7 @@ unsafe extern "C" fn read_file(
                 Some(temporary) => temporary.read(offset as usize, buffer),
                 None => context.file.borrow().read(offset as u64, buffer)?,
             };
+            context.interrupt_after_deadline();
             Ok(if is_complete { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
         })
     }

@@ -47,14 +47,27 @@ impl Execution<'_> {
             self.check_write_access()?;
         }
         let mut result = self.try_statement(sql, kind, request);
-        if matches!(result, Err(Failure::Sqlite(SqliteError::WriteLockRequired))) {
+        if !self.is_cancelled
+            && matches!(result, Err(Failure::Sqlite(SqliteError::WriteLockRequired)))
+        {
             if request.is_some() {
                 self.output.writer.discard_statement();
             }
             result = self.upgrade_to_writer().and_then(|()| self.try_statement(sql, kind, request));
         }
-        if self.is_cancelled && matches!(result, Err(Failure::Sqlite(SqliteError::Timeout))) {
-            return Err(self.report_cancellation());
+        match (kind, &result) {
+            _ if !self.is_cancelled => {}
+            // VACUUM commits without SQLite's commit hook.
+            (StatementKind::Rollback, _)
+            | (StatementKind::Vacuum, Ok(()))
+            | (_, Err(Failure::Request(_))) => {}
+            _ => {
+                // The statements behind a cancelled BEGIN must not autocommit.
+                if self.stream.is_autocommit() {
+                    self.update_transaction(kind, None);
+                }
+                return Err(self.report_cancellation());
+            }
         }
         let result = result.map_err(|failure| match failure {
             // The statements behind it would autocommit, or run with other settings.

@@ -429,3 +429,18 @@ fn small_query_needs_no_burst_memory_for_cached_statements() {
         "known issue: cached statements count against the request"
     );
 }
+
+#[test]
+fn integrity_check_beyond_the_size_limit_reports_no_damage() {
+    let mut client = Client::with_table();
+    client.execute("INSERT INTO items SELECT zeroblob(3000) FROM generate_series(1, 100)");
+    client.volume.set_max_size(102 * 4096);
+    let insert = "INSERT INTO items VALUES (zeroblob(11 * 4096))";
+    let statements = ["BEGIN", insert, "PRAGMA integrity_check", "COMMIT", "ROLLBACK"];
+    let results = client.send_statements(&statements).results;
+    assert_eq!(format_rows(&results[1]), "");
+    assert_starts_with(format_error(&results[2]), "SQLITE_FULL");
+    assert_starts_with(format_error(&results[3]), "SQLITE_FULL");
+    assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
+    assert_eq!(client.execute(COUNT), "100");
+}

@@ -1,6 +1,7 @@
 //! Tests of the engine's public interface, on an in-memory volume.
 
 mod activity;
+mod cancellation;
 mod closing;
 mod connection_reuse;
 mod deferred_keys;

@@ -15,6 +15,7 @@ const CHUNK_PAGE_COUNT: usize = 64;
 
 /// Each page with the commit that wrote it.
 type Chunk = Vec<Option<(Page, u64)>>;
+type ReadHook = Box<dyn FnMut() + Send>;
 
 #[derive(Clone, Default)]
 struct MemorySnapshot {
@@ -22,6 +23,7 @@ struct MemorySnapshot {
     page_count: u32,
     chunks: Vec<Arc<Chunk>>,
     unreadable_page_number: Arc<AtomicU32>,
+    read_hook: Arc<Mutex<Option<ReadHook>>>,
 }
 
 impl Snapshot for MemorySnapshot {
@@ -35,6 +37,9 @@ impl Snapshot for MemorySnapshot {
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         assert!((1..=self.page_count).contains(&page_number), "page {page_number} is out of range");
+        if let Some(hook) = &mut *self.read_hook.lock() {
+            hook();
+        }
         if page_number == self.unreadable_page_number.load(Relaxed) {
             return Err(VolumeError::Failed("injected read failure".to_owned()));
         }
@@ -114,6 +119,11 @@ impl MemoryVolume {
     /// Makes reads of `page_number` fail. 0 ends the failures.
     pub fn set_unreadable_page(&self, page_number: u32) {
         self.state.lock().latest.unreadable_page_number.store(page_number, Relaxed);
+    }
+
+    /// Makes each read of a page call `hook`.
+    pub fn set_read_hook(&self, hook: Option<ReadHook>) {
+        *self.state.lock().latest.read_hook.lock() = hook;
     }
 
     pub fn get_transaction_id(&self) -> u64 {

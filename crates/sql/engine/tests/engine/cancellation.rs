@@ -1,0 +1,86 @@
+//! Cancellations and timeouts of statements that are too short for a periodic progress check.
+
+use std::time::Duration;
+
+use flotilla_engine::{EngineConfig, Volume};
+use serde_json::Value;
+
+use crate::support::platform::TOKIO;
+use crate::support::*;
+
+const STATEMENT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Returns the result of `sql`, if a cancellation has counted it.
+fn race_with_cancellation(client: &mut Client, sql: &str) -> Option<Value> {
+    let request = TOKIO.spawn(client.start(build_requests(&[sql])));
+    let mut is_counted = false;
+    while !is_counted && !request.is_finished() {
+        is_counted = client.engine.cancel_statements(client.volume.get_id(), None) == 1;
+        std::thread::yield_now();
+    }
+    let mut response = wait_for(request).unwrap().unwrap();
+    client.baton = response.baton;
+    is_counted.then(|| response.results.remove(0))
+}
+
+fn assert_page_wait_is_interrupted(interrupt: fn(&Client), expected_code: &str) {
+    for is_in_transaction in [false, true] {
+        let mut client = create_client(EngineConfig {
+            statement_timeout: STATEMENT_TIMEOUT,
+            ..Default::default()
+        });
+        client.execute("INSERT INTO items SELECT zeroblob(3000) FROM generate_series(1, 100)");
+        client.execute(if is_in_transaction { "BEGIN" } else { "SELECT 1" });
+        let operator = client.open_stream();
+        client.volume.set_read_hook(Some(Box::new(move || interrupt(&operator))));
+        let error = client.execute_error("DELETE FROM items WHERE rowid = 50");
+        client.volume.set_read_hook(None);
+        assert_starts_with(error, expected_code);
+        if is_in_transaction {
+            assert_transaction_is_aborted(&mut client, expected_code);
+        }
+        assert_eq!(client.execute(COUNT), "100");
+    }
+}
+
+#[test]
+fn statement_that_is_cancelled_during_a_page_wait_has_no_effect() {
+    assert_page_wait_is_interrupted(
+        |client| _ = client.engine.cancel_statements(client.volume.get_id(), None),
+        "STATEMENT_CANCELLED",
+    );
+}
+
+#[test]
+fn statement_that_times_out_during_a_page_wait_has_no_effect() {
+    assert_page_wait_is_interrupted(
+        |client| client.platform.advance_clock(STATEMENT_TIMEOUT),
+        "STATEMENT_TIMEOUT",
+    );
+}
+
+#[test]
+fn statement_either_commits_or_counts_as_cancelled() {
+    for table in ["items", "staged"] {
+        let (mut client, mut commit_count) = (Client::with_table(), 0);
+        client.execute("CREATE TEMP TABLE staged(value)");
+        let insert = format!("INSERT INTO {table} VALUES (1)");
+        for (earlier_statements, sql) in
+            [(&[][..], &*insert), (&["BEGIN", &insert], "COMMIT"), (&["BEGIN"], &insert)]
+                .repeat(100)
+        {
+            client.execute_all(earlier_statements);
+            let Some(result) = race_with_cancellation(&mut client, sql) else {
+                client.send_statements(&["COMMIT"]);
+                commit_count += 1;
+                continue;
+            };
+            assert_starts_with(format_error(&result), "STATEMENT_CANCELLED");
+            if !earlier_statements.is_empty() {
+                assert_transaction_is_aborted(&mut client, "STATEMENT_CANCELLED");
+            }
+        }
+        let row_count = client.execute(&format!("SELECT count(*) FROM {table}"));
+        assert_eq!(row_count, commit_count.to_string());
+    }
+}
