@@ -143,3 +143,29 @@ async fn rate_limit_spares_the_autocommit_probe_after_a_commit() {
     let results = &response.unwrap().parse_json().unwrap()["results"];
     assert_eq!(results[1]["type"], "ok", "{results}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rate_limit_admits_the_close_of_a_stream() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut batons = Vec::new();
+    for _ in 0..5 {
+        batons.push(continue_stream(&client, &Value::Null, "CREATE TEMP TABLE staged (id)").await);
+    }
+    configure_database(&client, json!({"max_requests_per_second": 1})).await;
+    for baton in batons {
+        let body = json!({"baton": baton, "requests": [{"type": "close"}]});
+        assert_eq!(client.send_pipeline("app", &body).await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the stream loses its temporary table")]
+async fn blocked_write_keeps_the_temporary_tables_of_its_stream() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let baton = continue_stream(&client, &Value::Null, "CREATE TEMP TABLE staged (id)").await;
+    configure_database(&client, json!({"block_writes": true})).await;
+    check_error(&send_statement(&client, &baton, INSERT).await, 403, "BLOCKED");
+    let body = send_statement(&client, &baton, "SELECT * FROM staged").await.parse_json().unwrap();
+    let result_type = &body["results"][0]["type"];
+    assert_eq!(result_type, "ok", "known issue: the stream loses its temporary table");
+}

@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, OnceLock};
 
-use flotilla_engine::{Access, continues_transaction};
+use flotilla_engine::{Access, Endpoint, continues_transaction, is_stream_close};
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
 
 use super::{Execution, Executor, create_volume_id};
 use crate::errors::Failure;
-use crate::{Credential, ErrorCode, NodeError};
+use crate::{Credential, ErrorCode, NodeError, Operation};
 
 /// Counts one request against its database's rate limit, at most once.
 pub(super) struct RateCharge {
@@ -42,6 +42,11 @@ impl Execution {
     ) -> Result<Option<RateCharge>, Failure> {
         self.check_blocks(database, Access::ReadOnly)?;
         let Some(charge) = self.create_rate_charge(database) else { return Ok(None) };
+        if !matches!(self.request.operation, Operation::Cursor)
+            && is_stream_close(Endpoint::Pipeline, &self.request.body)
+        {
+            return Ok(None);
+        }
         let volume_id = create_volume_id(&self.shard, database.id);
         if continues_transaction(&self.request.body)
             && self.executor.engine.has_open_transaction(volume_id)
