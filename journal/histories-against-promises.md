@@ -62,3 +62,4 @@ Five buckets of each earlier release, written until a kill under load, opened wh
 | `72b92c0` | 180,000 operations in rolling upgrades from 0.3.0 and 0.4.0, and about 400 full restarts | No lost commit. Twice, an export from the bucket had an unacknowledged commit that a later read lacked, as the manual allows |
 | `b854515` | 218,938 operations and 219 faults, with disk faults, a read lease and an upgrade from 0.3.0 | No violation of durability, order, outcomes, keys, transactions, revocations, exports or drains. The longest of 15 takeovers took 1.4 s. A script **broke** the limit with [hanging reads of manifests](move-with-hanging-manifest-reads.md). Scale, latency, clocks, damage and TLS were not checked |
 | `51d7c75` | 841,842 operations and 703 faults, with upgrades from 0.3.0 and 0.4.0, and over 60 stalls of the store for 8 s | No lost commit or wrong answer of a node. Those stalls fenced no node and failed no single-request commit, but [aborted contended transactions](contended-transaction-in-a-stall.md). **Broke:** a stall of only the log fenced nodes; [an export from the bucket](export-ahead-of-the-owner.md) was ahead of four reads; 2 of 198 takeovers took 5.2 and 6.1 s on a saturated machine. Scale, latency, clocks and TLS were not checked |
+| `9a65dd3` | About 498,000 operations, with a permanent cut, nodes of 0.4.0, and killed receivers of moves | No lost commit. 18 reads were behind an export from the bucket. Eight takeovers took 5.3-5.4 s while a survivor's reads of manifests hung |

@@ -7,7 +7,9 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](serverless-session-after-refusal.md) |
 | Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
 | SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](failed-commit-before-close.md), [script-after-failed-commit.md](script-after-failed-commit.md) |
-| `DROP TABLE` | [foreign-key-default.md](foreign-key-default.md) |
+| `DROP TABLE`; Knex | [foreign-key-default.md](foreign-key-default.md), [knex-restores-foreign-keys.md](knex-restores-foreign-keys.md) |
+| The memory of cached statements | [memory-of-refused-streams.md](memory-of-refused-streams.md) |
+| A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](raised-limit-on-inherited-bytes.md) |
 | Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
@@ -49,6 +51,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.
   Heartbeats that stall for 2 s pass for stopped nodes in the checks of the secrets.
 - Beside 0.4.0 peers, whose probes do not read, a shared stall of downloads may make a node give away its shards. One shard's hanging upload may hide a later hang of downloads.
+- With 95% of all log PUTs failing, a busy node was fenced in one of three runs.
 - Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
 - Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
@@ -58,6 +61,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - An evicted write keeps its write lock for up to 30 s. `db cancel` probably misses a `describe`. Replays and dry runs may be charged to a rate limit.
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
+- Unread WebSocket responses are in no account. `COMMIT; BEGIN IMMEDIATE` in one request keeps the old lock time. The recount of deferred keys ignores `cancel`.
 - In an outage of the store, a rate-limited request, `cancel` and an invalid baton wait for the request timeout.
 
 **SQL and clients**
@@ -70,6 +74,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
+- A WebSocket request with a pragma and `BEGIN` may time out before its `BEGIN`, after which queued statements autocommit.
 - `PRAGMA optimize` can fail under `query_only`. Transactions beyond 256 streams of a WebSocket get `STREAM_NOT_OPEN`. The npm package `libsql` fails a statement that was prepared before its transaction, as Rust does.
 - Not tried: SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
 

@@ -8,10 +8,10 @@ The import of a dump fails. 0.3.0 and 0.4.0 refuse both formats. Commit 6ca0e7e 
 **Cause.** `repair_case_sensitive_file` requires the whole file to pass its check under the pragma. A dump builds the second index under the default, and so does that repair.
 The result passes under neither setting, so an imported SQLite file cannot be exported and imported again.
 
-**Fix.** SQLite checks only whole tables, under one setting. So in a file with a unique `LIKE` index, each `LIKE` index that is valid under the default is first rebuilt under the pragma.
+**Fix.** SQLite checks only whole tables, under one setting. So in a file with a unique `LIKE` index, each index that evaluates an expression and is valid under the default is first rebuilt under the pragma.
 The file is then checked under it, and those indexes are rebuilt under the default.
 
-**Test.** The cases `mixed` and `two-indexes` of `both_exports_of_tables_with_failing_or_stale_expressions_are_imported`. It failed before.
+**Test.** The cases `mixed`, `two-indexes` and `virtual-like` of `both_exports_of_tables_with_failing_or_stale_expressions_are_imported`. It failed before.
 
 **Cost.** Two more rebuilds of these indexes, only for such a file that has failed its first check.
 

@@ -1,4 +1,4 @@
-# A slow forwarded request makes owners keep other responses (open)
+# A slow forwarded request made owners keep other responses
 
 **Found by** an independent model tester of the engine.
 
@@ -6,6 +6,11 @@
 
 **Cause.** An owner keeps each small response of a stream until its sender's `first_open_id` passes it. That is one value for all databases.
 
-**Options,** of which none was built. A sender could report its open ids, which changes the peers' protocol. An owner could evict responses, but must then remember that their outcome is unknown.
+**Fix.** Once a request is 16,384 ids ahead of the first open one, its sender reports its end with `Abandon`, as it does after a large response. Owners then keep at most 64 MiB for a sender.
+The peers' protocol is unchanged, so this also protects older owners.
 
-**Test.** `finished_request_is_reported_beside_a_slow_one` is expected to fail. It shows only the cause, and a fix must replace its `is_reported`, since `first_open_id` must not pass an open request.
+**Test.** `slow_request_hides_a_bounded_number_of_finished_ones` replaces an expected failure that showed the cause. Only the tester's script measures the memory.
+
+**Twins.** The responses of commits wait for the same id, but count against the write budget.
+
+**Cost.** One more message for each forwarded request while an older one is that far behind.

@@ -89,8 +89,13 @@ fn prepare_case_sensitive_check(connection: &Connection) -> rusqlite::Result<()>
         return Ok(());
     }
     connection.pragma_update(None, "synchronous", "off")?;
-    for (name, sql) in list_definitions(connection, "type = 'index'")? {
-        if Lexer::new(&sql).any(|token| token.is("LIKE")) && try_rebuild_index(connection, &name)? {
+    // The rebuild of any other index would hide damage.
+    const EVALUATES_EXPRESSION: &str = "type = 'index' AND (
+        name IN (SELECT name FROM temp.pragma_index_list(tbl_name) WHERE partial)
+        OR EXISTS (SELECT 1 FROM temp.pragma_index_info(sqlite_schema.name)
+            WHERE cid = -2 OR cid IN (SELECT cid FROM temp.pragma_table_xinfo(tbl_name) WHERE hidden = 2)))";
+    for (name, _) in list_definitions(connection, EVALUATES_EXPRESSION)? {
+        if try_rebuild_index(connection, &name)? {
             connection.pragma_update(None, "case_sensitive_like", true)?;
             try_rebuild_index(connection, &name)?;
             connection.pragma_update(None, "case_sensitive_like", false)?;

@@ -112,9 +112,13 @@ impl Attempts {
     }
 
     pub fn abandon_request(&self, key: &ReceiptKey) {
-        if let Some(state) = self.0.lock().get_mut(key) {
-            state.stream_outcome = None;
-            state.running.as_ref().inspect(|abandonment| abandonment.cancel());
+        let mut requests = self.0.lock();
+        let Some(state) = requests.get_mut(key) else { return };
+        state.stream_outcome = None;
+        if let Some(abandonment) = &state.running {
+            abandonment.cancel();
+        } else if state.latest_attempt == 0 {
+            requests.remove(key);
         }
     }
 

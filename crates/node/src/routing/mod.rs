@@ -66,8 +66,8 @@ struct Delivery<'a> {
 /// The result of a request, or `None` if it needs another attempt.
 type AttemptResult = Option<Result<Reply, NodeError>>;
 
-/// Tells the owner if the client disconnects or the request times out during a call, and when a large
-/// response has arrived.
+/// Tells the owner if the client disconnects or the request times out during a call, and when a response
+/// has arrived that is large, or that the owner would keep behind a slow request.
 struct PendingCall<'a> {
     router: &'a Router,
     /// `None` if the owner need not be told.
@@ -240,7 +240,8 @@ impl Router {
         let request_id = attempt.request_id;
         let mut pending = PendingCall { router: self, member: Some(member), shard, request_id };
         let result = self.cluster.call(member, &PeerRequest::Forward(forwarded), body).await;
-        if !matches!(&result, Ok((ForwardReply::Body, body)) if body.len() > MAX_KEPT_RESPONSE_BYTES)
+        if !matches!(&result, Ok((ForwardReply::Body, body))
+            if body.len() > MAX_KEPT_RESPONSE_BYTES || self.open_requests.needs_own_report(request_id))
         {
             pending.member = None;
         }

@@ -2,6 +2,9 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 
+/// Owners keep a response of up to 4 KiB for each request that has finished after an older open one: 64 MiB in all.
+const MAX_UNREPORTED_REQUEST_COUNT: u64 = 16_384;
+
 /// The ids of the forwarded requests that may still be repeated.
 #[derive(Default)]
 pub(super) struct OpenRequests(Mutex<State>);
@@ -27,6 +30,12 @@ impl OpenRequests {
         open_ids.insert(*last_id);
         OpenRequest { requests: self, id: *last_id, first_open_id }
     }
+
+    /// Returns whether the end of request `id` must be reported at once, since `first_open_id` is too far behind it.
+    pub fn needs_own_report(&self, id: u64) -> bool {
+        let first_open_id = self.0.lock().open_ids.first().copied();
+        first_open_id.is_some_and(|first_open_id| id > first_open_id + MAX_UNREPORTED_REQUEST_COUNT)
+    }
 }
 
 impl Drop for OpenRequest<'_> {
@@ -39,14 +48,15 @@ impl Drop for OpenRequest<'_> {
 mod tests {
     use super::*;
 
-    /// An owner keeps a response until `first_open_id` passes its request (journal/responses-behind-a-slow-request.md).
     #[test]
-    #[should_panic(expected = "known issue: a slow request hides later finished ones")]
-    fn finished_request_is_reported_beside_a_slow_one() {
+    fn slow_request_hides_a_bounded_number_of_finished_ones() {
         let requests = OpenRequests::default();
-        let _slow_request = requests.open_request();
-        let finished_id = requests.open_request().id;
-        let is_reported = finished_id < requests.open_request().first_open_id;
-        assert!(is_reported, "known issue: a slow request hides later finished ones");
+        let count_unreported = || {
+            (0..50_000).filter(|_| !requests.needs_own_report(requests.open_request().id)).count()
+        };
+        let slow_request = requests.open_request();
+        assert_eq!(count_unreported() as u64, MAX_UNREPORTED_REQUEST_COUNT);
+        drop(slow_request);
+        assert_eq!(count_unreported(), 50_000);
     }
 }

@@ -282,6 +282,15 @@ fn both_exports_of_tables_with_failing_or_stale_expressions_are_imported() {
                     "SELECT count(*) + (SELECT count(*) FROM t) FROM u INDEXED BY i WHERE a LIKE 'x%'",
                     4,
                 ),
+                (
+                    "virtual-like",
+                    &MIXED_LIKE_INDEXES.replace(
+                        "u(a); CREATE INDEX i ON u(a) WHERE a LIKE 'x%'",
+                        "u(a, b AS (a LIKE 'x%')); CREATE INDEX i ON u(b)",
+                    ),
+                    "SELECT count(*) FROM u INDEXED BY i WHERE b = 1",
+                    2,
+                ),
                 ("function", UNKNOWN_FUNCTION, "SELECT b FROM t", 7),
                 (
                     "partial",
