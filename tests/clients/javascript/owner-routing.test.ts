@@ -113,6 +113,8 @@ for (const [name, sendRepetition] of Object.entries(REPETITION_FAILURES)) {
 
 test("a dead route falls back, and the next owner is learned", async () => {
   await runFixture("kill-owner", database.name);
+  // The sockets outlive the signal by some milliseconds, and HAProxy must not repeat a request that one has accepted.
+  await assert.rejects(fetch(`${origins.at(-1)}/health`));
   await Promise.all(Object.values(routingClients).map(insertRow));
   for (const [name, client] of Object.entries(routingClients)) {
     // The survivors may move the shard once more while they balance.
