@@ -6,7 +6,7 @@ and for 31 s among 8. That is 5 s for each further member. While the cut lasted,
 **Cause.** Members announce only their own state and shards, and announcements were not relayed. So the peer's shards stayed orphans in the node's view, and it read each manifest only when its rank was due.
 It is ready once it knows all owners.
 
-**Fix.** After it has joined, a node exchanges announcements through a third member with each peer that has sent none. It tries up to three relays, once.
+**Fix.** After it has joined, a node exchanges announcements through a third member with each peer that has sent none. It tries up to three relays, and [repeats the exchange](cold-start-during-a-cut.md) while owners are unknown.
 Both views are then those of a cut that began just after the join, so votes and placement get no new case.
 
 **Test and cost.** The scenario `restart-during-cut`. In the tester's script with 8 nodes, `/health` succeeds after 1.2 s. A peer that has died costs a joining node three more messages.

@@ -128,11 +128,27 @@ impl Announcer {
                 peers.iter().filter(|relay| relay.is_accepting()).take(WATCHED_MEMBER_COUNT)
             {
                 if peer.get_profile().is_none() {
-                    self.exchange_announcements_through(peer, Some(relay.incarnation)).await;
+                    self.exchange_until_owners_are_known(peer, relay.incarnation).await;
                 }
             }
         });
         join_all(exchanges).await;
+    }
+
+    /// In a cold start, both nodes claim their shards only after the first exchange.
+    async fn exchange_until_owners_are_known(&self, peer: &Member, relay: IncarnationId) {
+        if self.exchange_announcements_through(peer, Some(relay)).await.is_none() {
+            return;
+        }
+        let is_exchange_needed = || {
+            let view = self.directory.get_view();
+            !view.get_orphans().is_empty()
+                && [peer.incarnation, relay].iter().all(|id| view.get_member(*id).is_some())
+        };
+        while is_exchange_needed() {
+            self.runtime.sleep(HEARTBEAT_INTERVAL).await;
+            self.exchange_announcements_through(peer, Some(relay)).await;
+        }
     }
 
     async fn exchange_announcements_through(

@@ -10,7 +10,7 @@ use flotilla_log::Log;
 use flotilla_peer::{Message, Transport};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -138,11 +138,13 @@ impl Cluster {
         self.announcer.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
         self.runtime.spawn(Pool::Foreground, self.announcer.clone().gossip());
-        self.announcer.contact_unreachable_peers().await;
-        loop {
-            self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
-            self.list_members().await;
-        }
+        let listings = async {
+            loop {
+                self.runtime.sleep_with_jitter(LISTING_INTERVAL).await;
+                self.list_members().await;
+            }
+        };
+        join(self.announcer.contact_unreachable_peers(), listings).await;
     }
 
     /// Returns whether this node and a majority of the members reach each other.

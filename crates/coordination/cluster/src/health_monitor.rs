@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::{HEARTBEAT_PREFIX, LOG_PREFIX, format_blob_keys, format_heartbeat_key};
+use flotilla_format::keys::{LOG_PREFIX, format_blob_keys, format_heartbeat_key};
 use flotilla_format::{BlobRef, Heartbeat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
@@ -136,16 +136,13 @@ impl HealthMonitor {
         join(self.read_own_record(), self.write_probe(PROBE_BYTES)).await;
     }
 
-    /// Completes once this node has written under the prefix whose PUTs hang in `impairment`, unless `probe_store`
-    /// covers that. The key is in no incarnation's log, and `parse_key_id` refuses it.
+    /// For `Impairment::Log`, completes once this node has written under `log/`, outside every incarnation's log.
+    /// `Writes` gets no probe of `heartbeats/`, whose stall would prevent the takeover of a member that has lost the store.
     pub async fn probe_prefix(&self, impairment: Impairment) {
-        let prefix = match impairment {
-            Impairment::Writes => HEARTBEAT_PREFIX,
-            Impairment::Log => LOG_PREFIX,
-            Impairment::Reads | Impairment::Blobs | Impairment::Peers => return,
-        };
-        let key = format!("{prefix}probe-{:016x}", self.runtime.generate_random_u64());
-        self.write_probe_at(key, Bytes::from_static(&[0])).await;
+        if impairment == Impairment::Log {
+            let key = format!("{LOG_PREFIX}probe-{:016x}", self.runtime.generate_random_u64());
+            self.write_probe_at(key, Bytes::from_static(&[0])).await;
+        }
     }
 
     /// Unlike `Log::confirm_read`, this is not satisfied by a log upload or a lease.

@@ -624,6 +624,41 @@ pub async fn run_shared_hang_beside_idle_nodes(prefix: &'static str) -> Result<(
     .await
 }
 
+/// All heartbeats hang in a busy cluster, and an owner then loses the store. A write must succeed within 5 s.
+pub async fn run_store_cut_during_heartbeat_hang() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 24), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        let script = async {
+            sleep(Duration::from_secs(4)).await;
+            let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+                request.is_request_for(Method::Put, "heartbeats/")
+            });
+            sleep(Duration::from_secs(1)).await;
+            let _cut = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+                request.machine == index
+            });
+            let write = cluster.run_operation(Target::AnyExcept(index), OperationKind::Write, 0);
+            measure_duration(write).await
+        };
+        let (outcome, duration) = run_beside_writes(cluster, index, script).await;
+        require_success("a waiting write", [outcome])?;
+        require_duration("the takeover", duration, Duration::from_secs(5))
+    })
+    .await
+}
+
+/// All nodes restart while the link between two of them is cut. They must be ready within 10 s.
+pub async fn run_cold_start_during_cut() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(4, 64, 1), async |cluster| {
+        cluster.machines.iter().for_each(|machine| machine.kill());
+        let _cuts = cluster
+            .cut_links(Effect::Hold, |source, target| matches!((source, target), (0, 2) | (2, 0)));
+        let (result, duration) = measure_duration(cluster.start_machines(4)).await;
+        result.and(require_duration("the cold start", duration, Duration::from_secs(10)))
+    })
+    .await
+}
+
 /// A cold start lists the packs. With slow listings, the only node must be ready within 5 s.
 pub async fn run_cold_start_with_slow_listings(has_many_packs: bool) -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1024, 1), async |cluster| {

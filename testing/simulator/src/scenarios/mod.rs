@@ -188,8 +188,10 @@ pub enum Scenario {
     SharedHang,
     /// The log uploads of all nodes hang while only one has commits.
     SharedLogHang,
-    /// The same for heartbeats.
+    /// The same for heartbeats. It fails, since an idle node reports that none of its writes succeed.
     SharedHeartbeatHang,
+    /// An owner loses the store while the heartbeats of all nodes hang.
+    StoreCutDuringHeartbeatHang,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
     /// One node has all large commits. It fails, since placement counts requests.
@@ -256,6 +258,8 @@ pub enum Scenario {
     HangingRelease,
     /// The only peer of a node whose checkpoints hang is killed.
     TakeoverBySuspendedNode,
+    /// All nodes restart while one link is cut.
+    ColdStartDuringCut,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
     /// That node gets its share of the shards. It fails, since it does not ask that peer.
@@ -420,6 +424,9 @@ impl Scenario {
             Self::SharedHeartbeatHang => {
                 impairments::run_shared_hang_beside_idle_nodes("heartbeats/").await
             }
+            Self::StoreCutDuringHeartbeatHang => {
+                impairments::run_store_cut_during_heartbeat_hang().await
+            }
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,
@@ -496,6 +503,7 @@ impl Scenario {
                 .await
             }
             Self::BalancingDuringCut => impairments::run_balancing_during_cut().await,
+            Self::ColdStartDuringCut => impairments::run_cold_start_during_cut().await,
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,
