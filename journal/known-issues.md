@@ -17,6 +17,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
 | Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
 | A stall of all heartbeats | [heartbeat-probe-prevented-takeover.md](heartbeat-probe-prevented-takeover.md) |
+| Temporary tables after `BLOCKED` | [four-small-deviations.md](four-small-deviations.md) |
 | Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
 | An export that is ahead of the owner | [export-ahead-of-the-owner.md](export-ahead-of-the-owner.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
