@@ -19,3 +19,4 @@ The statement timeout was a twin.
 
 **Limits, by the code.** A pending fetch is not interrupted, and an opcode that scans, as for `count(*)`, reads up to 512 KiB more.
 `VACUUM` has no commit hook, so it can succeed after a late cancellation. A cancellation does not undo a pragma's setting, or what `optimize` has already committed.
+An independent model tester showed that for a pragma with a comment of 300 KB. `cancelled_pragma_has_no_effect` is expected to fail. No fix was tried.

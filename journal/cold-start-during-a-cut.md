@@ -8,3 +8,6 @@ Both of its ends failed `/health` for 16 s, against 11 s before [announcements w
 **Fix.** A node repeats a relayed exchange that has succeeded once a second, until it knows all owners, or the peer or the relay is no longer a member.
 
 **Test and cost.** The scenario `cold-start-during-cut`. While a shard cannot be claimed, the exchange goes on.
+
+**Open.** Another tester found that a link that resets connections still gives 11 s in 3 of 7 starts, as on 0.3.0. Both ends then join before any relay accepts, and `contact_unreachable_peers` never tries again.
+No fix was tried. The scenario `cold-start-during-resets` is expected to fail.

@@ -46,3 +46,14 @@ Both cases again, for `93908e4`, which precedes the corrections that its testers
 | In an outage of 5 s | 6,218, 6,715, 6,793 | 5,929, 5,615, 5,783 |
 
 CPU per commit is 10% higher. A separate run attributes 6% to [the end of shared statements](statement-cache-timing.md). The peak throughput was not measured again, and is probably lower by as much.
+
+### With an outage of 8 s
+
+The second case with `DURATION=10s`, `--databases 2000 --interval 5s --restart-interval 2s --throttle-duration 10s`, and the generator's `STORE_OUTAGE_DURATION` raised to 8 s. Latencies were not recorded.
+No run had a violation or a fenced node.
+
+| Three runs | 0.3.0 | `22c25c5` |
+|---|---|---|
+| Failed commits in the outage | 0, 1, 2 | 0, 0, 0 |
+| In the other events, through survivors | 0, 0, 0 | 0, 0, 0 |
+| Node CPU per commit (µs) | 612, 568, 580 | 669, 661, 707 |

@@ -5,4 +5,4 @@
 **Cause.** The test was wrong. It inverted the byte at 200,000 modulo each batch's size, which depends on timing. That byte can be in the summary, without which the records are intact.
 Both logs named only one damaged slot, whose records a later batch can repeat.
 
-**Fix.** The test inverts each batch's last byte, which belongs to its records. Its assertions are unchanged.
+**Fix.** The test inverts each batch's last byte, which belongs to its records. Its assertions are unchanged, and an independent model tester judged it as strict.

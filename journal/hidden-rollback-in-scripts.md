@@ -40,16 +40,13 @@ the whole statements whose failure is harmless. The cost: the server cannot see 
 So does an `ON`, after which a `DELETE` cascades: `large_script_cannot_turn_foreign_keys_on_after_its_own_begin` is the expected failure.
 A fifth tester found two spellings that were still ignored.
 
-## A deferred violation that committed
+## A deferred violation commits (open)
 
 The fifth tester also found this regression. A parent that was inserted after `ON`, for a child from under `OFF`, offset another row's deferred violation, since SQLite has one counter for the transaction.
 Its twin: a violation that was repaired under `OFF` still failed the `COMMIT`.
 
-**Fix.** If such a script has run with keys off and SQLite has counted any violation, its commit [counts the rows](foreign-key-default.md#deferred-keys).
+**Tried, and undone.** The commit of such a script [counted the rows](foreign-key-default.md#deferred-keys). An independent model tester found that it then failed on an untouched key without a parent table or a unique index.
+A second version omitted such keys, and the next tester committed a new orphan by dropping that index or table. Both were undone, since they only moved the bug.
+A third could omit only the keys that were unresolved before the transaction.
 
-**Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` failed before.
-
-**Cost.** That commit scans the deferred keys, and also fails on an orphan from under `OFF`, as in 0.4.0. An explicit `SUSPEND` keeps SQLite's counter.
-
-**Regression.** An independent model tester of this fix found that the commit also failed on an untouched key without a parent table or a unique index, which the count listed and its baseline omitted.
-The count now lists such keys only if a schema change of the transaction has skipped foreign keys, as before this fix. `large_script_commits_beside_a_key_without_a_parent_table_or_index` failed before.
+**Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` are expected to fail.

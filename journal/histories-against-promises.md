@@ -63,3 +63,6 @@ Five buckets of each earlier release, written until a kill under load, opened wh
 | `b854515` | 218,938 operations and 219 faults, with disk faults, a read lease and an upgrade from 0.3.0 | No violation of durability, order, outcomes, keys, transactions, revocations, exports or drains. The longest of 15 takeovers took 1.4 s. A script **broke** the limit with [hanging reads of manifests](move-with-hanging-manifest-reads.md). Scale, latency, clocks, damage and TLS were not checked |
 | `51d7c75` | 841,842 operations and 703 faults, with upgrades from 0.3.0 and 0.4.0, and over 60 stalls of the store for 8 s | No lost commit or wrong answer of a node. Those stalls fenced no node and failed no single-request commit, but [aborted contended transactions](contended-transaction-in-a-stall.md). **Broke:** a stall of only the log fenced nodes; [an export from the bucket](export-ahead-of-the-owner.md) was ahead of four reads; 2 of 198 takeovers took 5.2 and 6.1 s on a saturated machine. Scale, latency, clocks and TLS were not checked |
 | `9a65dd3` | About 498,000 operations, with a permanent cut, nodes of 0.4.0, and killed receivers of moves | No lost commit. 18 reads were behind an export from the bucket. Eight takeovers took 5.3-5.4 s while a survivor's reads of manifests hung |
+| `22c25c5` | 339,086 operations and 202 rounds of faults, with an upgrade from 0.3.0, and 118,109 writes behind a slow request | No violation of durability, order, outcomes, keys, transactions, revocations or drains. The longest of 32 takeovers took 1.4 s. Buckets of all four releases opened whole, with their tokens. Scripts **broke** [cold starts](cold-start-during-a-cut.md), [stalls of heartbeats](heartbeat-probe-prevented-takeover.md) and [garbage collection](late-log-probes.md). Scale, latency, repair and limits were not checked |
+
+After `22c25c5`, only the recount of foreign keys in large Go scripts was undone.

@@ -18,7 +18,8 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
 | A stall of all heartbeats | [heartbeat-probe-prevented-takeover.md](heartbeat-probe-prevented-takeover.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](four-small-deviations.md) |
-| Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
+| Probes that remain; a cancelled pragma | [late-log-probes.md](late-log-probes.md), [cancelled-statement-commits.md](cancelled-statement-commits.md) |
+| Cold starts | [cold-start-during-a-cut.md](cold-start-during-a-cut.md), [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
 | An export that is ahead of the owner | [export-ahead-of-the-owner.md](export-ahead-of-the-owner.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |

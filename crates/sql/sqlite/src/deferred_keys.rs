@@ -6,7 +6,6 @@
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
-use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
 
 use crate::lexer::{Lexer, quote_identifier};
@@ -48,25 +47,14 @@ impl Connection {
         let (has_skipped_keys, has_counted_violations) = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys != 0, state.has_counted_violations != 0)
         });
-        let is_miscounted = has_counted_violations && self.has_suspended_keys.get();
-        if !(has_skipped_keys || is_miscounted) || self.is_autocommit() {
+        if !has_skipped_keys || self.is_autocommit() {
             return Ok(());
         }
         // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
-        // The baseline omits such keys, so they are listed only after a schema change of this transaction.
-        let violations = self.list_violations(!(has_counted_violations && has_skipped_keys))?;
+        let violations = self.list_violations(!has_counted_violations)?;
         let count = self.count_new_violations(violations, account)?;
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_set_violation_count(self.get_handle(), count) };
-        Ok(())
-    }
-
-    /// If foreign keys are off, makes the commit count the rows, provided that SQLite counts any violation in the
-    /// transaction. Otherwise the repair of an uncounted violation would offset that one.
-    pub fn record_foreign_key_suspension(&self) -> Result<(), Error> {
-        if !self.handle.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)? {
-            self.has_suspended_keys.set(true);
-        }
         Ok(())
     }
 
@@ -200,10 +188,8 @@ impl Connection {
     pub(crate) fn clear_skipped_foreign_keys(&self) {
         if self.is_autocommit() {
             self.renames.take();
-            self.has_suspended_keys.set(false);
             self.context.with_state(|state| {
                 (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
-                state.has_counted_violations = 0;
             });
         }
     }

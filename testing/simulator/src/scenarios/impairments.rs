@@ -624,6 +624,24 @@ pub async fn run_shared_hang_beside_idle_nodes(prefix: &'static str) -> Result<(
     .await
 }
 
+/// The responses to all PUTs under `log/` hang for 10 s. No probe may remain.
+pub async fn run_late_log_probes() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let script = async {
+            sleep(Duration::from_secs(4)).await;
+            let _hang = cluster.intercept_store(Phase::Response, Effect::Hold, |request| {
+                request.is_request_for(Method::Put, "log/")
+            });
+            sleep(Duration::from_secs(10)).await;
+        };
+        run_beside_writes(cluster, TOOL_MACHINE, script).await;
+        sleep(Duration::from_secs(90)).await;
+        let probe_count = cluster.store.list_objects("log/probe-").len();
+        require(probe_count == 0, || format!("{probe_count} probes remain"))
+    })
+    .await
+}
+
 /// All heartbeats hang in a busy cluster, and an owner then loses the store. A write must succeed within 5 s.
 pub async fn run_store_cut_during_heartbeat_hang() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 24), async |cluster| {
@@ -648,11 +666,11 @@ pub async fn run_store_cut_during_heartbeat_hang() -> Result<(), Failure> {
 }
 
 /// All nodes restart while the link between two of them is cut. They must be ready within 10 s.
-pub async fn run_cold_start_during_cut() -> Result<(), Failure> {
+pub async fn run_cold_start_during_cut(effect: Effect) -> Result<(), Failure> {
     run_script(ClusterConfig::new(4, 64, 1), async |cluster| {
         cluster.machines.iter().for_each(|machine| machine.kill());
-        let _cuts = cluster
-            .cut_links(Effect::Hold, |source, target| matches!((source, target), (0, 2) | (2, 0)));
+        let _cuts =
+            cluster.cut_links(effect, |source, target| matches!((source, target), (0, 2) | (2, 0)));
         let (result, duration) = measure_duration(cluster.start_machines(4)).await;
         result.and(require_duration("the cold start", duration, Duration::from_secs(10)))
     })

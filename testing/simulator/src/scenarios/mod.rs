@@ -34,6 +34,7 @@ use self::copied_objects::{AbandonedObject, Omission, Restart};
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
+use crate::environment::Effect;
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -260,6 +261,10 @@ pub enum Scenario {
     TakeoverBySuspendedNode,
     /// All nodes restart while one link is cut.
     ColdStartDuringCut,
+    /// The same with a link that resets connections. It fails if both ends join before any relay.
+    ColdStartDuringResets,
+    /// The probes of a shared hang of the log complete late. It fails, since nothing deletes them.
+    LateLogProbes,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
     /// That node gets its share of the shards. It fails, since it does not ask that peer.
@@ -503,7 +508,11 @@ impl Scenario {
                 .await
             }
             Self::BalancingDuringCut => impairments::run_balancing_during_cut().await,
-            Self::ColdStartDuringCut => impairments::run_cold_start_during_cut().await,
+            Self::ColdStartDuringCut => impairments::run_cold_start_during_cut(Effect::Hold).await,
+            Self::ColdStartDuringResets => {
+                impairments::run_cold_start_during_cut(Effect::Fail).await
+            }
+            Self::LateLogProbes => impairments::run_late_log_probes().await,
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

@@ -15,6 +15,15 @@ fn assert_seeds_pass(scenario: Scenario, seed_count: u64) -> Summary {
     summary
 }
 
+/// Returns whether all seeds pass. Each failure must contain `expected_text`.
+fn passes_despite_known_issue(scenario: Scenario, seed_count: u64, expected_text: &str) -> bool {
+    let experiment = Experiment { scenario, mutation: None };
+    let failures = experiment.run_seeds(0..seed_count, 1, |_, _| true).failures;
+    let is_expected = |failure: &Failure| failure.description.contains(expected_text);
+    assert!(failures.values().all(is_expected), "{failures:#?}");
+    failures.is_empty()
+}
+
 #[test]
 fn guarantees_hold_under_random_faults() {
     let summary = assert_seeds_pass(Scenario::RandomFaults, 300);
@@ -587,11 +596,24 @@ fn hang_of_all_logs_beside_idle_nodes_fences_no_node() {
 #[test]
 #[should_panic(expected = "known issue: a stall of all heartbeats fences idle nodes")]
 fn hang_of_all_heartbeats_fences_no_node() {
-    let experiment = Experiment { scenario: Scenario::SharedHeartbeatHang, mutation: None };
-    let failures = experiment.run_seeds(0..3, 1, |_, _| true).failures;
-    let is_expected = |failure: &Failure| failure.description.ends_with("nodes were fenced");
-    assert!(failures.values().all(is_expected), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue: a stall of all heartbeats fences idle nodes");
+    let has_passed =
+        passes_despite_known_issue(Scenario::SharedHeartbeatHang, 3, "nodes were fenced");
+    assert!(has_passed, "known issue: a stall of all heartbeats fences idle nodes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: late probes remain")]
+fn late_probes_of_the_log_are_deleted() {
+    let has_passed = passes_despite_known_issue(Scenario::LateLogProbes, 1, "probes remain");
+    assert!(has_passed, "known issue: late probes remain");
+}
+
+#[test]
+#[should_panic(expected = "known issue: nodes that join first find no relay")]
+fn cold_start_beside_a_resetting_link_ends_within_10_s() {
+    let has_passed =
+        passes_despite_known_issue(Scenario::ColdStartDuringResets, 8, "the cold start");
+    assert!(has_passed, "known issue: nodes that join first find no relay");
 }
 
 #[test]

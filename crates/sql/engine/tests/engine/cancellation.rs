@@ -84,3 +84,21 @@ fn statement_either_commits_or_counts_as_cancelled() {
         assert_eq!(row_count, commit_count.to_string());
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a cancelled pragma applies")]
+fn cancelled_pragma_has_no_effect() {
+    let mut client = Client::with_table();
+    // The comment widens the race.
+    let pragma = format!("PRAGMA /*{}*/ foreign_keys = OFF", " ".repeat(300_000));
+    for _ in 0..5000 {
+        client.execute("PRAGMA foreign_keys = ON");
+        if race_with_cancellation(&mut client, &pragma).is_some() {
+            assert_eq!(
+                client.execute("PRAGMA foreign_keys"),
+                "1",
+                "known issue: a cancelled pragma applies"
+            );
+        }
+    }
+}
