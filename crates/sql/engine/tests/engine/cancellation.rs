@@ -89,9 +89,9 @@ fn statement_either_commits_or_counts_as_cancelled() {
 #[should_panic(expected = "known issue: a cancelled pragma applies")]
 fn cancelled_pragma_has_no_effect() {
     let mut client = Client::with_table();
-    // The comment widens the race.
-    let pragma = format!("PRAGMA /*{}*/ foreign_keys = OFF", " ".repeat(300_000));
-    for _ in 0..5000 {
+    // Its compilation must outlast a time slice, so that the race also happens on one core.
+    let pragma = format!("PRAGMA /*{}*/ foreign_keys = OFF", " ".repeat(8 << 20));
+    for _ in 0..500 {
         client.execute("PRAGMA foreign_keys = ON");
         if race_with_cancellation(&mut client, &pragma).is_some() {
             assert_eq!(
