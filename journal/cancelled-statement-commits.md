@@ -18,5 +18,17 @@ The statement timeout was a twin.
 **Cost.** Each page read also reads the clock. That was not measured.
 
 **Limits, by the code.** A pending fetch is not interrupted, and an opcode that scans, as for `count(*)`, reads up to 512 KiB more.
-`VACUUM` has no commit hook, so it can succeed after a late cancellation. A cancellation does not undo a pragma's setting, or what `optimize` has already committed.
-An independent model tester showed that for a pragma with a comment of 300 KB. `cancelled_pragma_has_no_effect` is expected to fail. No fix was tried.
+
+## Statements without a commit hook
+
+An independent model tester showed that a pragma with a comment of 300 KB failed with `STATEMENT_CANCELLED`, and still applied. The tests below reproduced two twins.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| A cancelled pragma applied | SQLite applies a setting while it compiles the pragma | The authorizer, which runs just before, competes with `cancel` as the commit hook does | `cancelled_pragma_has_no_effect` |
+| A counted `VACUUM` succeeded | It commits by copying its file | A patch calls the commit hook before the copy | `cancelled_vacuum_has_no_effect` |
+| A cancelled `PRAGMA optimize` stored statistics | With one table, its `ANALYZE` commits by itself, and the hook ignored nested statements | That commit counts as the pragma's | `cancelled_optimization_has_no_effect` |
+
+The first test needed a race. Now each cancels its statement from the test's clock, at each reading in turn.
+
+**Cost.** `VACUUM` cannot be cancelled during its final copy.

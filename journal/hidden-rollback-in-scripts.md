@@ -40,13 +40,28 @@ the whole statements whose failure is harmless. The cost: the server cannot see 
 So does an `ON`, after which a `DELETE` cascades: `large_script_cannot_turn_foreign_keys_on_after_its_own_begin` is the expected failure.
 A fifth tester found two spellings that were still ignored.
 
-## A deferred violation commits (open)
+## A deferred violation that committed
 
 The fifth tester also found this regression. A parent that was inserted after `ON`, for a child from under `OFF`, offset another row's deferred violation, since SQLite has one counter for the transaction.
 Its twin: a violation that was repaired under `OFF` still failed the `COMMIT`.
 
 **Tried, and undone.** The commit of such a script [counted the rows](foreign-key-default.md#deferred-keys). An independent model tester found that it then failed on an untouched key without a parent table or a unique index.
 A second version omitted such keys, and the next tester committed a new orphan by dropping that index or table. Both were undone, since they only moved the bug.
-A third could omit only the keys that were unresolved before the transaction.
 
-**Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` are expected to fail.
+**Fix.** The `COMMIT` counts the rows if SQLite has counted a violation when or after the script first had keys off. SQLite's counter decides whether that count omits unresolved keys.
+At 0, the commit would have succeeded, so they are omitted, and only a new orphan of a resolved key changes the outcome. Otherwise it would have failed, so they are included, and it succeeds only without any new orphan.
+
+| Not built | Why |
+|---|---|
+| Omit only the keys that were unresolved before the transaction | It also refuses a valid script that drops a parent under `OFF`, and later repairs a violation |
+| Refuse any deferred violation after `OFF` | It refuses valid scripts that leave no orphan |
+| Compare with the orphans at each `ON` | It is exact, but scans the database for each `ON`, also in scripts without a violation |
+
+**Tests.** `large_script_checks_deferred_keys_after_it_has_turned_keys_on_again` and `large_script_can_repair_or_leave_an_orphan_while_keys_are_off` failed before.
+The cases of the undone versions are `large_script_commits_beside_a_key_without_a_parent_table_or_index` and `large_script_cannot_hide_a_violation_by_dropping_its_parent_table_or_index`.
+
+**Cost.** That commit scans the deferred keys. It cannot tell an offset violation from an orphan that was written under `OFF`, so it refuses both, although 0.4.1 and SQLite commit the latter:
+`large_script_cannot_leave_an_orphan_before_a_repaired_violation`. An explicit `SUSPEND` keeps SQLite's counter.
+
+**Open.** An offset violation still commits if the script then drops its parent's table or unique index: `large_script_cannot_hide_an_offset_violation_by_dropping_its_parent_index` is expected to fail.
+By the code, a violation that was repaired under `OFF` still fails the commit beside an unresolved key.

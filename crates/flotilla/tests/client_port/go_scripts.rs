@@ -163,29 +163,92 @@ async fn small_script_cannot_turn_foreign_keys_off_in_a_transaction() {
     assert_eq!(body["results"][0]["response"]["result"]["rows"][0][0]["value"], "1");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the orphan commits")]
-async fn large_script_checks_deferred_keys_after_it_has_turned_keys_on_again() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let script = [
-        "CREATE TABLE parents (id INTEGER PRIMARY KEY)",
-        "CREATE TABLE children (id REFERENCES parents DEFERRABLE INITIALLY DEFERRED)",
-        "PRAGMA foreign_keys = OFF",
-        "INSERT INTO children VALUES (1)",
-        "PRAGMA foreign_keys = ON",
-        "INSERT INTO children VALUES (2)",
-        "INSERT INTO parents VALUES (1)",
-        INSERT,
+const KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
+const KEYS_ON: &str = "PRAGMA foreign_keys = ON";
+const INSERT_FIRST_CHILD: &str = "INSERT INTO children VALUES (1)";
+const INSERT_SECOND_CHILD: &str = "INSERT INTO children VALUES (2)";
+const INSERT_FIRST_PARENT: &str = "INSERT INTO parents VALUES (1)";
+/// SQLite subtracts the first child from its count of violations, to which it has added only the second.
+const OFFSET_VIOLATION: &[&str] =
+    &[KEYS_OFF, INSERT_FIRST_CHILD, KEYS_ON, INSERT_SECOND_CHILD, INSERT_FIRST_PARENT];
+
+/// Runs `script` on new tables with a deferred key and an older orphan, and returns whether it commits.
+async fn try_script_with_deferred_key(client: &Client, script: &[&str]) -> bool {
+    let schema = [
+        KEYS_OFF,
+        "DROP TABLE IF EXISTS parents",
+        "DROP TABLE IF EXISTS children",
+        "DELETE FROM items",
+        "CREATE TABLE parents (id)",
+        "CREATE UNIQUE INDEX parent_key ON parents (id)",
+        "CREATE TABLE children (id REFERENCES parents (id) DEFERRABLE INITIALLY DEFERRED)",
+        "INSERT INTO children VALUES (9)",
     ];
-    let steps = script.iter().map(|sql| json!({"stmt": {"sql": sql}})).collect();
-    let baton = continue_stream(&client, &Value::Null, "BEGIN").await;
-    send_statement(&client, &send_batch(&client, GO_VERSION, &baton, &steps).await, "COMMIT").await;
-    assert_eq!(count_items(&client).await, 0, "known issue: the orphan commits");
+    client.execute_sql("app", &schema).await.unwrap();
+    let steps = [INSERT].iter().chain(script).map(|sql| json!({"stmt": {"sql": sql}})).collect();
+    let baton = continue_stream(client, &Value::Null, "BEGIN").await;
+    let baton = send_batch(client, GO_VERSION, &baton, &steps).await;
+    // It fails if a step has aborted the transaction.
+    let baton = continue_stream(client, &baton, "SELECT 1").await;
+    let body = send_statement(client, &baton, "COMMIT").await.parse_json().unwrap();
+    send_statement(client, &body["baton"], "ROLLBACK").await;
+    let has_committed = body["results"][0]["type"] == "ok";
+    assert_eq!(count_items(client).await, i64::from(has_committed));
+    has_committed
 }
 
-/// A known issue: SQLite does not count the repair.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "FOREIGN KEY constraint failed")]
+async fn large_script_checks_deferred_keys_after_it_has_turned_keys_on_again() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for (last_sql, is_commit_expected) in
+        [("SELECT 1", false), (KEYS_OFF, false), ("INSERT INTO parents VALUES (2)", true)]
+    {
+        let script = [OFFSET_VIOLATION, &[last_sql]].concat();
+        let has_committed = try_script_with_deferred_key(&client, &script).await;
+        assert_eq!(has_committed, is_commit_expected, "{last_sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_cannot_hide_a_violation_by_dropping_its_parent_table_or_index() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for sql in ["DROP INDEX parent_key", "DROP TABLE parents"] {
+        for setting in [KEYS_OFF, KEYS_ON] {
+            let script = [KEYS_OFF, KEYS_ON, INSERT_SECOND_CHILD, setting, sql];
+            assert!(!try_script_with_deferred_key(&client, &script).await, "{script:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the orphan commits")]
+async fn large_script_cannot_hide_an_offset_violation_by_dropping_its_parent_index() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [OFFSET_VIOLATION, &["DROP INDEX parent_key"]].concat();
+    assert!(
+        !try_script_with_deferred_key(&client, &script).await,
+        "known issue: the orphan commits"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_can_orphan_rows_while_keys_are_off_after_a_repaired_violation() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for sql in [INSERT_SECOND_CHILD, "DROP TABLE parents"] {
+        let script = [INSERT_FIRST_CHILD, INSERT_FIRST_PARENT, KEYS_OFF, sql, KEYS_ON];
+        assert!(try_script_with_deferred_key(&client, &script).await, "{sql}");
+    }
+}
+
+/// The commit cannot tell that orphan from one whose violation was offset.
+#[tokio::test(flavor = "multi_thread")]
+async fn large_script_cannot_leave_an_orphan_before_a_repaired_violation() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let script = [KEYS_OFF, INSERT_SECOND_CHILD, KEYS_ON, INSERT_FIRST_CHILD, INSERT_FIRST_PARENT];
+    assert!(!try_script_with_deferred_key(&client, &script).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn large_script_can_repair_or_leave_an_orphan_while_keys_are_off() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let script = [

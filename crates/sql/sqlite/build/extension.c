@@ -396,9 +396,13 @@ int flotilla_get_savepoint_count(sqlite3 *db){
   return db->nSavepoint;
 }
 
-/* Returns whether `statement`, which is running or null, is running another statement. */
+/*
+** Returns whether `statement`, which is running or null, is running another statement. The ANALYZE of `PRAGMA optimize`
+** does not count, since its commit is that of the pragma.
+*/
 int flotilla_is_nested_call(sqlite3_stmt *statement){
-  return statement && ((Vdbe*)statement)->db->nVdbeExec>1;
+  sqlite3 *db = statement ? ((Vdbe*)statement)->db : 0;
+  return db && db->nVdbeExec - db->nSqlExec > 1;
 }
 
 void flotilla_set_change_counts(sqlite3 *db, i64 changeCount, i64 totalChangeCount){
@@ -416,6 +420,10 @@ int flotilla_replace_query_only(sqlite3 *db, int isQueryOnly){
 /* Makes the next commit count the deferred violations from the rows, if the transaction has any now. */
 void flotilla_invalidate_violation_count(sqlite3 *db){
   if( FLOTILLA_HAS_VIOLATIONS(db) ) db->flotilla.hasSkippedForeignKeys = db->flotilla.hasCountedViolations = 1;
+}
+
+int flotilla_has_violations(sqlite3 *db){
+  return FLOTILLA_HAS_VIOLATIONS(db);
 }
 
 void flotilla_set_violation_count(sqlite3 *db, i64 violationCount){

@@ -35,6 +35,11 @@ pub const PATCHES: &[Patch] = &[
         "(*pCtx->pFunc->xSFunc)(pCtx, pCtx->argc, pCtx->argv);/* IMP: R-24505-23230 */\n\n  /* If the function",
         "if( db->flotilla.valueWork && flotillaHasOversizedArguments(pCtx) ) goto too_big; $0",
     ),
+    // VACUUM commits by a copy of its file, without the commit hook that decides a cancellation.
+    patch_unique(
+        "rc = sqlite3BtreeCopyFile(pMain, pTemp);",
+        "if( db->xCommitCallback && db->xCommitCallback(db->pCommitArg) ) rc = SQLITE_INTERRUPT; else $0",
+    ),
     // The loops whose time is more than linear in their input. LIKE and GLOB:
     patch("struct compareInfo {", "u8 noCase;", "$0 sqlite3 *db;"),
     patch(

@@ -52,6 +52,8 @@ pub(crate) enum Mode {
 
 pub(crate) enum Decision {
     Allow,
+    /// Allows a pragma that applies while SQLite compiles it, and that no rollback undoes.
+    ApplySetting,
     Ignore,
     Deny(String),
 }
@@ -110,11 +112,14 @@ impl Authorizer {
         if is_executed && SETTING_NAMES.contains(&name) {
             self.has_changed_settings = true;
             self.has_redefined_like |= name == "case_sensitive_like";
+            Decision::ApplySetting
         } else if is_executed && PRIVATE_PRAGMAS.contains(&name) {
             self.has_private_state = true;
-        } else if !STATELESS_PRAGMAS.contains(&name) {
-            return Decision::Ignore;
+            Decision::ApplySetting
+        } else if STATELESS_PRAGMAS.contains(&name) {
+            Decision::Allow
+        } else {
+            Decision::Ignore
         }
-        Decision::Allow
     }
 }

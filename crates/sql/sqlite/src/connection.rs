@@ -49,7 +49,7 @@ pub struct Usage {
 pub struct Connection {
     // Fields drop in this order: statements before the handle, and the handle before its context.
     pub(crate) statements: RefCell<LruCache<Box<str>, RawStatement>>,
-    handle: rusqlite::Connection,
+    pub(crate) handle: rusqlite::Connection,
     pub(crate) context: Arc<Context>,
     pub(crate) schema: Arc<Schema>,
     pub(crate) initial_memory_bytes: usize,
@@ -59,6 +59,8 @@ pub struct Connection {
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
     pub(crate) renames: RefCell<Vec<Rename>>,
+    /// See `record_foreign_key_suspension`.
+    pub(crate) has_suspended_keys: Cell<bool>,
     /// The results of `query` during `run_with_metered_results`.
     result_charge: RefCell<Option<Charge>>,
     /// Set during `run_in_open_transaction`.
@@ -101,6 +103,7 @@ impl Connection {
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
             renames: RefCell::default(),
+            has_suspended_keys: Cell::new(false),
             result_charge: RefCell::default(),
             requires_transaction: Cell::new(false),
         };

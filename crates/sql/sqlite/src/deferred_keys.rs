@@ -6,6 +6,7 @@
 use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
+use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
 
 use crate::lexer::{Lexer, quote_identifier};
@@ -42,20 +43,53 @@ impl TableViolations {
 }
 
 impl Connection {
-    /// Call it before a statement that can commit. `account` is that of the connection.
-    pub fn recount_deferred_violations(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
+    /// Call it before a COMMIT or, with `is_release`, a RELEASE. `account` is that of the connection.
+    pub fn recount_deferred_violations(
+        &self,
+        account: &Arc<MemoryAccount>,
+        is_release: bool,
+    ) -> Result<(), Error> {
         let (has_skipped_keys, has_counted_violations) = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys != 0, state.has_counted_violations != 0)
         });
-        if !has_skipped_keys || self.is_autocommit() {
+        let omits_unresolved_keys = if self.is_autocommit() {
             return Ok(());
-        }
-        // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
-        let violations = self.list_violations(!has_counted_violations)?;
+        } else if has_skipped_keys {
+            // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
+            !has_counted_violations
+        } else if self.has_suspended_keys.get() && has_counted_violations && !is_release {
+            // Such a key fails only a commit that SQLite would fail too, so its violation cannot be dropped.
+            !self.has_violations()
+        } else {
+            return Ok(());
+        };
+        let violations = self.list_violations(omits_unresolved_keys)?;
         let count = self.count_new_violations(violations, account)?;
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_set_violation_count(self.get_handle(), count) };
         Ok(())
+    }
+
+    /// If foreign keys are off, makes the COMMIT count the rows, provided that SQLite counts a violation now or later.
+    /// The repair of an uncounted violation would offset that one, and its own repair may not be counted.
+    pub fn record_foreign_key_suspension(&self) -> Result<(), Error> {
+        if !self.handle.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)?
+            && !self.has_suspended_keys.replace(true)
+        {
+            let has_violations = self.has_violations();
+            self.context.with_state(|state| {
+                if state.has_skipped_foreign_keys == 0 {
+                    state.has_counted_violations = has_violations.into();
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns whether SQLite's count of deferred violations would fail a commit.
+    fn has_violations(&self) -> bool {
+        // SAFETY: The handle is open.
+        unsafe { extension::flotilla_has_violations(self.get_handle()) != 0 }
     }
 
     /// Call it before editing the definition of a key or its columns.
@@ -188,6 +222,7 @@ impl Connection {
     pub(crate) fn clear_skipped_foreign_keys(&self) {
         if self.is_autocommit() {
             self.renames.take();
+            self.has_suspended_keys.set(false);
             self.context.with_state(|state| {
                 (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
             });

@@ -26,6 +26,7 @@ pub(crate) struct State {
     /// Nonzero if a schema change of this transaction has ignored foreign keys.
     pub has_skipped_foreign_keys: c_int,
     /// Nonzero if SQLite's count of deferred violations was not zero at that change, or at any time since.
+    /// Without such a change, it starts at `record_foreign_key_suspension`.
     pub has_counted_violations: c_int,
     /// Nonzero if `PRAGMA foreign_keys = IMMEDIATE` has kept violations in this transaction.
     pub has_kept_violations: c_int,
@@ -72,6 +73,7 @@ unsafe extern "C" {
         is_query_only: c_int,
     ) -> c_int;
     pub(crate) fn flotilla_invalidate_violation_count(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_has_violations(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_get_connection_pragmas(handle: *mut ffi::sqlite3) -> u64;
     pub(crate) fn flotilla_set_connection_pragmas(handle: *mut ffi::sqlite3, bits: u32);

@@ -86,7 +86,11 @@ unsafe extern "C" fn authorize(
     };
     let is_nested = !context.running_statement.get().is_null();
     match context.authorizer.borrow_mut().authorize(action, get_argument, is_nested) {
-        Decision::Allow => {
+        Decision::ApplySetting if !context.cancellation.try_begin_commit() => {
+            context.set_cause(Error::Timeout);
+            ffi::SQLITE_DENY
+        }
+        Decision::Allow | Decision::ApplySetting => {
             context.restrict_reuse(match action {
                 ffi::SQLITE_PRAGMA => {
                     Reuse::from_pragma(get_argument(0).unwrap_or_default(), get_argument(1))

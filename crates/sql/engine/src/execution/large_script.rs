@@ -21,6 +21,9 @@ impl Execution<'_> {
         self.with_text(&step.sql, |execution, text| {
             let sql = get_only_statement(text)?;
             let result = execution.run_statement(rewrite_foreign_key_pragma(sql), Some(step));
+            if let Some(connection) = &execution.stream.connection {
+                connection.record_foreign_key_suspension()?;
+            }
             if matches!(result, Err(Failure::Sqlite(_)))
                 && execution.stream.has_open_transaction()
                 && is_optional_statement(sql)

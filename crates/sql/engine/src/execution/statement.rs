@@ -57,10 +57,7 @@ impl Execution<'_> {
         }
         match (kind, &result) {
             _ if !self.is_cancelled => {}
-            // VACUUM commits without SQLite's commit hook.
-            (StatementKind::Rollback, _)
-            | (StatementKind::Vacuum, Ok(()))
-            | (_, Err(Failure::Request(_))) => {}
+            (StatementKind::Rollback, _) | (_, Err(Failure::Request(_))) => {}
             _ => {
                 // The statements behind a cancelled BEGIN must not autocommit.
                 if self.stream.is_autocommit() {
@@ -166,7 +163,8 @@ impl Execution<'_> {
                 Ok(())
             }
             _ if kind.may_commit(sql) => {
-                connection.recount_deferred_violations(account)?;
+                connection
+                    .recount_deferred_violations(account, kind == StatementKind::Savepoint)?;
                 step_statement(connection, output, sql, kind, request)
             }
             StatementKind::OtherWrite => {

@@ -1,5 +1,6 @@
 //! Cancellations and timeouts of statements that are too short for a periodic progress check.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use flotilla_engine::{EngineConfig, Volume};
@@ -85,20 +86,59 @@ fn statement_either_commits_or_counts_as_cancelled() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: a cancelled pragma applies")]
-fn cancelled_pragma_has_no_effect() {
-    let mut client = Client::with_table();
-    // Its compilation must outlast a time slice, so that the race also happens on one core.
-    let pragma = format!("PRAGMA /*{}*/ foreign_keys = OFF", " ".repeat(8 << 20));
-    for _ in 0..500 {
-        client.execute("PRAGMA foreign_keys = ON");
-        if race_with_cancellation(&mut client, &pragma).is_some() {
-            assert_eq!(
-                client.execute("PRAGMA foreign_keys"),
-                "1",
-                "known issue: a cancelled pragma applies"
-            );
+/// Cancels `sql` at each of its reads of the clock in turn, of which the last follows its last opcode.
+/// `state_query` shows its effect.
+fn assert_cancellation_is_atomic(setup: &[&str], sql: &str, state_query: &str) {
+    let mut cancellation_count = 0;
+    for read_index in 0.. {
+        let mut client = Client::with_table();
+        client.execute_all(setup);
+        let initial_state = client.execute(state_query);
+        let (operator, (sender, receiver)) = (client.open_stream(), mpsc::channel());
+        let mut read_indexes = 0..;
+        *client.platform.clock_hook.lock() = Some(Box::new(move || {
+            if read_indexes.next() == Some(read_index) {
+                let count = operator.engine.cancel_statements(operator.volume.get_id(), None);
+                sender.send(count).unwrap();
+            }
+        }));
+        let result = client.send_statements(&[sql]).results.remove(0);
+        client.platform.clock_hook.lock().take();
+        let Ok(count) = receiver.try_recv() else { break };
+        cancellation_count += count;
+        let has_effect = client.execute(state_query) != initial_state;
+        assert_eq!(has_effect, count == 0, "{sql}, cancelled at read {read_index}: {result}");
+        match count {
+            0 => assert_eq!(result["type"], "ok", "{result}"),
+            _ => assert_starts_with(format_error(&result), "STATEMENT_CANCELLED"),
         }
     }
+    assert_ne!(cancellation_count, 0, "no cancellation has counted {sql}");
+}
+
+#[test]
+fn cancelled_pragma_has_no_effect() {
+    for (sql, state_query) in [
+        ("PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys"),
+        ("PRAGMA foreign_keys = SUSPEND", "PRAGMA foreign_keys"),
+        ("EXPLAIN PRAGMA recursive_triggers = ON", "PRAGMA recursive_triggers"),
+        ("PRAGMA case_sensitive_like = ON", "SELECT 'a' LIKE 'A'"),
+        ("PRAGMA analysis_limit(5)", "PRAGMA analysis_limit"),
+        ("PRAGMA user_version = 1", "PRAGMA user_version"),
+        ("PRAGMA temp.user_version = 1", "PRAGMA temp.user_version"),
+    ] {
+        assert_cancellation_is_atomic(&[INSERT], sql, state_query);
+    }
+}
+
+#[test]
+fn cancelled_optimization_has_no_effect() {
+    let setup = ["CREATE INDEX by_value ON items(value)", INSERT];
+    assert_cancellation_is_atomic(&setup, "PRAGMA optimize", "SELECT count(*) FROM sqlite_schema");
+}
+
+#[test]
+fn cancelled_vacuum_has_no_effect() {
+    let setup = ["INSERT INTO items VALUES (zeroblob(20000))", "DELETE FROM items"];
+    assert_cancellation_is_atomic(&setup, "VACUUM", "PRAGMA page_count");
 }

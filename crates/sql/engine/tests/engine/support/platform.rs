@@ -36,6 +36,8 @@ pub struct ManualClockPlatform {
     pub run_count: AtomicUsize,
     /// Counted down by evictable jobs, which are evicted from 0 on.
     pub yields_until_eviction: Mutex<Option<usize>>,
+    /// Called whenever the statements of a request read the clock.
+    pub clock_hook: Mutex<Option<Box<dyn FnMut() + Send>>>,
 }
 
 impl ManualClockPlatform {
@@ -109,6 +111,11 @@ impl Platform for ManualClockPlatform {
     }
 
     fn get_monotonic_time(&self) -> Duration {
+        if INTERRUPTION.with_borrow(Option::is_some)
+            && let Some(hook) = &mut *self.clock_hook.lock()
+        {
+            hook();
+        }
         *self.time.borrow()
     }
 
