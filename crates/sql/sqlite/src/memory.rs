@@ -160,6 +160,18 @@ impl MemoryAccount {
         self.is_throttled.load(Relaxed)
     }
 
+    /// Returns the size up to which a pooled connection may bring compiled statements. While the burst pool may refuse
+    /// the database, they must leave half of its base memory to its requests.
+    pub(crate) fn get_statement_cache_limit(&self) -> usize {
+        let is_burst_pool_available = !self.is_throttled()
+            && get_memory_pressure() == MemoryPressure::Normal
+            && self.budget.burst_bytes.load(Relaxed) <= self.budget.limits.burst_pool_bytes / 2;
+        match is_burst_pool_available {
+            true => usize::MAX,
+            false => (self.max_base_bytes / 2).saturating_sub(self.get_used_bytes()),
+        }
+    }
+
     /// Returns the parts of `used_bytes` that belong to the base pool and to the burst pool.
     fn split_usage(&self, used_bytes: usize) -> (usize, usize) {
         let base_bytes = used_bytes.min(self.max_base_bytes);

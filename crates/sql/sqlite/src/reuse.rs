@@ -122,6 +122,7 @@ impl Connection {
             // The time of a cache hit would show which SQL texts another tenant has run.
             self.statements.get_mut().clear();
         }
+        self.evict_statements(account.get_statement_cache_limit());
         self.context.meter.set_account(account)?;
         self.set_snapshot(snapshot)?;
         if is_same_database {
@@ -149,11 +150,15 @@ impl Connection {
                 self.initial_fingerprint,
                 "a shareable connection must equal a new one"
             );
-            let max_bytes = self.initial_memory_bytes + MAX_SHARED_STATEMENT_BYTES;
-            let mut statements = self.statements.borrow_mut();
-            while self.get_memory_bytes() > max_bytes && statements.remove_lru().is_some() {}
+            self.evict_statements(self.initial_memory_bytes + MAX_SHARED_STATEMENT_BYTES);
         }
         Ok(self.context.meter.set_account(account)?)
+    }
+
+    /// Drops compiled statements until the connection has at most `max_bytes`.
+    fn evict_statements(&self, max_bytes: usize) {
+        let mut statements = self.statements.borrow_mut();
+        while self.get_memory_bytes() > max_bytes && statements.remove_lru().is_some() {}
     }
 
     /// Drops most compiled statements.

@@ -36,16 +36,19 @@ fn statements_do_not_run_behind_a_begin_or_pragma_without_memory() {
     for first_sql in ["BEGIN", "SAVEPOINT a", "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys(0)"]
     {
         let mut client = create_client_with_little_memory();
-        // The database is throttled, and its idle connection needs burst memory for its statements.
-        client.execute_error("SELECT length(randomblob(20000000))");
+        // The database is throttled, and its idle connection needs burst memory for its schema.
         for index in 0..30 {
-            client.execute(&format!("SELECT {index}, {} FROM items", ["*"; 1500].join(",")));
+            client.execute(&format!("CREATE VIEW v{index} AS SELECT {}", ["1"; 1500].join(",")));
         }
-        for database_id in [2, 3] {
+        client.execute_error("SELECT length(randomblob(20000000))");
+        client.execute(COUNT);
+        let mut writers = [2, 3].map(|database_id| client.open_database(database_id));
+        for writer in &mut writers {
             let sql = "CREATE TABLE t AS SELECT zeroblob(100000) FROM generate_series(1, 110)";
-            client.open_database(database_id).execute_all(&["BEGIN", sql]);
+            writer.execute_all(&["BEGIN", sql]);
         }
         let result = client.try_send(build_requests(&[first_sql, INSERT]));
+        writers.iter_mut().for_each(|writer| writer.execute_all(&["ROLLBACK"]));
         assert_eq!(client.execute(COUNT), "0", "{first_sql}");
         assert_eq!(get_refusal(result), "OUT_OF_MEMORY");
     }
@@ -420,14 +423,10 @@ fn refusal_frees_the_memory_that_its_stream_can_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cached statements count against the request")]
 fn small_query_needs_no_burst_memory_for_cached_statements() {
     let mut client = create_client_without_burst_memory("SELECT 1");
-    let results = client.send_statements(&[COUNT]).results;
-    assert_eq!(
-        results[0]["type"], "ok",
-        "known issue: cached statements count against the request"
-    );
+    assert_eq!(client.execute(COUNT), "0");
+    assert_eq!(client.execute("SELECT length(randomblob(100000))"), "100000");
 }
 
 #[test]
