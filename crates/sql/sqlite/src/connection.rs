@@ -559,8 +559,8 @@ impl Connection {
         Ok(())
     }
 
-    /// Makes temporary full-text tables write the rows that the open transaction has kept in memory.
-    fn flush_virtual_tables(&self) -> Result<(), Error> {
+    /// Makes full-text tables write the rows that the open transaction has kept in memory.
+    pub fn flush_virtual_tables(&self) -> Result<(), Error> {
         if self.is_autocommit() {
             return Ok(());
         }

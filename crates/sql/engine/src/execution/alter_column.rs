@@ -1,9 +1,11 @@
 //! libSQL's `ALTER TABLE t ALTER COLUMN c TO c <definition>`, by SQLite's procedure for editing the schema
 //! text. Unlike libSQL, it checks and converts the existing rows, so the database stays consistent.
 
+mod digests;
 mod full_text_guard;
 
 use std::collections::BTreeMap;
+use std::hash::RandomState;
 
 use flotilla_hrana::Error;
 use flotilla_sqlite::lexer::Lexer;
@@ -11,6 +13,7 @@ use flotilla_sqlite::{
     Connection, Error as SqliteError, Preparation, TableViolations, Value, ValueRef,
 };
 
+use self::digests::compute_digests;
 use self::full_text_guard::FullTextGuard;
 use super::failure::{Failure, convert_to_request_error};
 use crate::sql::{ColumnAlteration, quote_identifier, replace_column_definition};
@@ -111,7 +114,9 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     connection.run_without_triggers(|| {
         // Rows that are older than an added column do not store it, and would take the new default.
         let rewrite = format!("UPDATE OR ABORT {table} SET {column} = {column}");
-        rewrite_rows(connection, table_name, &rewrite)?;
+        run_with_stored_column_check(connection, alteration, || rewrite_rows(connection, table_name, &rewrite))?;
+        // The reset of the schema reconnects each full-text table, to which a temporary trigger may have written.
+        connection.flush_virtual_tables()?;
         connection.run_with_writable_schema(|| {
             connection.query(
                 "UPDATE main.sqlite_master SET sql = ?2 WHERE type = 'table' AND name = ?1 COLLATE NOCASE",
@@ -175,6 +180,30 @@ fn check_definition(connection: &Connection, definition: &str) -> Result<(), Fai
         }
     }
     Ok(())
+}
+
+/// Runs `rewrite`, and fails if it changes a stored generated column. That may have been computed from the subtype of
+/// a JSON value, which the row does not store.
+fn run_with_stored_column_check(
+    connection: &Connection,
+    ColumnAlteration { table, column, .. }: &ColumnAlteration,
+    rewrite: impl FnOnce() -> Result<(), SqliteError>,
+) -> Result<(), Failure> {
+    const LIST_STORED_COLUMNS: &str = "SELECT group_concat(format('\"%w\"', name)) FROM pragma_table_xinfo(?1, 'main') WHERE hidden = 3";
+    let rows = connection.query(LIST_STORED_COLUMNS, &[ValueRef::Text(table.as_bytes())])?;
+    let Value::Text(columns) = &rows[0][0] else { return Ok(rewrite()?) };
+    let query = format!("SELECT {columns} FROM main.{}", quote_identifier(table));
+    let hasher = RandomState::new();
+    let old_digests = compute_digests(connection, &hasher, &query)?;
+    rewrite()?;
+    let new_digests = compute_digests(connection, &hasher, &query)?;
+    match old_digests.iter().zip(&new_digests).find(|(old, new)| old != new) {
+        None => Ok(()),
+        Some(((name, _), _)) => Err(create_error(format!(
+            "ALTER COLUMN would change the stored column {name}, whose expression now has another result; \
+             to accept that, first run UPDATE {table} SET {column} = {column}"
+        ))),
+    }
 }
 
 /// Runs `update`, which assigns a column to itself. SQLite would count each older orphan as a new violation.

@@ -291,3 +291,22 @@ fn series_has_its_defaults_in_its_hidden_columns() {
         "3,4294967295,1"
     );
 }
+
+#[test]
+fn search_with_an_indexed_filter_runs_once() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE documents(id INTEGER PRIMARY KEY, category, embedding F32_BLOB(1))",
+        "CREATE INDEX by_embedding ON documents(libsql_vector_idx(embedding, 'metric=l2'))",
+        "CREATE INDEX by_category ON documents(category)",
+        "INSERT INTO documents SELECT value, value % 2, vector(json_array(value)) FROM generate_series(1, 200)",
+    ]);
+    for setup in ["SELECT 1", "ANALYZE"] {
+        client.execute(setup);
+        let query = "SELECT documents.id FROM vector_top_k('by_embedding', '[200]', 6) AS nearest
+                     JOIN documents ON documents.rowid = nearest.id WHERE category = 1";
+        let result = client.send_statements(&[query]).results.remove(0);
+        assert_eq!(format_rows(&result), "199;197;195");
+        assert!(result["response"]["result"]["rows_read"].as_u64().unwrap() < 400, "{result}");
+    }
+}

@@ -515,3 +515,45 @@ fn added_autoincrement_reuses_no_id() {
         );
     }
 }
+
+#[test]
+fn alter_column_keeps_the_full_text_writes_of_a_temporary_trigger_in_order() {
+    for module in ["fts4", "fts5"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE posts(id INTEGER PRIMARY KEY, title, score)",
+            &format!("CREATE VIRTUAL TABLE search USING {module}(title)"),
+            "INSERT INTO posts VALUES (1, 'old', 1)",
+            "INSERT INTO search(rowid, title) VALUES (1, 'old')",
+            "CREATE TEMP TRIGGER synchronize AFTER UPDATE ON posts
+             BEGIN UPDATE search SET title = new.title WHERE rowid = new.id; END",
+            "BEGIN",
+            "ALTER TABLE posts ALTER COLUMN score TO score TEXT",
+            "UPDATE posts SET title = 'new'",
+            "COMMIT",
+        ]);
+        let mut reader = client.open_stream();
+        assert_eq!(reader.execute("SELECT count(*) FROM search('old')"), "0", "{module}");
+        assert_eq!(reader.execute("PRAGMA integrity_check"), "ok", "{module}");
+    }
+}
+
+#[test]
+fn alter_column_changes_no_stored_column_whose_inputs_are_unchanged() {
+    for definition in ["TEXT NOT NULL", "VARCHAR(50)"] {
+        let mut client = Client::new();
+        client.execute_all(&[
+            "CREATE TABLE posts(score, tags TEXT, document AS (json_object('tags', tags)) STORED)",
+            "INSERT INTO posts VALUES (1, json_array('a'))",
+            "ALTER TABLE posts ALTER COLUMN score TO score TEXT",
+        ]);
+        let alteration = format!("ALTER TABLE posts ALTER COLUMN tags TO tags {definition}");
+        let error = client.execute_error(&alteration);
+        assert_starts_with(
+            error,
+            "SQLITE_ERROR: ALTER COLUMN would change the stored column document",
+        );
+        assert_eq!(client.execute("SELECT document ->> '$.tags[0]' FROM posts"), "a");
+        client.execute_all(&["UPDATE posts SET tags = tags", &alteration]);
+    }
+}

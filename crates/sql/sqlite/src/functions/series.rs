@@ -9,6 +9,7 @@ pub(super) const FUNCTION: TableFunction = TableFunction {
     min_argument_count: 1,
     default_arguments: &[DEFAULT_STOP, 1],
     estimated_row_count: 1000,
+    estimated_cost: 1000.0,
     open: open_series,
 };
 

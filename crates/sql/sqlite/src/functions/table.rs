@@ -17,6 +17,8 @@ pub(super) struct TableFunction {
     /// The values of the hidden columns after the first `min_argument_count`, if they have no argument.
     pub default_arguments: &'static [i64],
     pub estimated_row_count: i64,
+    /// The cost of one call, in rows read.
+    pub estimated_cost: f64,
     pub open: fn(&Call) -> CallResult<Box<dyn Rows>>,
 }
 
@@ -160,7 +162,7 @@ unsafe extern "C" fn plan_scan(
         return unsafe { report_result(table, Err(Exit::from_message(message))) };
     }
     plan.estimatedRows = function.estimated_row_count;
-    plan.estimatedCost = function.estimated_row_count as f64;
+    plan.estimatedCost = function.estimated_cost;
     ffi::SQLITE_OK
 }
 

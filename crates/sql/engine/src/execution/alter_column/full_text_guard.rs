@@ -1,11 +1,12 @@
 //! Keeps `ALTER COLUMN`, which fires no triggers, from changing a text that a full-text table has indexed.
 
 use std::collections::BTreeSet;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::RandomState;
 
 use flotilla_sqlite::lexer::{Lexer, Token};
-use flotilla_sqlite::{Connection, Error, Preparation, Value, ValueRef};
+use flotilla_sqlite::{Connection, Error, Value};
 
+use super::digests::{Digests, compute_digests};
 use crate::sql::quote_identifier;
 
 const FULL_TEXT_MODULES: [&str; 3] = ["fts3", "fts4", "fts5"];
@@ -18,9 +19,6 @@ struct Definition {
     sql: String,
     is_trigger: bool,
 }
-
-/// The name of each column of a table, and a digest of its rows' text.
-type Digests = Vec<(String, u64)>;
 
 /// The text of a table and of the full-text tables before a conversion.
 pub(super) struct FullTextGuard<'a> {
@@ -108,7 +106,11 @@ impl<'a> FullTextGuard<'a> {
     }
 
     fn compute_table_digests(&self) -> Result<Digests, Error> {
-        self.compute_digests(&format!("SELECT * FROM main.{}", quote_identifier(self.table)))
+        compute_digests(
+            self.connection,
+            &self.hasher,
+            &format!("SELECT * FROM main.{}", quote_identifier(self.table)),
+        )
     }
 
     /// A query of a table with external content returns what a rebuild would index, wherever that comes from.
@@ -118,35 +120,15 @@ impl<'a> FullTextGuard<'a> {
             return Ok(Vec::new());
         }
         let (schema, name) = (&table.schema, quote_identifier(&table.name));
-        match self.compute_digests(&format!("SELECT _rowid_, * FROM {schema}.{name}")) {
+        match compute_digests(
+            self.connection,
+            &self.hasher,
+            &format!("SELECT _rowid_, * FROM {schema}.{name}"),
+        ) {
             // It has no content, or its content table does not exist.
             Err(error) if error.get_code_name() == "SQLITE_ERROR" => Ok(Vec::new()),
             result => result,
         }
-    }
-
-    /// The digests do not depend on the order of the rows.
-    fn compute_digests(&self, query: &str) -> Result<Digests, Error> {
-        let statement = self.connection.prepare(query, Preparation::Uncached)?;
-        let mut digests = Digests::new();
-        for index in 0..statement.get_column_count() {
-            digests.push((statement.get_column_name(index).unwrap_or_default().into_owned(), 0));
-        }
-        drop(statement);
-        let indexes = || 0..digests.len();
-        let names: Vec<_> = indexes().map(|index| format!("c{index}")).collect();
-        let texts: Vec<_> = names.iter().map(|name| format!("CAST({name} AS TEXT)")).collect();
-        let (names, texts) = (names.join(", "), texts.join(", "));
-        let sql = format!("WITH content({names}) AS ({query}) SELECT {texts} FROM content");
-        let mut statement = self.connection.prepare(&sql, Preparation::Uncached)?;
-        while statement.step()? {
-            for (index, (_, digest)) in digests.iter_mut().enumerate() {
-                if let ValueRef::Text(text) = statement.get_value(index)? {
-                    *digest = digest.wrapping_add(self.hasher.hash_one(text));
-                }
-            }
-        }
-        Ok(digests)
     }
 }
 

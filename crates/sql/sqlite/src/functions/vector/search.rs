@@ -15,6 +15,8 @@ pub(in super::super) const SEARCH_FUNCTION: TableFunction = TableFunction {
     min_argument_count: 3,
     default_arguments: &[],
     estimated_row_count: 10,
+    // Each call reads the whole table, so a join must not repeat it. A far higher cost would hide that of the other loops.
+    estimated_cost: 10_000.0,
     open: open_search,
 };
 
