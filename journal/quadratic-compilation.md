@@ -10,5 +10,9 @@
 
 **Test.** `comparisons_of_terms_and_renames_check_their_progress` counts the checks.
 
+**Twins.** Another independent model tester of the engine found two in our own corrections: the search of all virtual columns for each reference to one, from 0.4.1, and the comparison of
+the terms of an `EXCEPT` for each column of a condition, from 0.4.0. They ran for 37 and 45 s under a timeout of 2 s. Both now charge each step, and still take quadratic time until the timeout.
+`searches_of_virtual_columns_and_compound_terms_check_their_progress` failed before.
+
 **Open.** A new connection parses its schema before it has a deadline, which took 21 s for a crafted one. A prototype with a deadline stopped at the timeout on a real node, but so did `DROP TABLE`, which left the database unusable. It was not kept.
 `opening_a_connection_stops_at_the_timeout` is expected to fail.

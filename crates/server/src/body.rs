@@ -137,11 +137,13 @@ pub struct SqlBody {
     reader: Option<BodyReader>,
     /// The whole body, or else at most its first `CHUNK_BYTES`.
     bytes: Bytes,
+    /// That of the whole body.
+    reservation: Option<Arc<Reservation>>,
 }
 
 impl SqlBody {
     pub fn new(body: Body) -> Self {
-        Self { reader: Some(BodyReader::new(body)), bytes: Bytes::new() }
+        Self { reader: Some(BodyReader::new(body)), bytes: Bytes::new(), reservation: None }
     }
 
     /// Returns the body, which counts against the database's budget until it and `self` are dropped.
@@ -163,10 +165,17 @@ impl SqlBody {
                 self.bytes = buffer.bytes.iter().take(CHUNK_BYTES).copied().collect();
                 return Err(error);
             }
-            (self.reader, self.bytes) =
-                (None, attach_reservation(buffer.bytes, buffer.reservation));
+            (self.reader, self.reservation) = (None, buffer.reservation.map(Arc::new));
+            return Ok(self.replace_bytes(buffer.bytes));
         }
         Ok(self.bytes.clone())
+    }
+
+    /// Replaces the body by its translation, which takes over its reservation. Requests that waited for a second one
+    /// would wait for each other.
+    pub fn replace_bytes(&mut self, bytes: Vec<u8>) -> Bytes {
+        self.bytes = attach_reservation(bytes, self.reservation.clone());
+        self.bytes.clone()
     }
 
     /// Returns the body if it has been read, or else as much of its start as arrives in time.
@@ -201,6 +210,7 @@ mod tests {
     use std::convert::Infallible;
     use std::future::pending;
 
+    use futures::future::join_all;
     use futures::{StreamExt, stream};
     use proptest::prelude::*;
 
@@ -246,6 +256,22 @@ mod tests {
             body.read_all(&Arc::default(), &"app".parse().unwrap(), pending()).await.unwrap_err();
             assert!(body.recover_bytes().await == expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: each body waits for the buffers of the others")]
+    async fn concurrent_bodies_of_unknown_length_are_all_read() {
+        let (budget, database) = (Arc::default(), "app".parse().unwrap());
+        let chunks = [Bytes::from(vec![0; 16 * CHUNK_BYTES]), "x".into()];
+        let read_body = async |_| {
+            let body = Body::from_stream(stream::iter(chunks.clone()).map(Ok::<_, Infallible>));
+            SqlBody::new(body).read_all(&budget, &database, pending()).await.is_ok()
+        };
+        let results = join_all((0..100).map(read_body)).await;
+        assert!(
+            !results.contains(&false),
+            "known issue: each body waits for the buffers of the others"
+        );
     }
 
     #[tokio::test(start_paused = true)]

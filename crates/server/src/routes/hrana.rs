@@ -22,7 +22,6 @@ use super::stateless::decode_response;
 use super::{cors, django, go_client};
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
-use crate::budget::attach_reservation;
 use crate::error::ApiError;
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
@@ -183,10 +182,14 @@ async fn execute_request(
             if adapts_body {
                 *endpoint = endpoint.detect_transaction(&bytes);
             }
-            Box::pin(translate_request(state, &database, *endpoint, bytes)).await?
+            let endpoint = *endpoint;
+            let pipeline =
+                state.process_bytes(bytes.len(), move || endpoint.encode_pipeline(&bytes));
+            body.replace_bytes(Box::pin(pipeline).await?)
         }
         (Ok(bytes), _) if is_go_client && go_client::is_script_on_stream(&bytes) => {
-            Box::pin(mark_go_script(state, &database, bytes)).await?
+            let pipeline = state.process_bytes(bytes.len(), move || go_client::mark_script(&bytes));
+            body.replace_bytes(Box::pin(pipeline).await)
         }
         (result, _) => result?,
     };
@@ -221,27 +224,6 @@ async fn add_blob_values(
         Some(extended_response) => state.budget.hold_response(database, extended_response.into()),
         None => Ok(response),
     }
-}
-
-async fn mark_go_script(
-    state: &ServerState,
-    database: &DatabaseName,
-    body: Bytes,
-) -> Result<Bytes, ApiError> {
-    let reservation = state.budget.reserve_request(database, body.len()).await?;
-    let pipeline = state.process_bytes(body.len(), move || go_client::mark_script(&body));
-    Ok(attach_reservation(pipeline.await, reservation))
-}
-
-async fn translate_request(
-    state: &ServerState,
-    database: &DatabaseName,
-    endpoint: StatelessEndpoint,
-    body: Bytes,
-) -> Result<Bytes, ApiError> {
-    let reservation = state.budget.reserve_request(database, body.len()).await?;
-    let pipeline = state.process_bytes(body.len(), move || endpoint.encode_pipeline(&body));
-    Ok(attach_reservation(pipeline.await?, reservation))
 }
 
 /// Returns a body for which no buffer is free, if it only closes a stream. The requests that hold the

@@ -78,7 +78,7 @@ const QUERIES: &[Patch] = &[
     patch(
         "static int pushDownWhereTerms(",
         "while( pSubq ){",
-        "$0 if( pSubq->op==TK_EXCEPT && flotillaReadsMixedAffinity(pWhere, pSubq) ){
+        "$0 if( pSubq->op==TK_EXCEPT && flotillaReadsMixedAffinity(pParse, pWhere, pSubq) ){
            pSubq = pSubq->pPrior;
            continue;
          }",

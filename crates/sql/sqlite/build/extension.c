@@ -69,6 +69,7 @@ struct {
   if( (module)->xCreate && (module)->xCreate!=(module)->xConnect ) db->flotilla.readRowCount += (count)
 
 static int flotillaCheckProgress(struct sqlite3 *db);
+static int flotillaChargeSearch(struct Walker *walker);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
 static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
 static struct Module *flotillaRegisterModule(struct sqlite3 *db, const char *name);
@@ -84,7 +85,7 @@ static void flotillaReduceDepth(struct sqlite3 *db, struct yyStackEntry *first, 
 static struct Expr *flotillaCopyExpression(struct sqlite3 *db, const struct Expr *expression, int flags);
 static int flotillaExpandSelect(struct Walker *walker, struct Select *select);
 static int flotillaAddSourceTypes(struct Walker *walker, struct Select *select);
-static int flotillaReadsMixedAffinity(struct Expr *condition, struct Select *term);
+static int flotillaReadsMixedAffinity(struct Parse *parse, struct Expr *condition, struct Select *term);
 static int flotillaFindDistantUsing(struct SrcList *sources, const char *name);
 static int flotillaBeginExpression(struct Parse *parse, struct Expr *expression, int kind);
 static int flotillaCodeNewColumn(struct Parse*, struct Table*, struct Column*, int sourceRegister, int targetRegister);
@@ -157,21 +158,29 @@ static int flotillaAddSourceTypes(Walker *walker, Select *select){
   return hasTypes ? WRC_Prune : WRC_Continue;
 }
 
+/* Records one step of a search. If the statement must stop, returns 1, and the compiler unwinds as from a failed allocation. */
+static int flotillaChargeSearch(Walker *walker){
+  if( !FLOTILLA_CHARGE(walker->pParse->db, 16) ) return 0;
+  sqlite3OomFault(walker->pParse->db);
+  return 1;
+}
+
 static int flotillaFindMixedAffinity(Walker *walker, Expr *expression){
   Select *term = walker->u.pSelect;
+  if( flotillaChargeSearch(walker) ) return WRC_Abort;
   if( expression->op!=TK_COLUMN ) return WRC_Continue;
   int index = expression->iColumn;
   if( index<0 || index>=term->pEList->nExpr ) return WRC_Continue;
   char affinity = sqlite3ExprAffinity(term->pEList->a[index].pExpr);
   for(Select *prior = term->pPrior; prior; prior = prior->pPrior){
-    if( sqlite3ExprAffinity(prior->pEList->a[index].pExpr)!=affinity ) return WRC_Abort;
+    if( flotillaChargeSearch(walker) || sqlite3ExprAffinity(prior->pEList->a[index].pExpr)!=affinity ) return WRC_Abort;
   }
   return WRC_Continue;
 }
 
 /* Returns whether `condition` reads a column of a compound whose affinity differs in `term` and an earlier term. */
-static int flotillaReadsMixedAffinity(Expr *condition, Select *term){
-  Walker walker = {.xExprCallback = flotillaFindMixedAffinity, .u.pSelect = term};
+static int flotillaReadsMixedAffinity(Parse *parse, Expr *condition, Select *term){
+  Walker walker = {.pParse = parse, .xExprCallback = flotillaFindMixedAffinity, .u.pSelect = term};
   return sqlite3WalkExpr(&walker, condition)==WRC_Abort;
 }
 

@@ -4,6 +4,7 @@
 */
 
 static int flotillaFindJsonState(Walker *walker, Expr *expression){
+  if( flotillaChargeSearch(walker) ) return WRC_Abort;
   int returnsJsonb = expression->op==TK_FUNCTION && sqlite3_strnicmp(expression->u.zToken, "jsonb", 5)==0;
   return returnsJsonb || ExprHasProperty(expression, EP_SubtArg) ? WRC_Abort : WRC_Continue;
 }
@@ -15,7 +16,7 @@ static int flotillaFindGeneratedJsonState(Walker *walker, Expr *expression){
   if( walker->eCode || !(table->aCol[expression->iColumn].colFlags & COLFLAG_VIRTUAL) ) return WRC_Continue;
   /* One search of all virtual columns replaces a recursion through their dependencies. */
   walker->eCode = 1;
-  Walker search = {.xExprCallback = flotillaFindJsonState};
+  Walker search = {.pParse = walker->pParse, .xExprCallback = flotillaFindJsonState};
   for(Column *column = table->aCol; column < table->aCol + table->nCol; column++){
     if( !(column->colFlags & COLFLAG_VIRTUAL) ) continue;
     if( sqlite3WalkExpr(&search, sqlite3ColumnExpr(table, column))==WRC_Abort ) return WRC_Abort;
@@ -26,7 +27,7 @@ static int flotillaFindGeneratedJsonState(Walker *walker, Expr *expression){
 /* Sets `flotillaExpressionKind` to `kind`, unless `expression` is nested or reads no JSON state. Returns the previous kind. */
 static int flotillaBeginExpression(Parse *parse, Expr *expression, int kind){
   int previousKind = parse->flotillaExpressionKind;
-  Walker search = {.xExprCallback = flotillaFindGeneratedJsonState};
+  Walker search = {.pParse = parse, .xExprCallback = flotillaFindGeneratedJsonState};
   if( !previousKind && sqlite3WalkExpr(&search, expression)==WRC_Abort ){
     parse->flotillaExpressionKind = kind;
     /* The opcode requires a valid register. */

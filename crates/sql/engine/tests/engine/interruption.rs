@@ -241,6 +241,35 @@ fn comparisons_of_terms_and_renames_check_their_progress() {
 }
 
 #[test]
+fn searches_of_virtual_columns_and_compound_terms_check_their_progress() {
+    let mut client = Client::new();
+    let list = repeat("1", 5000, ",");
+    client.execute_all(&[
+        &format!("CREATE TABLE chain(a, b AS (a), c AS (b), d AS (a IN ({list})))"),
+        "CREATE TABLE mixed(a INT, b INT, c TEXT)",
+    ]);
+    let terms = repeat("EXCEPT SELECT a, b FROM mixed", 100, " ");
+    let queries = [
+        format!("SELECT 1 FROM chain WHERE a IN ({})", repeat("c", 5000, ",")),
+        format!(
+            "SELECT * FROM (SELECT a, c FROM mixed {terms}) WHERE 1 IN ({}) OR c = 'x'",
+            repeat("a", 5000, ",")
+        ),
+    ];
+    let yield_counts = queries.map(|query| {
+        let initial_count = client.platform.get_yield_count();
+        client.execute(&query);
+        let yield_count = client.platform.get_yield_count() - initial_count;
+        client
+            .platform
+            .schedule_clock_advance(yield_count / 2, EngineConfig::default().statement_timeout);
+        assert_starts_with(client.execute_error(&query), "STATEMENT_TIMEOUT");
+        yield_count
+    });
+    assert!(yield_counts.iter().all(|count| *count > 2000), "{yield_counts:?} checks");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a new connection parses its schema without a deadline")]
 fn opening_a_connection_stops_at_the_timeout() {
     let mut client = Client::new();

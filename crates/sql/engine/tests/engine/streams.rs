@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use flotilla_engine::{Access, VolumeError};
+use flotilla_engine::{Access, Volume, VolumeError};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -167,6 +167,22 @@ fn consumed_baton_never_runs_again() {
         assert_transaction_is_aborted(&mut replay, "STREAM_EXPIRED");
     }
     assert_eq!(client.execute(COUNT), "3");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the transaction outlasts its ROLLBACK")]
+fn rollback_after_a_lost_response_ends_its_transaction() {
+    let mut client = Client::with_table();
+    client.execute_all(&["BEGIN", INSERT]);
+    client.clone().execute(COUNT);
+    for _ in 0..2 {
+        client.send_statements(&["ROLLBACK"]);
+    }
+    client.send(json!([{"type": "close"}]));
+    assert!(
+        !client.engine.has_open_transaction(client.volume.get_id()),
+        "known issue: the transaction outlasts its ROLLBACK"
+    );
 }
 
 #[test]

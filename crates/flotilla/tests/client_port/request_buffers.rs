@@ -1,0 +1,78 @@
+//! Large requests that compete for the 96 MiB of their database's buffers.
+
+use anyhow::ensure;
+use flotilla_testkit::{ADMIN_TOKEN, Client, build_pipeline, wait_until};
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::{configure_cluster, continue_stream, count_items, send_statement, start_cluster};
+
+fn build_insert(padding_bytes: usize) -> String {
+    format!("INSERT INTO items /*{}*/ VALUES (1)", " ".repeat(padding_bytes))
+}
+
+async fn get_buffer_bytes(client: &Client) -> anyhow::Result<usize> {
+    Ok(client.get_metrics().await?.get_value("flotilla_client_buffer_bytes") as usize)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn translated_request_needs_no_second_buffer() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    // Three incomplete bodies leave 3 MiB.
+    let head = format!(
+        "POST /db/app/v2/pipeline HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n\
+         Content-Length: {}\r\n\r\n",
+        31 << 20
+    );
+    let mut sockets = Vec::new();
+    for _ in 0..3 {
+        let mut socket = TcpStream::connect(cluster.get_node(0).client_address).await.unwrap();
+        socket.write_all(head.as_bytes()).await.unwrap();
+        // It extends the time limit of the body by 128 s.
+        socket.write_all(&vec![b' '; 16 << 20]).await.unwrap();
+        sockets.push(socket);
+    }
+    let check_buffers = async || {
+        ensure!(get_buffer_bytes(&client).await? >= 93 << 20);
+        Ok(())
+    };
+    wait_until("the bodies have their buffers", check_buffers).await.unwrap();
+
+    let step = json!({"stmt": {"sql": build_insert(2 << 20)}});
+    let baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
+    let script = format!(
+        r#"{{"baton":{baton},"requests":[{{"type":"batch","batch":{{"steps":[{step}]}}}}]}}"#
+    );
+    let headers = [("x-libsql-client-version", "libsql-remote-go-unknown")];
+    for (path, body) in [("/db/app/v2/pipeline", script), ("/db/app/v1/execute", step.to_string())]
+    {
+        client.send_request("POST", path, &headers, body).await.unwrap().require_success().unwrap();
+    }
+    assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the waiting writers hold all buffers")]
+async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let insert = build_insert(10 << 20);
+    let pipeline = build_pipeline(&[&insert]);
+    let baton = continue_stream(&client, &Value::Null, "BEGIN IMMEDIATE").await;
+    let start_writer = |_| {
+        let (client, pipeline) = (client.clone(), pipeline.clone());
+        tokio::spawn(async move { client.send_pipeline("app", &pipeline).await })
+    };
+    let writers = Vec::from_iter((0..9).map(start_writer));
+    let has_writer_finished = || writers.iter().any(|writer| writer.is_finished());
+    let check_buffers = async || {
+        ensure!(has_writer_finished() || get_buffer_bytes(&client).await? >= 90 << 20);
+        Ok(())
+    };
+    wait_until("the writers have their buffers", check_buffers).await.unwrap();
+    let body = send_statement(&client, &baton, &insert).await.parse_json().unwrap();
+    assert!(
+        body["results"][0]["type"] == "ok" && !has_writer_finished(),
+        "known issue: the waiting writers hold all buffers"
+    );
+}
