@@ -39,9 +39,13 @@ pub(crate) fn rebuild_stale_indexes(
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
         disable_journal(connection)?;
         connection.pragma_update(None, "ignore_check_constraints", true)?;
-        rebuild_expression_indexes(connection)?;
-        for (name, sql) in list_definitions(connection, "type = 'table' AND rootpage > 0")? {
-            store_old_defaults(connection, &name, &sql)?;
+        // A rebuild erases the old defaults from its index, but a stale index fails the check that finds them.
+        let tables = list_definitions(connection, "type = 'table' AND rootpage > 0")?;
+        for prepare_check in [|_: &Connection| Ok(()), rebuild_expression_indexes] {
+            prepare_check(connection)?;
+            for (name, sql) in &tables {
+                store_old_defaults(connection, name, sql, prepare_check)?;
+            }
         }
         for table in list_full_text_tables(connection)? {
             if table.is_stale(connection)? {
@@ -128,8 +132,13 @@ fn rebuild_expression_indexes(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 /// A row from before `ADD COLUMN c TEXT DEFAULT 0.50` stores no value. SQLite 3.40 reads '0.50', and this version '0.5'.
-/// If the table's indexes agree only with the former, that value is stored.
-fn store_old_defaults(connection: &Connection, name: &str, sql: &str) -> rusqlite::Result<()> {
+/// If the table's indexes agree only with the former, that value is stored. `prepare_check` runs after each change of the default.
+fn store_old_defaults(
+    connection: &Connection,
+    name: &str,
+    sql: &str,
+    prepare_check: fn(&Connection) -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
     let query_column = |expression: &str| {
         let query = format!(
             "SELECT {expression} FROM temp.pragma_table_xinfo('{}')",
@@ -163,7 +172,7 @@ fn store_old_defaults(connection: &Connection, name: &str, sql: &str) -> rusqlit
             [name, sql],
         )?;
         connection.pragma_update(None, "writable_schema", "RESET")?;
-        rebuild_expression_indexes(connection)
+        prepare_check(connection)
     };
     set_definition(&quote_defaults(sql, &defaults))?;
     if passes_check(connection, &check)? {

@@ -618,21 +618,32 @@ fn exports_leave_a_slot_to_the_imports_that_read_them() {
 
 #[test]
 fn index_on_a_float_default_of_an_older_version_is_imported() {
-    // SQLite 3.40 reads this default as '0.50', which the index holds.
-    let bytes = create_file_bytes(
-        "CREATE TABLE t(a); INSERT INTO t VALUES (1); ALTER TABLE t ADD b TEXT DEFAULT '0.50'; CREATE INDEX i ON t(b);
-         ALTER TABLE t ADD zip TEXT DEFAULT 00000;
-         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '''0.50''', '0.50');",
-    );
-    let mut result = None;
-    run_test(
-        |_| {},
-        async |fixture| {
-            result = Some(fixture.import_bytes("app", &bytes, Default::default()).await)
-        },
-    );
-    let file = save_file(&result.unwrap().unwrap());
-    assert_eq!(query_rows(file.path(), "SELECT b = '0.50' AND zip = '0' FROM t"), ["Integer(1)"]);
+    let index_definitions = [
+        "t(b)",
+        "t(b) WHERE a > 0",
+        "t(b, abs(a))",
+        "t(a) WHERE b = '0.50'",
+        "t(b); CREATE INDEX stale ON t(printf('%.15g', a))",
+    ];
+    for definition in index_definitions {
+        // SQLite 3.40 reads this default as '0.50', which the index holds.
+        let bytes = create_file_bytes(&format!(
+            "CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); ALTER TABLE t ADD b TEXT DEFAULT '0.50';
+             CREATE INDEX i ON {definition}; ALTER TABLE t ADD zip TEXT DEFAULT 00000; PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = replace(sql, 'DEFAULT ''0.50''', 'DEFAULT 0.50');
+             UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');"
+        ));
+        let mut result = None;
+        run_test(
+            |_| {},
+            async |fixture| {
+                result = Some(fixture.import_bytes("app", &bytes, Default::default()).await)
+            },
+        );
+        let file = save_file(&result.unwrap().unwrap());
+        let rows = query_rows(file.path(), "SELECT b = '0.50' AND zip = '0' FROM t NOT INDEXED");
+        assert_eq!(rows, ["Integer(1)"], "{definition}");
+    }
 }
 
 #[test]
