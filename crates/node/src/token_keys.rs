@@ -27,7 +27,11 @@ impl KeyHistory {
     ) -> Result<Self, StartError> {
         if is_replacement {
             self.retired.append(&mut self.active);
-            self.retired.retain(|key| !keys.contains(key));
+            self.active.extend(self.retired.extract_if(.., |key| keys.contains(key)));
+            // A secondary key that is newer than the signing one is back at step 1 of a rotation.
+            if let Some(index) = self.active.iter().position(|key| *key == keys[0]) {
+                self.active.truncate(index + 1);
+            }
         }
         self.admit_node(keys).map_err(|cause| {
             StartError(format!(

@@ -71,7 +71,7 @@ async fn old_and_new_tokens_overlap_until_the_old_secrets_are_removed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
     let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
-    let other_secret = &*"x".repeat(32);
+    let (other_secret, last_secret) = (&*"x".repeat(32), &*"y".repeat(32));
     // The signing secret, the secondary one, the override, and the expected error.
     for (values, expected_error) in [
         (["", "", ""], None),
@@ -89,6 +89,13 @@ async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
         ([NEW_SECRET, "", ""], Some("signs its tokens with another secret")),
         ([other_secret, "bucket", ""], Some("retired")),
         ([other_secret, NEW_SECRET, ""], Some("retired")),
+        // A replacement at step 2 of a rotation.
+        ([last_secret, other_secret, "true"], None),
+        ([last_secret, "", ""], None),
+        ([last_secret, other_secret, ""], Some("retired")),
+        // A replacement that returns to step 1.
+        ([other_secret, last_secret, "true"], None),
+        ([other_secret, "", ""], None),
     ] {
         let names = ["TOKEN_SECRET", "SECONDARY_TOKEN_SECRET", "REPLACE_TOKEN_SECRET"];
         let variables = names.into_iter().zip(values).filter(|(_, value)| !value.is_empty());
