@@ -175,3 +175,43 @@ async fn nothing_runs_after_a_pasted_quit_or_the_error_comment_of_a_dump() {
     assert_eq!(names, [["first"]]);
     outcome.expect_failure(1, "line 3: the dump has an ERROR comment");
 }
+
+/// Types all of `lines` in one write, and returns the values of the table `t` after the shell has ended.
+async fn type_ahead(terminal_type: &str, lines: &[&str]) -> Vec<Vec<serde_json::Value>> {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    let schema = ["CREATE TABLE t (a UNIQUE)", "INSERT INTO t VALUES (1), (2)"];
+    client.execute_sql("app", &schema).await.unwrap();
+    let mut shell = harness.spawn_on_terminal_of_type("shell app", terminal_type);
+    send_input(&mut shell, "").await;
+    let text = format!("{}\r.quit\r", lines.join("\r"));
+    shell.stdin.as_mut().unwrap().write_all(text.as_bytes()).await.unwrap();
+    // This closes the input, so a shell that has dropped `.quit` ends too.
+    Outcome::wait_for_process(shell).await;
+    client.execute_sql("app", &["SELECT '' || a FROM t ORDER BY a"]).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_are_typed_ahead_all_run() {
+    let lines = ["DELETE FROM t", "WHERE a = 1", ";", "INSERT INTO t VALUES (3);"];
+    assert_eq!(type_ahead("xterm", &lines).await, [["2"], ["3"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rest_of_a_lost_transaction_does_not_autocommit() {
+    let lines = [
+        "BEGIN; SAVEPOINT first;",
+        "INSERT OR ROLLBACK INTO t VALUES (1);",
+        "ROLLBACK TO first;",
+        "DELETE FROM t;",
+        "COMMIT;",
+        "DELETE FROM t;",
+        "ROLLBACK;",
+        "BEGIN MISSPELLED;",
+        "DELETE FROM t;",
+        "ROLLBACK;",
+        "INSERT INTO t VALUES (3);",
+    ];
+    assert_eq!(type_ahead("dumb", &lines).await, [["1"], ["2"], ["3"]]);
+}

@@ -173,7 +173,8 @@ impl Shell {
     }
 
     fn format_prompt(&self, name: &DatabaseName) -> String {
-        let label = format!("{name}{}", if self.session.is_in_transaction() { "*" } else { "" });
+        let is_open = self.session.is_in_transaction() || self.session.needs_rollback();
+        let label = format!("{name}{}", if is_open { "*" } else { "" });
         match self.splitter.get_pending_statement() {
             Some(_) => format!("{:>width$}> ", "...", width = label.len()),
             None => format!("{label}> "),

@@ -1,7 +1,8 @@
 //! One Hrana stream, which keeps a transaction open between statements.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_format::DatabaseName;
+use flotilla_sqlite::lexer::Lexer;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -28,7 +29,7 @@ struct StreamResponse {
     is_autocommit: Option<bool>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct StatementResult {
     pub cols: Vec<Column>,
     pub rows: Vec<Vec<SqlValue>>,
@@ -54,9 +55,16 @@ pub struct Session {
     path: String,
     baton: Option<String>,
     is_in_transaction: bool,
+    /// Whether an error has ended or prevented a transaction. Its further statements may be typed ahead, and must not autocommit.
+    needs_rollback: bool,
     state: StreamState,
     /// Whether the stream may lack some of the pragmas of `state`.
     needs_pragmas: bool,
+}
+
+fn is_rollback(sql: &str) -> bool {
+    let mut lexer = Lexer::new(sql);
+    lexer.accept(&["ROLLBACK"]) && !lexer.any(|token| token.is("TO"))
 }
 
 impl Session {
@@ -67,6 +75,7 @@ impl Session {
             path,
             baton: None,
             is_in_transaction: false,
+            needs_rollback: false,
             state: StreamState::default(),
             needs_pragmas: false,
         }
@@ -76,8 +85,32 @@ impl Session {
         self.is_in_transaction
     }
 
-    /// Runs `sql` with the pragmas of all earlier statements, also if their stream has been lost.
+    pub fn needs_rollback(&self) -> bool {
+        self.needs_rollback
+    }
+
     pub async fn execute_statement(
+        &mut self,
+        sql: &str,
+        argument: Option<&str>,
+    ) -> Result<StatementResult> {
+        if self.needs_rollback {
+            ensure!(
+                is_rollback(sql),
+                "the statement was not run, since its transaction has failed; enter ROLLBACK"
+            );
+            self.needs_rollback = false;
+            return Ok(StatementResult::default());
+        }
+        // It is set first, since Ctrl-C drops this future.
+        self.needs_rollback = self.is_in_transaction || Lexer::new(sql).accept(&["BEGIN"]);
+        let result = self.send_with_pragmas(sql, argument).await;
+        self.needs_rollback &= result.is_err() && !self.is_in_transaction;
+        result
+    }
+
+    /// Runs `sql` with the pragmas of all earlier statements, also if their stream has been lost.
+    async fn send_with_pragmas(
         &mut self,
         sql: &str,
         argument: Option<&str>,
