@@ -30,9 +30,8 @@ async fn send_batch(client: &Client, version: &str, baton: &Value, steps: &Value
 }
 
 async fn post_batch(client: &Client, version: &str, baton: &Value, steps: &Value) -> Response {
-    let body = format!(
-        r#"{{"baton":{baton},"requests":[{{"type":"batch","batch":{{"steps":{steps}}}}}]}}"#
-    );
+    let baton = if baton.is_null() { String::new() } else { format!(r#""baton":{baton},"#) };
+    let body = format!(r#"{{{baton}"requests":[{{"type":"batch","batch":{{"steps":{steps}}}}}]}}"#);
     let headers = [("x-libsql-client-version", version)];
     client.send_request("POST", "/db/app/v2/pipeline", &headers, body).await.unwrap()
 }
@@ -80,6 +79,46 @@ async fn conditional_rollback_ends_the_transaction_of_its_script_or_of_another_c
         continue_stream(&client, &send_batch(&client, version, &baton, &steps).await, INSERT).await;
         assert_eq!(count_items(&client).await, initial_count + 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_script_aborts_the_transaction_that_it_would_leave_open() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for (earlier_sql, script, is_abort_expected) in [
+        (None, &["BEGIN IMMEDIATE", INSERT, INVALID_STATEMENT][..], true),
+        (None, &["BEGIN", "SAVEPOINT a", INVALID_STATEMENT, "RELEASE a"], true),
+        (Some("SELECT 1"), &["SAVEPOINT a", INSERT, INVALID_STATEMENT], true),
+        (Some("BEGIN"), &["COMMIT", "BEGIN", INSERT, INVALID_STATEMENT], true),
+        (None, &["BEGIN", INSERT, INVALID_STATEMENT, "COMMIT"], false),
+        (None, &["BEGIN", INSERT, INVALID_STATEMENT, "ROLLBACK"], false),
+        (None, &["SAVEPOINT a", INSERT, INVALID_STATEMENT, "RELEASE a"], false),
+        (None, &[INVALID_STATEMENT, "BEGIN"], false),
+    ] {
+        let baton = match earlier_sql {
+            Some(sql) => continue_stream(&client, &Value::Null, sql).await,
+            None => Value::Null,
+        };
+        let baton = send_batch(&client, GO_VERSION, &baton, &build_script(script)).await;
+        let body = send_statement(&client, &baton, INSERT).await.parse_json().unwrap();
+        assert_eq!(count_items(&client).await, i64::from(!is_abort_expected), "{script:?}");
+        client.execute_sql("app", &["DELETE FROM items"]).await.unwrap();
+        if is_abort_expected {
+            continue_stream(&client, &body["baton"], "ROLLBACK").await;
+        }
+    }
+}
+
+/// The pool closes the stream of a connection before it reuses that connection.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the pool discards the BEGIN")]
+async fn transaction_of_separate_calls_on_a_pool_rolls_back() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    for sql in ["BEGIN", INSERT, "ROLLBACK"] {
+        let body = send_statement(&client, &Value::Null, sql).await.parse_json().unwrap();
+        let close = json!({"baton": body["baton"], "requests": [{"type": "close"}]});
+        client.send_pipeline("app", &close).await.unwrap();
+    }
+    assert_eq!(count_items(&client).await, 0, "known issue: the pool discards the BEGIN");
 }
 
 /// Replays a text of over 20 MiB. The client replaces its transaction statements with one transaction.

@@ -1,4 +1,4 @@
-//! Large requests that compete for the 96 MiB of their database's buffers.
+//! Requests and cursors that compete for their database's buffers.
 
 use anyhow::ensure;
 use flotilla_testkit::{ADMIN_TOKEN, Client, build_pipeline, wait_until};
@@ -6,7 +6,10 @@ use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::{configure_cluster, continue_stream, count_items, send_statement, start_cluster};
+use crate::socket::Socket;
+use crate::{
+    configure_cluster, continue_stream, count_items, create_token, send_statement, start_cluster,
+};
 
 fn build_insert(padding_bytes: usize) -> String {
     format!("INSERT INTO items /*{}*/ VALUES (1)", " ".repeat(padding_bytes))
@@ -75,4 +78,38 @@ async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
         body["results"][0]["type"] == "ok" && !has_writer_finished(),
         "known issue: the waiting writers hold all buffers"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_cursor_frees_its_buffer() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    for (id, sql) in [(1, "SELECT 1"), (2, "SELECT zeroblob(1000000)")] {
+        let batch = json!({"steps": [{"stmt": {"sql": sql}}]});
+        let request =
+            json!({"type": "open_cursor", "stream_id": id, "cursor_id": id, "batch": batch});
+        socket.call(request).await.unwrap();
+    }
+    let check_buffers = async || {
+        ensure!(get_buffer_bytes(&client).await? == 0);
+        Ok(())
+    };
+    wait_until("the cursor has freed its buffer", check_buffers).await.unwrap();
+    let build_fetch = |id| json!({"type": "fetch_cursor", "cursor_id": id, "max_count": 9});
+    assert_eq!(socket.call(build_fetch(1)).await.unwrap()["done"], true);
+    assert_eq!(socket.call(build_fetch(2)).await.unwrap_err()["code"], "OUTCOME_UNKNOWN");
+    socket.call(json!({"type": "close_cursor", "cursor_id": 2})).await.unwrap();
+    assert_eq!(socket.execute_sql(2, "SELECT 1").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a revoked token stores SQL")]
+async fn revoked_token_cannot_store_sql() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let mut socket = Socket::open(&client, &token).await;
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    socket.execute_sql(1, "SELECT 1").await.unwrap_err();
+    let result = socket.call(json!({"type": "store_sql", "sql_id": 1, "sql": "SELECT 1"})).await;
+    assert!(result.is_err(), "known issue: a revoked token stores SQL");
 }

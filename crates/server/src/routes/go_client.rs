@@ -10,14 +10,19 @@ pub fn is_go_client(headers: &HeaderMap) -> bool {
     version.is_some_and(|value| value.as_bytes().starts_with(b"libsql-remote-go-"))
 }
 
-/// Returns whether `body` is a batch with a baton.
-pub fn is_script_on_stream(body: &[u8]) -> bool {
-    let Some(rest) = body.strip_prefix(br#"{"baton":""#) else { return false };
-    let Some(baton_length) = memchr::memchr(b'"', rest) else { return false };
-    rest[baton_length..].starts_with(br#"","requests":[{"type":"batch","#) && body.ends_with(b"}")
+/// Returns whether `body` is a batch. The first request of a stream has no baton.
+pub fn is_script(body: &[u8]) -> bool {
+    let fields = match body.strip_prefix(br#"{"baton":""#) {
+        Some(rest) => {
+            memchr::memchr(b'"', rest).and_then(|length| rest[length..].strip_prefix(b"\","))
+        }
+        None => body.strip_prefix(b"{"),
+    };
+    fields.is_some_and(|fields| fields.starts_with(br#""requests":[{"type":"batch","#))
+        && body.ends_with(b"}")
 }
 
-/// Sets `Pipeline::aborts_on_step_error` in a `body` for which `is_script_on_stream` is true.
+/// Sets `Pipeline::aborts_on_step_error` in a `body` for which `is_script` is true.
 pub fn mark_script(body: &[u8]) -> Vec<u8> {
     [&body[..body.len() - 1], br#","aborts_on_step_error":true}"#].concat()
 }

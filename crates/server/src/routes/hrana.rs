@@ -187,7 +187,7 @@ async fn execute_request(
                 state.process_bytes(bytes.len(), move || endpoint.encode_pipeline(&bytes));
             body.replace_bytes(Box::pin(pipeline).await?)
         }
-        (Ok(bytes), _) if is_go_client && go_client::is_script_on_stream(&bytes) => {
+        (Ok(bytes), _) if is_go_client && go_client::is_script(&bytes) => {
             let pipeline = state.process_bytes(bytes.len(), move || go_client::mark_script(&bytes));
             body.replace_bytes(Box::pin(pipeline).await)
         }

@@ -3,8 +3,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use super::messages::JsonText;
+use crate::budget::OVERHEAD_BYTES;
+use crate::limits::get_transfer_timeout;
 
 const MAX_FETCH_COUNT: u32 = 10_000;
 
@@ -12,6 +15,8 @@ pub struct Cursor {
     /// The entries that have not been fetched, each followed by a comma.
     pub entries: Bytes,
     entry_lengths: VecDeque<u32>,
+    initial_length: usize,
+    open_time: Instant,
 }
 
 impl Cursor {
@@ -24,7 +29,19 @@ impl Cursor {
             entry_lengths.push_back((index + 1 - start) as u32);
             start = index + 1;
         }
-        Self { entries: entries.into(), entry_lengths }
+        Self {
+            entries: entries.into(),
+            entry_lengths,
+            initial_length: lines.len(),
+            open_time: Instant::now(),
+        }
+    }
+
+    /// Returns the time at which it times out like any unread response, or `None` if it holds no buffer of the budget.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        (self.initial_length > OVERHEAD_BYTES && !self.entries.is_empty()).then(|| {
+            self.open_time + get_transfer_timeout(self.initial_length - self.entries.len())
+        })
     }
 
     /// Removes up to `max_count` entries, and returns them as a `fetch_cursor` response.

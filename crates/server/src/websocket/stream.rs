@@ -8,6 +8,7 @@ use bytes::Bytes;
 use flotilla_node::{Credential, ErrorCode, Operation, Request};
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
+use tokio::time::timeout_at;
 
 use super::SocketContext;
 use super::cursor::Cursor;
@@ -57,6 +58,7 @@ pub struct Stream {
     /// next user's writes would succeed and never be committed (journal/go-websocket-pool.md).
     has_failed_go_commit: bool,
     cursor: Option<Cursor>,
+    has_cursor_timed_out: bool,
     _reservation: Reservation,
 }
 
@@ -69,6 +71,7 @@ impl Stream {
             interruption: None,
             has_failed_go_commit: false,
             cursor: None,
+            has_cursor_timed_out: false,
             _reservation: reservation,
         }
     }
@@ -94,7 +97,7 @@ impl Stream {
                     responder.send_result(self.fetch_entries(max_count));
                 }
                 Action::CloseCursor => {
-                    self.cursor = None;
+                    (self.cursor, self.has_cursor_timed_out) = (None, false);
                     responder.confirm_request("close_cursor");
                 }
                 Action::Close => {
@@ -110,16 +113,31 @@ impl Stream {
     }
 
     async fn wait_for_command(
-        &self,
+        &mut self,
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Option<Command> {
         if !self.has_transaction() {
-            return commands.recv().await;
+            return self.receive_command(commands).await;
         }
         self.context.idle_transaction_count.send_modify(|count| *count += 1);
-        let command = commands.recv().await;
+        let command = self.receive_command(commands).await;
         self.context.idle_transaction_count.send_modify(|count| *count -= 1);
         command
+    }
+
+    /// Drops the cursor if its deadline passes first.
+    async fn receive_command(
+        &mut self,
+        commands: &mut mpsc::UnboundedReceiver<Command>,
+    ) -> Option<Command> {
+        if let Some(deadline) = self.cursor.as_ref().and_then(Cursor::get_deadline) {
+            // Boxed, so that the timer does not enlarge each idle stream.
+            match Box::pin(timeout_at(deadline, commands.recv())).await {
+                Ok(command) => return command,
+                Err(_) => (self.cursor, self.has_cursor_timed_out) = (None, true),
+            }
+        }
+        commands.recv().await
     }
 
     async fn execute_work(
@@ -248,6 +266,11 @@ impl Stream {
     }
 
     fn fetch_entries(&mut self, max_count: u32) -> RequestResult {
+        if self.has_cursor_timed_out {
+            let message =
+                "the cursor's batch was executed, but its entries were not fetched in time";
+            return Err(ApiError::new(ErrorCode::OutcomeUnknown, message).into());
+        }
         let build_error = || ApiError::new(ErrorCode::CursorNotOpen, "the cursor failed to open");
         Ok(self.cursor.as_mut().ok_or_else(build_error)?.fetch_entries(max_count))
     }

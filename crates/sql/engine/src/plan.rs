@@ -164,6 +164,17 @@ pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
 }
 
+/// Returns whether one of `steps` may end a transaction that a statement of `begin_kind` has begun.
+pub(crate) fn may_end_transaction(steps: &[BatchStep], begin_kind: StatementKind) -> bool {
+    steps.iter().any(|step| {
+        let SqlSource::Text(text) = &step.statement.sql else { return true };
+        match StatementKind::classify(text) {
+            StatementKind::Commit | StatementKind::Rollback => true,
+            kind => begin_kind == StatementKind::Savepoint && kind.may_commit(text),
+        }
+    })
+}
+
 fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
     !statement.returns_rows
         && statement.arguments.is_empty()

@@ -13,7 +13,8 @@ const MAX_STORED_TEXT_COUNT: usize = 256;
 pub struct Pipeline {
     pub baton: Option<String>,
     pub requests: Vec<StreamRequest>,
-    /// Not part of Hrana: a step that fails in the transaction of an earlier pipeline aborts it, and ends its batch.
+    /// Not part of Hrana: a step that fails in the transaction of an earlier pipeline, or in one that its batch would leave
+    /// open, aborts it, and ends that batch.
     pub aborts_on_step_error: Option<bool>,
 }
 

@@ -28,6 +28,7 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
+use crate::plan::may_end_transaction;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
@@ -267,9 +268,13 @@ impl<'a> Execution<'a> {
                 })?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
+                // The client's own last step must not end a transaction that its application expects to continue.
                 if let Some(error) = &error
                     && self.aborts_on_step_error
-                    && continues_transaction
+                    && !is_autocommit
+                    && self.begin_kind.is_none_or(|kind| {
+                        !may_end_transaction(&steps[index..steps.len() - 1], kind)
+                    })
                 {
                     self.abort_after_step_error(error)?;
                     has_aborted = true;

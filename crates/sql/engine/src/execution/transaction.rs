@@ -261,6 +261,8 @@ fn reconcile_transaction(
         {
             false
         }
+        // The timeout can follow a ROLLBACK TO that has taken effect, which no count shows.
+        Err(Failure::Sqlite(SqliteError::Timeout)) if kind == StatementKind::Savepoint => false,
         // SQLite undoes nothing of an interrupted query, although a virtual table may have written for it.
         Err(Failure::Sqlite(SqliteError::Timeout)) => {
             is_unchanged && state.written_row_count == initial_state.written_row_count

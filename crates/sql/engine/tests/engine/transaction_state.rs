@@ -230,3 +230,25 @@ fn alter_column_commits_nothing_after_loading_the_statistics_has_rolled_back() {
         assert_eq!(client.execute("SELECT number FROM accounts"), "9007199254740993");
     }
 }
+
+#[test]
+fn rollback_to_a_savepoint_that_times_out_aborts_its_transaction() {
+    let mut client = Client::with_table();
+    client.execute("INSERT INTO items SELECT zeroblob(3000) FROM generate_series(1, 200)");
+    let mut timeout_count = 0;
+    for check_index in 1..=20 {
+        client.execute_all(&[
+            "BEGIN",
+            "SAVEPOINT point",
+            "UPDATE items SET value = randomblob(3000)",
+        ]);
+        let result = execute_with_timeout(&mut client, "ROLLBACK TO point", check_index);
+        if result["type"] == "ok" {
+            client.execute("ROLLBACK");
+        } else {
+            assert_transaction_is_aborted(&mut client, "STATEMENT_TIMEOUT");
+            timeout_count += 1;
+        }
+    }
+    assert_ne!(timeout_count, 0);
+}
