@@ -452,3 +452,9 @@ async fn byte_order_mark_and_line_endings_are_not_an_edit() {
         check_forms().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn crlf_in_a_string_becomes_lf_after_a_first_line_with_lf() {
+    let sql = "SELECT 1;\nINSERT INTO child VALUES (length('\r\n'));\r\n";
+    check_cases(&[(&[("1.sql", sql)], Ok(&[1, 2, 1]))]).await;
+}

@@ -145,7 +145,8 @@ fn read_migration(
             "Flyway's placeholders are not supported"
         );
         check_direction(path)?;
-        build_steps(&extract_up_statements(&sql, is_declared_up)?)
+        // `read_text` keeps CRLF after a first line with LF, which the checksum does not distinguish.
+        build_steps(&extract_up_statements(&sql.replace("\r\n", "\n"), is_declared_up)?)
     };
     Ok(Migration {
         version,
