@@ -2,8 +2,8 @@
 
 use anyhow::ensure;
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{NodeRecord, ShardId, StoredFormat};
-use flotilla_testkit::wait_until;
+use flotilla_format::{Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_testkit::{STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, RequestKind};
 use serde_json::json;
 
@@ -209,4 +209,53 @@ async fn repair_does_not_undo_a_revocation() {
     let client = harness.cluster.get_client(0).with_token(Some(token.trim()));
     let response = client.send_pipeline(name, &json!({"requests": []})).await.unwrap();
     assert_eq!(response.status, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_manifest_is_named_and_is_repaired_only_on_request() {
+    tokio::join!(check_outdated_manifest(true), check_outdated_manifest(false));
+}
+
+async fn check_outdated_manifest(restores_latest: bool) {
+    let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
+    let keys = [format_manifest_key(ShardId(0))];
+    let read_manifest = async || Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap();
+    let check_snapshot = || async {
+        ensure!(read_manifest().await.checkpoint >= 4, "a creation or a table is in no snapshot");
+        Ok(())
+    };
+    wait_until("a snapshot has both tables", check_snapshot).await.unwrap();
+    let outdated = read_manifest().await;
+    fixture.insert_row(VICTIM).await;
+    let check_trimming = || async {
+        let record = fixture.read_object(&fixture.list_keys("nodes").await[0]).await;
+        let record = NodeRecord::decode(&record)?;
+        // Three creations, three tables and the row.
+        ensure!(record.segmented_lsn == 7 && record.segments.is_empty(), "{record:?}");
+        Ok(())
+    };
+    wait_until("the log is trimmed", check_trimming).await.unwrap();
+    // The log keeps the next record, since no further snapshot is stored.
+    let fault = Fault::new(FaultEffect::Hang).with_key_prefix(&format!("{STORE_PREFIX}/layers/"));
+    let store = fixture.harness.cluster.get_store();
+    let fault_id = store.add_fault(fault).await.unwrap();
+    fixture.insert_row(VICTIM).await;
+    fixture.kill_node().await;
+    store.remove_fault(fault_id).await.unwrap();
+    let latest = fixture.overwrite_objects(&keys, |bytes| *bytes = outdated.encode().into()).await;
+    fixture.start_node().await;
+
+    fixture.expect_error(VICTIM, &keys).await;
+    fixture.expect_problem(&keys).await;
+    let refusal = fixture.harness.run_command("repair --store STORE --yes").await;
+    assert!(refusal.expect_failure(4, "is damaged").contains("outdated copy"));
+    if restores_latest {
+        write_objects(&fixture.harness, [(&keys[0], &latest[0])]).await;
+        fixture.expect_row_counts(&[(VICTIM, 2)]).await;
+    } else {
+        let command = "repair --store STORE --yes --reset-shard 0";
+        let report = fixture.harness.run_command(command).await.expect_success();
+        assert!(report.contains("lost records: 1"), "{report}");
+    }
+    fixture.expect_row_counts(&[(NEIGHBOUR, 0)]).await;
 }

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use flotilla_format::keys::{format_node_key, format_segment_key, format_slot_key};
+use flotilla_format::keys::{
+    format_manifest_key, format_node_key, format_segment_key, format_slot_key,
+};
 use flotilla_format::{
     BatchPart, FormatError, IncarnationId, InheritedLog, LogEntry, LostRecords, NodeRecord,
     NodeStatus, Section, SectionRef, SegmentIndex, SegmentRef, Sequence, ShardId,
@@ -259,8 +261,9 @@ impl LogReader {
             return Ok(());
         }
         let mut record = Some(self.read_record_unless(|_, _| true).await?);
+        let mut has_damaged_slot = false;
         while let Some(current) = record {
-            collector.error = None;
+            (collector.error, has_damaged_slot) = (None, current.damaged_slot.is_some());
             self.collect_sections(collector, &current).await;
             // In a sealed log, parts replace damaged segments.
             self.collect_parts(collector, log).await;
@@ -271,10 +274,23 @@ impl LogReader {
             record = self.read_changed_record(&current).await?;
         }
         let (shard, sequence) = (collector.shard, collector.next_sequence);
-        let cause =
-            FormatError::Corrupt(format!("its log lacks record {sequence} of shard {shard}"));
-        Err((collector.error.take())
-            .unwrap_or_else(|| ObjectError::Unreadable(format_node_key(self.incarnation), cause)))
+        // An intact log with later records was trimmed, which follows only a manifest with a later checkpoint.
+        let (key, cause) =
+            if !has_damaged_slot && collector.entries.range(sequence..).next().is_some() {
+                let cause = format!(
+                    "it is an outdated copy, since a later snapshot has replaced record {sequence}"
+                );
+                (format_manifest_key(shard), cause)
+            } else {
+                (
+                    format_node_key(self.incarnation),
+                    format!("its log lacks record {sequence} of shard {shard}"),
+                )
+            };
+        Err(collector
+            .error
+            .take()
+            .unwrap_or(ObjectError::Unreadable(key, FormatError::Corrupt(cause))))
     }
 
     async fn collect_sections(&self, collector: &mut Collector<'_>, record: &NodeRecord) {

@@ -25,7 +25,7 @@ pub struct RepairArguments {
     #[arg(long)]
     yes: bool,
 
-    /// Give up all databases of this shard if its manifest is missing or damaged, which makes all nodes rejoin; can be repeated
+    /// Give up all databases of this shard if its manifest is missing or damaged, which makes all nodes rejoin, or the records that an outdated one cannot read; can be repeated
     #[arg(long, value_name = "SHARD", requires = "yes")]
     reset_shard: Vec<u32>,
 }
@@ -109,6 +109,14 @@ async fn plan_repairs(
     let mut skipped_shards = Vec::new();
     for (shard, result) in plans.buffered(CONCURRENT_SHARD_COUNT).try_collect::<Vec<_>>().await? {
         match result {
+            Ok(Some(ShardRepair { outdated_error: Some(error), .. }))
+                if !arguments.reset_shard.contains(&shard.0) =>
+            {
+                report.unrepaired.push(format!(
+                    "shard {shard}: {error}; restore its latest version, or give up what it omits with \
+                     --yes --reset-shard {shard}"
+                ));
+            }
             Ok(Some(repair)) => repairs.push(repair),
             Ok(None) => skipped_shards.push(shard),
             Err(error) => report.unrepaired.push(format!("shard {shard}: {error}")),

@@ -63,6 +63,8 @@ pub struct ShardRepair {
     /// Whether the manifest is unreadable, so that all databases are given up.
     pub is_reset: bool,
     pub damaged_batch: Option<DamagedBatch>,
+    /// Shows that the manifest is an outdated copy. The repair would make the latest one useless.
+    pub outdated_error: Option<ObjectError>,
     manifest: Manifest,
     condition: PutCondition,
 }
@@ -126,6 +128,7 @@ impl Repairer {
             loss: None,
             is_reset: true,
             damaged_batch: None,
+            outdated_error: None,
             manifest,
             condition,
         })
@@ -182,10 +185,22 @@ impl Repairer {
             });
         }
         let is_end_known = end_error.is_none();
-        let cause = end_error.or(self.read_records(shard, &manifest, Vec::new()).await.1);
+        let read_error = self.read_records(shard, &manifest, Vec::new()).await.1;
+        let cause = end_error.or(read_error.as_ref().map(ToString::to_string));
         if cause.is_none() && damaged_batch.is_none() {
             return Ok(None);
         }
+        let outdated_error = match read_error {
+            Some(PageError::Object(ref error @ ObjectError::Unreadable(ref key, _)))
+                if *key == format_manifest_key(shard) =>
+            {
+                Some(error.clone())
+            }
+            _ => {
+                let evidence = Evidence::list_packs(&self.store, shard, None).await;
+                evidence.check_manifest(&self.store, &manifest.value, 0).await.err()
+            }
+        };
         let (cause, mut copies) = (cause.unwrap_or_default(), Vec::new());
         let mut known_sequence = manifest.value.checkpoint;
         for log in &mut manifest.value.inherited {
@@ -216,14 +231,23 @@ impl Repairer {
         manifest.value = Manifest { version, epoch, writer: None, lost, ..manifest.value };
         let mut loss = None;
         if lost_count > 0 {
-            let cause = read_error.filter(|_| is_end_known).unwrap_or(cause);
+            let cause =
+                read_error.filter(|_| is_end_known).map_or(cause, |error| error.to_string());
             let replica = self.create_replica(shard, &manifest);
             loss = Some(
                 describe_loss(replica, entries, cause, is_end_known.then_some(lost_count)).await?,
             );
         }
         let (condition, manifest) = (PutCondition::Matches(manifest.version), manifest.value);
-        Ok(Some(ShardRepair { shard, loss, is_reset: false, damaged_batch, manifest, condition }))
+        Ok(Some(ShardRepair {
+            shard,
+            loss,
+            is_reset: false,
+            damaged_batch,
+            outdated_error,
+            manifest,
+            condition,
+        }))
     }
 
     /// Returns the last record of `shard` in the log of its sealed owner.
@@ -292,17 +316,17 @@ impl Repairer {
         shard: ShardId,
         manifest: &Versioned<Manifest>,
         mut copies: Vec<LogEntry>,
-    ) -> (BTreeMap<Sequence, LogEntry>, Option<String>) {
+    ) -> (BTreeMap<Sequence, LogEntry>, Option<PageError>) {
         let (entries, result) =
             self.create_replica(shard, manifest).read_entries(&self.readers, None).await;
         copies.retain(|entry| manifest.value.lost.skip_from(entry.sequence) == entry.sequence);
         let mut records = BTreeMap::new();
         records.extend(copies.into_iter().chain(entries).map(|entry| (entry.sequence, entry)));
-        let mut first_error = result.err().map(|error| error.to_string());
+        let mut first_error = result.err();
         for (sequence, entry) in std::mem::take(&mut records) {
             match read_record_bytes(&self.store, &entry.payload).await.map(Payload::Inline) {
                 Ok(payload) => drop(records.insert(sequence, LogEntry { payload, ..entry })),
-                Err(error) => drop(first_error.get_or_insert(error.to_string())),
+                Err(error) => drop(first_error.get_or_insert(error.into())),
             }
         }
         (records, first_error)

@@ -1,0 +1,15 @@
+# An outdated manifest was reported as a corrupt node record, and `repair` then lost intact commits
+
+**Found by** an independent model tester of the commands. 0.3.0 has it.
+
+**How it showed.** A copy of a manifest from a few snapshots earlier was restored, and its owner was killed. Nodes and `verify` named only the intact node record.
+`repair --yes` then gave up 80 commits that were all in packs, and the new owner's sweep deleted those packs.
+
+**Cause.** The owner had trimmed its log after the later snapshots. The reader blamed the node record for any record that it did not find, and `repair` took that for a loss.
+
+**Fix.** If an intact log has only later records, the error names the manifest. `repair` leaves such a shard, and one with a [pack that its manifest omits](outdated-manifest.md).
+An operator who has no later version can still keep the unchanged databases, by naming the shard in `--reset-shard`.
+
+**Test.** `outdated_manifest_is_named_and_is_repaired_only_on_request` failed before.
+
+**Cost.** `repair` lists the packs of each damaged shard.
