@@ -316,9 +316,19 @@ const SCHEMA_EXPRESSIONS: &[Patch] = &[
 
 const VIRTUAL_TABLES: &[Patch] = &[
     // A write of one row has no statement journal, so nothing would undo the module's earlier changes.
+    // FTS3's nested flush must get none: it would open the caller's savepoint first, whose rollback then undoes the flush.
     patch_unique(
         "sqlite3VdbeAddOp4(v, OP_VBegin, 0, 0, 0, vtab, P4_VTAB);",
-        "$0 if( flotillaHasShadowConstraints(db, pParse->apVtabLock[i]) ) pParse->isMultiWrite = pParse->mayAbort = 1;",
+        "$0 if( !db->nVdbeExec && flotillaHasShadowConstraints(db, pParse->apVtabLock[i]) ){
+           pParse->isMultiWrite = pParse->mayAbort = 1;
+         }",
+    ),
+    // OR IGNORE and OR FAIL keep the module's changes, which only a conflict of its own or of a rowid precedes.
+    patch(
+        "\ncase OP_VUpdate:",
+        "pOp->p4.pVtab->bConstraint",
+        "$0 && (rc==SQLITE_CONSTRAINT || rc==SQLITE_CONSTRAINT_PRIMARYKEY || rc==SQLITE_CONSTRAINT_ROWID
+                || (pOp->p5!=OE_Ignore && pOp->p5!=OE_Fail))",
     ),
     // A statement's savepoint makes a module flush with statements of its own, before the caller's expressions run.
     patch_unique(

@@ -378,3 +378,63 @@ fn flush_of_a_full_text_table_keeps_the_last_insert_rowid() {
     ]);
     assert_eq!(client.execute("SELECT id FROM tags"), "8");
 }
+
+#[test]
+fn failed_statement_keeps_the_pending_terms_of_earlier_ones() {
+    for module in ["fts3", "fts4", "fts5"] {
+        for definition in [
+            "CREATE TABLE comments(document REFERENCES search_content)",
+            "CREATE TEMP TRIGGER unrelated AFTER DELETE ON tags BEGIN SELECT 1; END",
+        ] {
+            let mut client = Client::new();
+            client.execute_all(&[
+                &format!("CREATE VIRTUAL TABLE search USING {module}(body)"),
+                "CREATE TABLE tags(name UNIQUE)",
+                definition,
+                "BEGIN",
+                "INSERT INTO tags VALUES ('a')",
+                "INSERT INTO search VALUES ('hello')",
+            ]);
+            let error = client.execute_error("INSERT INTO tags VALUES ('b'), ('a')");
+            assert_starts_with(error, "SQLITE_CONSTRAINT");
+            client.execute("COMMIT");
+            let mut reader = client.open_stream();
+            let count = reader.execute("SELECT count(*) FROM search WHERE search MATCH 'hello'");
+            assert_eq!(count, "1", "{module}: {definition}");
+            assert_eq!(reader.execute("PRAGMA integrity_check"), "ok");
+        }
+    }
+}
+
+#[test]
+fn conflict_clause_keeps_no_part_of_a_write_that_a_shadow_table_refuses() {
+    for (module, key, parent) in [
+        ("fts5(a, b)", "rowid", "v_content"),
+        ("fts4(a, b)", "docid", "v_content"),
+        ("rtree(id, a, b)", "id", "v_rowid"),
+    ] {
+        for action in ["", "ON DELETE SET NULL"] {
+            let mut client = Client::new();
+            client.execute_all(&[
+                &format!("CREATE VIRTUAL TABLE v USING {module}"),
+                &format!("CREATE TABLE child(parent_id NOT NULL REFERENCES {parent} {action})"),
+                &format!("INSERT INTO v({key}, a, b) VALUES (1, 1, 2), (2, 3, 4)"),
+                "INSERT INTO child VALUES (1)",
+                "BEGIN",
+            ]);
+            for clause in ["IGNORE", "FAIL"] {
+                let update = format!("UPDATE OR {clause} v SET {key} = 7, a = 0 WHERE {key} = 1");
+                assert_starts_with(client.execute_error(&update), "SQLITE_CONSTRAINT");
+            }
+            // The clauses still apply to a duplicate rowid.
+            let insert =
+                format!("INSERT OR IGNORE INTO v({key}, a, b) VALUES (3, 5, 6), (2, 5, 6)");
+            client.execute(&insert);
+            client.execute_error(&insert.replace("IGNORE", "FAIL").replace("(3,", "(4,"));
+            client.execute("COMMIT");
+            let mut reader = client.open_stream();
+            assert_eq!(reader.execute("SELECT rowid FROM v ORDER BY 1"), "1;2;3;4", "{module}");
+            assert_eq!(reader.execute("PRAGMA integrity_check"), "ok", "{module}");
+        }
+    }
+}
