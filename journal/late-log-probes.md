@@ -1,9 +1,14 @@
-# Probes under `log/` remain (open)
+# Probes under `log/` remained
 
-**Found by** an independent model tester of the fix for [a shared stall of the log](shared-stall-of-one-prefix.md), which caused it.
+**Found by** an independent model tester of the fix for [a shared stall of the log](shared-stall-of-one-prefix.md), which caused it in 0.4.1.
 
-**How it shows.** A stall of 10 s leaves 12 objects of one byte. Nodes and commands ignore them.
+**How it showed.** A stall of 10 s left 12 objects of one byte. Nodes and commands ignore them.
 
-**Cause.** The timeout in `check_impairment` drops the probe before it enqueues its deletion, and no sweep lists that key.
+**Cause.** The timeout in `check_impairment` drops the probe before it enqueues its deletion, and no sweep listed that key.
 
-**Open.** The fencing that the probe prevents was worse, so it stays. A sweep of `log/probe-` was not tried. The scenario `late-log-probes` is expected to fail.
+**Fix.** A node deletes all keys under `log/probe-` a minute after its start, and within one to two minutes of each probe of its own. The first sweep removes what 0.4.1 or a killed node has left.
+A deletion when the probe is dropped would miss a PUT that is stored later. A periodic sweep was not built, because a directory bucket cannot start a listing at a key, and lists all logs.
+
+**Twins.** The other probes have keys that the log's sweep, the sweep of packs or the collection of a sealed log deletes.
+
+**Tests and cost.** The scenarios `late-log-probes` and `orphaned-log-probes`. Each sweep is one listing.

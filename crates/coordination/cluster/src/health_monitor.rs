@@ -4,19 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::{LOG_PREFIX, format_blob_keys, format_heartbeat_key};
+use flotilla_format::keys::{LOG_PREFIX, LOG_PROBE_PREFIX, format_blob_keys, format_heartbeat_key};
 use flotilla_format::{BlobRef, Heartbeat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::Store;
+use flotilla_store::{Store, TrafficClass};
 use futures::future::join;
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
+use tokio::sync::Notify;
 
 use crate::control::{Activity, HEALTH_INTERVAL, HEARTBEAT_INTERVAL, Health, MAX_TIMEOUT};
 use crate::{Directory, Impairment};
 
 pub(crate) const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
+/// A cancelled PUT may still be stored, so the sweep starts this long after the probe.
+const PROBE_SWEEP_DELAY: Duration = Duration::from_secs(60);
 
 pub(crate) struct HealthMonitor {
     pub health: Mutex<Health>,
@@ -26,14 +29,22 @@ pub(crate) struct HealthMonitor {
     runtime: Runtime,
     log: Arc<Log>,
     directory: Arc<Directory>,
+    log_probe_signal: Notify,
 }
 
 impl HealthMonitor {
     pub fn start(store: Store, log: Arc<Log>, directory: Arc<Directory>) -> Arc<Self> {
-        let (runtime, (health, heartbeat_latency)) =
-            (store.get_runtime().clone(), Default::default());
-        let monitor = Arc::new(Self { health, heartbeat_latency, runtime, store, log, directory });
+        let monitor = Arc::new(Self {
+            health: Mutex::default(),
+            heartbeat_latency: Mutex::default(),
+            runtime: store.get_runtime().clone(),
+            store,
+            log,
+            directory,
+            log_probe_signal: Notify::new(),
+        });
         monitor.runtime.spawn(Pool::Log, monitor.clone().watch_own_health());
+        monitor.runtime.spawn(Pool::Background, monitor.clone().sweep_log_probes());
         monitor
     }
 
@@ -140,8 +151,22 @@ impl HealthMonitor {
     /// `Writes` gets no probe of `heartbeats/`, whose stall would prevent the takeover of a member that has lost the store.
     pub async fn probe_prefix(&self, impairment: Impairment) {
         if impairment == Impairment::Log {
-            let key = format!("{LOG_PREFIX}probe-{:016x}", self.runtime.generate_random_u64());
+            let key = format!("{LOG_PROBE_PREFIX}{:016x}", self.runtime.generate_random_u64());
+            self.log_probe_signal.notify_one();
             self.write_probe_at(key, Bytes::from_static(&[0])).await;
+        }
+    }
+
+    /// Deletes the log probes of all nodes, after the start and after each of this node's own. It is not periodic,
+    /// because a directory bucket lists all logs for it.
+    async fn sweep_log_probes(self: Arc<Self>) {
+        let store = self.store.with_class(TrafficClass::Checkpoint);
+        loop {
+            self.runtime.sleep(PROBE_SWEEP_DELAY).await;
+            let entries = store.list_after(LOG_PREFIX, LOG_PROBE_PREFIX).await;
+            let keys = entries.into_iter().map(|entry| entry.key);
+            store.enqueue_deletion(keys.filter(|key| key.starts_with(LOG_PROBE_PREFIX)).collect());
+            self.log_probe_signal.notified().await;
         }
     }
 

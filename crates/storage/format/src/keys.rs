@@ -5,6 +5,8 @@ use crate::{BlobRef, IncarnationId, PackId, ShardId, Slot};
 pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 pub const LOG_PREFIX: &str = "log/";
+/// It sorts after the log of every incarnation.
+pub const LOG_PROBE_PREFIX: &str = "log/probe-";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
 pub const PACK_PREFIX: &str = "layers/";

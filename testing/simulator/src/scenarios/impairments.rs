@@ -624,20 +624,35 @@ pub async fn run_shared_hang_beside_idle_nodes(prefix: &'static str) -> Result<(
     .await
 }
 
-/// The responses to all PUTs under `log/` hang for 10 s. No probe may remain.
 pub async fn run_late_log_probes() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), check_late_log_probes).await
+}
+
+/// The responses to all PUTs under `log/` hang for 10 s. No probe may remain.
+async fn check_late_log_probes(cluster: &std::rc::Rc<Cluster>) -> Result<(), Failure> {
+    let script = async {
+        sleep(Duration::from_secs(4)).await;
+        let _hang = cluster.intercept_store(Phase::Response, Effect::Hold, |request| {
+            request.is_request_for(Method::Put, "log/")
+        });
+        sleep(Duration::from_secs(10)).await;
+    };
+    run_beside_writes(cluster, TOOL_MACHINE, script).await;
+    wait_for_probe_sweep(cluster).await
+}
+
+async fn wait_for_probe_sweep(cluster: &Cluster) -> Result<(), Failure> {
+    sleep(Duration::from_secs(90)).await;
+    let probe_count = cluster.store.list_objects("log/probe-").len();
+    require(probe_count == 0, || format!("{probe_count} probes remain"))
+}
+
+/// Nodes that have written no probe must delete that of an earlier incarnation, and later their own too.
+pub async fn run_orphaned_log_probes() -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
-        let script = async {
-            sleep(Duration::from_secs(4)).await;
-            let _hang = cluster.intercept_store(Phase::Response, Effect::Hold, |request| {
-                request.is_request_for(Method::Put, "log/")
-            });
-            sleep(Duration::from_secs(10)).await;
-        };
-        run_beside_writes(cluster, TOOL_MACHINE, script).await;
-        sleep(Duration::from_secs(90)).await;
-        let probe_count = cluster.store.list_objects("log/probe-").len();
-        require(probe_count == 0, || format!("{probe_count} probes remain"))
+        cluster.store.replace_object("log/probe-0123456789abcdef", Some(Bytes::from_static(&[0])));
+        wait_for_probe_sweep(cluster).await?;
+        check_late_log_probes(cluster).await
     })
     .await
 }

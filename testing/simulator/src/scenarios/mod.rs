@@ -263,8 +263,10 @@ pub enum Scenario {
     ColdStartDuringCut,
     /// The same with a link that resets connections. It fails if both ends join before any relay.
     ColdStartDuringResets,
-    /// The probes of a shared hang of the log complete late. It fails, since nothing deletes them.
+    /// The probes of a shared hang of the log complete late.
     LateLogProbes,
+    /// The store has the log probe of an earlier incarnation, and the log hangs after the first sweep.
+    OrphanedLogProbes,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
     /// That node gets its share of the shards. It fails, since it does not ask that peer.
@@ -513,6 +515,7 @@ impl Scenario {
                 impairments::run_cold_start_during_cut(Effect::Fail).await
             }
             Self::LateLogProbes => impairments::run_late_log_probes().await,
+            Self::OrphanedLogProbes => impairments::run_orphaned_log_probes().await,
             Self::RestartDuringCut => impairments::run_restart_during_cut().await,
             Self::TieDuringRandomStall => impairments::run_tie_during_random_stall().await,
             Self::TieDuringStall => impairments::run_tie_during_stall().await,

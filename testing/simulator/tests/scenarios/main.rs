@@ -602,10 +602,13 @@ fn hang_of_all_heartbeats_fences_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: late probes remain")]
 fn late_probes_of_the_log_are_deleted() {
-    let has_passed = passes_despite_known_issue(Scenario::LateLogProbes, 1, "probes remain");
-    assert!(has_passed, "known issue: late probes remain");
+    assert_seeds_pass(Scenario::LateLogProbes, 1);
+}
+
+#[test]
+fn log_probes_of_earlier_and_running_incarnations_are_deleted() {
+    assert_seeds_pass(Scenario::OrphanedLogProbes, 1);
 }
 
 #[test]
