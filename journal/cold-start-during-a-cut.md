@@ -5,9 +5,17 @@ Both of its ends failed `/health` for 16 s, against 11 s before [announcements w
 
 **Cause.** The only relayed exchange came before either node had claimed a shard. It also made the peer count as accepting, which delayed the reads of its manifests by one rank.
 
-**Fix.** A node repeats a relayed exchange that has succeeded once a second, until it knows all owners, or the peer or the relay is no longer a member.
+**Fix.** A node repeats the relayed exchange once a second, until it knows all owners or the peer is sealed.
 
 **Test and cost.** The scenario `cold-start-during-cut`. While a shard cannot be claimed, the exchange goes on.
 
-**Open.** Another tester found that a link that resets connections still gives 11 s in 3 of 7 starts, as on 0.3.0. Both ends then join before any relay accepts, and `contact_unreachable_peers` never tries again.
-No fix was tried. The scenario `cold-start-during-resets` is expected to fail.
+## A link that resets connections
+
+Another independent model tester found that such a link still gave 11 s in 3 of 7 starts, as on 0.3.0 and 0.4.1.
+
+**Cause.** Both ends joined before any relay accepted, and only an exchange that had succeeded was repeated.
+
+**Fix.** Each repetition chooses its relays anew, whether or not the previous one succeeded, and the last one starts after all owners are known.
+A node also repeats it for a peer from which it has only relayed messages, since that peer may stop first.
+
+**Test and cost.** In `cold-start-during-resets`, 57 of 300 seeds failed without the fix, and none with it. While owners are unknown, a dead peer that is not yet sealed costs a new node three messages a second.

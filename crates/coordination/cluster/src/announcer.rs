@@ -119,35 +119,33 @@ impl Announcer {
         self.exchange_announcements_through(peer, None).await
     }
 
-    /// Exchanges announcements through a third member with each peer that has sent none. The views are then
-    /// those of a cut that began just after this node had joined.
+    /// Exchanges announcements through a third member with each peer that has sent none, or has never replied.
+    /// The views are then those of a cut that began just after this node had joined.
     pub async fn contact_unreachable_peers(&self) {
-        let peers = &self.directory.get_peers();
-        let exchanges = peers.iter().map(|peer| async move {
-            for relay in
-                peers.iter().filter(|relay| relay.is_accepting()).take(WATCHED_MEMBER_COUNT)
-            {
-                if peer.get_profile().is_none() {
-                    self.exchange_until_owners_are_known(peer, relay.incarnation).await;
-                }
-            }
+        let mut peers = self.directory.get_peers();
+        // A peer that has reached this node through a relay stops once it knows all owners itself.
+        peers.retain(|peer| {
+            peer.get_profile().is_none() || peer.contact_times.lock().last_reply.is_zero()
         });
-        join_all(exchanges).await;
+        join_all(peers.iter().map(|peer| self.exchange_until_owners_are_known(peer))).await;
     }
 
-    /// In a cold start, both nodes claim their shards only after the first exchange.
-    async fn exchange_until_owners_are_known(&self, peer: &Member, relay: IncarnationId) {
-        if self.exchange_announcements_through(peer, Some(relay)).await.is_none() {
-            return;
-        }
-        let is_exchange_needed = || {
-            let view = self.directory.get_view();
-            !view.get_orphans().is_empty()
-                && [peer.incarnation, relay].iter().all(|id| view.get_member(*id).is_some())
-        };
-        while is_exchange_needed() {
+    /// In a cold start, a relay may join, and both nodes claim their shards, only after the first attempt.
+    async fn exchange_until_owners_are_known(&self, peer: &Member) {
+        while !peer.sealed.is_cancelled() {
+            let has_orphans = !self.directory.get_view().get_orphans().is_empty();
+            let mut relays = self.directory.get_peers();
+            relays.retain(|relay| relay.is_accepting() && relay.incarnation != peer.incarnation);
+            for relay in relays.iter().take(WATCHED_MEMBER_COUNT) {
+                let exchange = self.exchange_announcements_through(peer, Some(relay.incarnation));
+                if exchange.await.is_some() {
+                    break;
+                }
+            }
+            if !has_orphans {
+                return;
+            }
             self.runtime.sleep(HEARTBEAT_INTERVAL).await;
-            self.exchange_announcements_through(peer, Some(relay)).await;
         }
     }
 

@@ -261,7 +261,7 @@ pub enum Scenario {
     TakeoverBySuspendedNode,
     /// All nodes restart while one link is cut.
     ColdStartDuringCut,
-    /// The same with a link that resets connections. It fails if both ends join before any relay.
+    /// The same with a link that resets connections. Both ends may join before any relay.
     ColdStartDuringResets,
     /// The probes of a shared hang of the log complete late.
     LateLogProbes,

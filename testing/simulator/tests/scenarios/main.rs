@@ -612,11 +612,8 @@ fn log_probes_of_earlier_and_running_incarnations_are_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nodes that join first find no relay")]
 fn cold_start_beside_a_resetting_link_ends_within_10_s() {
-    let has_passed =
-        passes_despite_known_issue(Scenario::ColdStartDuringResets, 8, "the cold start");
-    assert!(has_passed, "known issue: nodes that join first find no relay");
+    assert_seeds_pass(Scenario::ColdStartDuringResets, 8);
 }
 
 #[test]
