@@ -44,6 +44,7 @@ impl HealthMonitor {
             log_probe_signal: Notify::new(),
         });
         monitor.runtime.spawn(Pool::Log, monitor.clone().watch_own_health());
+        monitor.runtime.spawn(Pool::Log, monitor.clone().probe_log_during_stalls());
         monitor.runtime.spawn(Pool::Background, monitor.clone().sweep_log_probes());
         monitor
     }
@@ -84,6 +85,17 @@ impl HealthMonitor {
                 }
             }
             self.runtime.sleep(HEALTH_INTERVAL).await;
+        }
+    }
+
+    async fn probe_log_during_stalls(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(HEALTH_INTERVAL).await;
+            let is_due = self.health.lock().is_log_probe_due(self.runtime.get_monotonic_time());
+            let probe = self.probe_prefix(Impairment::Log);
+            if is_due && self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_some() {
+                self.health.lock().record_log_probe(self.runtime.get_monotonic_time());
+            }
         }
     }
 

@@ -189,7 +189,7 @@ pub enum Scenario {
     SharedHang,
     /// The log uploads of all nodes hang while only one has commits.
     SharedLogHang,
-    /// The same for heartbeats. It fails, since an idle node reports that none of its writes succeed.
+    /// The same for heartbeats.
     SharedHeartbeatHang,
     /// An owner loses the store while the heartbeats of all nodes hang.
     StoreCutDuringHeartbeatHang,

@@ -594,11 +594,8 @@ fn hang_of_all_logs_beside_idle_nodes_fences_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stall of all heartbeats fences idle nodes")]
 fn hang_of_all_heartbeats_fences_no_node() {
-    let has_passed =
-        passes_despite_known_issue(Scenario::SharedHeartbeatHang, 3, "nodes were fenced");
-    assert!(has_passed, "known issue: a stall of all heartbeats fences idle nodes");
+    assert_seeds_pass(Scenario::SharedHeartbeatHang, 3);
 }
 
 #[test]

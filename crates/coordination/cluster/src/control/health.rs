@@ -24,7 +24,7 @@ const THROTTLING_TIMEOUT: Duration = Duration::from_secs(30);
 )]
 #[strum(serialize_all = "lowercase", const_into_str)]
 pub enum Impairment {
-    /// Neither heartbeats nor log uploads succeed.
+    /// Neither heartbeats, log uploads nor probes of the log succeed.
     Writes,
     Log,
     Reads,
@@ -59,6 +59,8 @@ pub(crate) struct Health {
     throttling_end_time: Duration,
     /// When a heartbeat or a log upload last succeeded.
     last_write_time: Duration,
+    /// When a probe of the log last succeeded during a stall of the other writes.
+    last_probe_time: Duration,
     log: Activity,
     update_time: Option<Duration>,
     /// When this node's store requests were last impaired, or its process was paused. An incarnation may start
@@ -140,6 +142,26 @@ impl Health {
         )
     }
 
+    fn get_timeout(&self, kind: Impairment) -> Duration {
+        match kind {
+            Impairment::Peers => MAX_TIMEOUT,
+            _ if self.log.is_throttled => THROTTLING_TIMEOUT,
+            Impairment::Writes => self.get_write_timeout(),
+            _ => MAX_TIMEOUT,
+        }
+    }
+
+    /// A node without commits needs a probe of the log to tell a stall of heartbeats from a cut.
+    pub fn is_log_probe_due(&self, now: Duration) -> bool {
+        let stalled_time = self.get_stalled_time(Impairment::Writes, now);
+        stalled_time.min(now.saturating_sub(self.last_probe_time))
+            >= self.get_timeout(Impairment::Writes) / 2
+    }
+
+    pub fn record_log_probe(&mut self, now: Duration) {
+        self.last_probe_time = now;
+    }
+
     /// Returns the counter of a heartbeat to send, if one is due.
     pub fn update(&mut self, log: Activity, now: Duration) -> Option<u64> {
         if std::mem::replace(&mut self.log, log).durable_lsn < log.durable_lsn {
@@ -148,16 +170,14 @@ impl Health {
         }
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
         self.remove_old_successes(now);
-        self.impairment = Impairment::iter().find(|&kind| {
-            let timeout = match kind {
-                Impairment::Peers => MAX_TIMEOUT,
-                _ if log.is_throttled => THROTTLING_TIMEOUT,
-                Impairment::Writes => self.get_write_timeout(),
-                _ => MAX_TIMEOUT,
-            };
-            self.get_stalled_time(kind, now) >= timeout
-        });
-        self.stable_since = if self.is_store_impaired() { now } else { self.get_stable_since(now) };
+        let is_overdue = |kind| self.get_stalled_time(kind, now) >= self.get_timeout(kind);
+        let has_recent_probe = now < self.last_probe_time + self.get_timeout(Impairment::Writes);
+        // A probe keeps this node from being fenced, but does not let it fence a member of 0.4.1, which sends none.
+        let is_unstable =
+            Impairment::iter().any(|kind| kind != Impairment::Peers && is_overdue(kind));
+        self.impairment = Impairment::iter()
+            .find(|&kind| is_overdue(kind) && !(kind == Impairment::Writes && has_recent_probe));
+        self.stable_since = if is_unstable { now } else { self.get_stable_since(now) };
         self.update_time = Some(now);
         self.is_heartbeat_due(now).then(|| {
             // Peers that do not reach this node must see a heartbeat stand still while it cannot work.
