@@ -10,5 +10,16 @@ A member without the store reports the same impairment as an idle one whose hear
 
 **Test.** The scenario `store-cut-during-heartbeat-hang`.
 
-**Cost, still open.** As in 0.4.0, a stall of all heartbeats fences nodes without commits, and `shared-heartbeat-hang` is expected to fail.
-To tell the two cases apart, a ping's reply would have to name all of the member's impairments.
+## A stall of all heartbeats fenced idle nodes
+
+Without that probe, as in 0.4.0 and 0.4.1, busy nodes fenced those without commits. A busy node's log uploads count as writes, but an idle node had only its heartbeats.
+
+**Fix.** The member tells the two cases apart itself, so no message changes. After half of its write timeout without a write, it writes one byte under `log/probe-`, and reports no impairment while such probes succeed.
+A member without the store fails them, and is replaced as before.
+
+A probe does not make the node count as stable, which it must be to fence another. Otherwise, idle nodes would begin to fence idle members of 0.4.1 in such a stall.
+
+**Test.** In `shared-heartbeat-hang`, 300 of 300 seeds failed without the fix, and none with it. Nor did any of 300 seeds of `store-cut-during-heartbeat-hang`, or of 14 other scenarios with stalls, hangs and ties.
+
+**Cost.** While only its heartbeats stall, an idle node makes up to six more PUTs and deletions a second. It is no longer replaced if the stall is its own, as a busy node never was.
+Idle members of 0.4.1 are still fenced by busy nodes.

@@ -9,6 +9,6 @@
 **Fix.** A node deletes all keys under `log/probe-` a minute after its start, and within one to two minutes of each probe of its own. The first sweep removes what 0.4.1 or a killed node has left.
 A deletion when the probe is dropped would miss a PUT that is stored later. A periodic sweep was not built, because a directory bucket cannot start a listing at a key, and lists all logs.
 
-**Twins.** The other probes have keys that the log's sweep, the sweep of packs or the collection of a sealed log deletes.
+**Twins.** Probes of blobs and checkpoints have keys that a sweep or the collection of a sealed log deletes. A late PUT of the check at a node's start can still leave an object under `probes/`.
 
 **Tests and cost.** The scenarios `late-log-probes` and `orphaned-log-probes`. Each sweep is one listing.

@@ -7,7 +7,7 @@ It fenced both others, whose waiting writes got `OUTCOME_UNKNOWN`. No acknowledg
 
 **Fix.** For a member whose log hangs, the watcher's first probe also writes one byte under `log/`. The key is outside every incarnation's prefix, so no release lists it.
 
-**Twins.** A shared stall of `heartbeats/` fenced the nodes without commits. That is still open: a probe of that prefix [was undone](heartbeat-probe-prevented-takeover.md).
+**Twins.** A shared stall of `heartbeats/` fenced the nodes without commits. A probe of that prefix [was undone, and another fix followed](heartbeat-probe-prevented-takeover.md).
 
 **Tests and cost.** In the scenario `shared-log-hang`, 25 of 25 seeds failed without the fix, and none of 100 fails with it.
-Such a check makes one more PUT and deletion. A watcher that is killed between them, or a late PUT, leaves an object of one byte.
+Such a check makes one more PUT and deletion. A watcher that is killed between them, or a late PUT, leaves an object of one byte [until a sweep](late-log-probes.md).

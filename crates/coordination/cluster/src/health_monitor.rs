@@ -92,8 +92,9 @@ impl HealthMonitor {
         loop {
             self.runtime.sleep(HEALTH_INTERVAL).await;
             let is_due = self.health.lock().is_log_probe_due(self.runtime.get_monotonic_time());
-            let probe = self.probe_prefix(Impairment::Log);
-            if is_due && self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_some() {
+            if is_due
+                && self.runtime.run_with_timeout(MAX_TIMEOUT, self.probe_log()).await.is_some()
+            {
                 self.health.lock().record_log_probe(self.runtime.get_monotonic_time());
             }
         }
@@ -159,14 +160,18 @@ impl HealthMonitor {
         join(self.read_own_record(), self.write_probe(PROBE_BYTES)).await;
     }
 
-    /// For `Impairment::Log`, completes once this node has written under `log/`, outside every incarnation's log.
     /// `Writes` gets no probe of `heartbeats/`, whose stall would prevent the takeover of a member that has lost the store.
     pub async fn probe_prefix(&self, impairment: Impairment) {
         if impairment == Impairment::Log {
-            let key = format!("{LOG_PROBE_PREFIX}{:016x}", self.runtime.generate_random_u64());
-            self.log_probe_signal.notify_one();
-            self.write_probe_at(key, Bytes::from_static(&[0])).await;
+            self.probe_log().await;
         }
+    }
+
+    /// Completes once this node has written under `log/`, outside every incarnation's log.
+    async fn probe_log(&self) {
+        let key = format!("{LOG_PROBE_PREFIX}{:016x}", self.runtime.generate_random_u64());
+        self.log_probe_signal.notify_one();
+        self.write_probe_at(key, Bytes::from_static(&[0])).await;
     }
 
     /// Deletes the log probes of all nodes, after the start and after each of this node's own. It is not periodic,

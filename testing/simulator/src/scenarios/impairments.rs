@@ -137,6 +137,25 @@ pub async fn run_shared_hang() -> Result<(), Failure> {
     .await
 }
 
+/// For 1-12 s, the blob uploads of all nodes get no response, while one node has large commits. No node may be fenced.
+pub async fn run_shared_blob_hang() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        sleep(random::generate_duration(Duration::from_secs(4)..Duration::from_secs(5))).await;
+        let hang_time = random::generate_duration(Duration::from_secs(1)..Duration::from_secs(12));
+        let end_time = get_time() + hang_time;
+        let _fault = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.is_request_for(Method::Put, "blobs/") && get_time() < end_time
+        });
+        // Every other payload compresses too well for a blob.
+        let writes =
+            (0..8).map(|_| cluster.run_operation(Target::Any, OperationKind::LargeWrite, 0));
+        cluster.add_pending_operations(join_all(writes));
+        sleep(hang_time + Duration::from_secs(15)).await;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
 /// The link of node 1 slows down just as node 0 sheds its shards. Their download would stall its log.
 pub async fn run_slow_link_of_receiver() -> Result<(), Failure> {
     run_script(ClusterConfig::new(5, 80, 40), async |cluster| {

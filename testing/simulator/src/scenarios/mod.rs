@@ -191,6 +191,8 @@ pub enum Scenario {
     SharedLogHang,
     /// The same for heartbeats.
     SharedHeartbeatHang,
+    /// The blob uploads of all nodes are lost for a time. It fails, since a node repeats its probe too late.
+    SharedBlobHang,
     /// An owner loses the store while the heartbeats of all nodes hang.
     StoreCutDuringHeartbeatHang,
     /// A node's link slows down just as another node sheds its shards.
@@ -434,6 +436,7 @@ impl Scenario {
             Self::StoreCutDuringHeartbeatHang => {
                 impairments::run_store_cut_during_heartbeat_hang().await
             }
+            Self::SharedBlobHang => impairments::run_shared_blob_hang().await,
             Self::SharedHang => impairments::run_shared_hang().await,
             Self::UnevenCommitSizes => balancing::run_uneven_commit_sizes().await,
             Self::HangingLog => run_impaired_owner(Hang::LogPuts).await,

@@ -15,15 +15,6 @@ fn assert_seeds_pass(scenario: Scenario, seed_count: u64) -> Summary {
     summary
 }
 
-/// Returns whether all seeds pass. Each failure must contain `expected_text`.
-fn passes_despite_known_issue(scenario: Scenario, seed_count: u64, expected_text: &str) -> bool {
-    let experiment = Experiment { scenario, mutation: None };
-    let failures = experiment.run_seeds(0..seed_count, 1, |_, _| true).failures;
-    let is_expected = |failure: &Failure| failure.description.contains(expected_text);
-    assert!(failures.values().all(is_expected), "{failures:#?}");
-    failures.is_empty()
-}
-
 #[test]
 fn guarantees_hold_under_random_faults() {
     let summary = assert_seeds_pass(Scenario::RandomFaults, 300);
@@ -623,6 +614,13 @@ fn owner_without_the_store_is_replaced_while_all_heartbeats_hang() {
 fn busy_cluster_replaces_an_owner_with_hanging_blobs_within_5_s() {
     let failure_count = count_failures(Scenario::HangingBlobsUnderLoad, 2, "the takeover took");
     assert_eq!(failure_count, 0, "known issue: hanging blob uploads take over 5 s to confirm");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shared loss of blob uploads fences a node")]
+fn shared_loss_of_blob_uploads_fences_no_node() {
+    let failure_count = count_failures(Scenario::SharedBlobHang, 20, "1 nodes were fenced");
+    assert_eq!(failure_count, 0, "known issue: a shared loss of blob uploads fences a node");
 }
 
 #[test]

@@ -335,6 +335,21 @@ mod tests {
     }
 
     #[test]
+    fn log_probe_hides_a_stall_of_heartbeats_but_does_not_make_the_node_stable() {
+        let mut node = Node::default();
+        node.run(10, |_| true);
+        assert!(!node.health.is_log_probe_due(node.now));
+        node.run(5, |_| false);
+        assert!(node.health.is_log_probe_due(node.now));
+        node.health.record_log_probe(node.now);
+        node.now += HEALTH_INTERVAL;
+        node.health.update(Activity::default(), node.now);
+        assert_eq!(node.health.get_impairment(), None);
+        assert_eq!(node.health.get_stable_since(node.now), node.now);
+        assert_eq!(node.run(1, |_| false), Some((Impairment::Writes, 500)));
+    }
+
+    #[test]
     fn pause_ends_the_stable_time() {
         let mut node = Node::default();
         node.run(10, |_| true);
