@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
+use flotilla_format::keys::LOG_PROBE_PREFIX;
 use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
 use serde_json::Value;
 
@@ -51,7 +52,9 @@ impl Fixture {
         let (store, prefix) = (self.harness.cluster.get_store(), format!("{STORE_PREFIX}/"));
         let keys =
             store.list_keys(&self.harness.get_bucket(), &format!("{prefix}{directory}/")).await;
-        keys.unwrap().into_iter().map(|key| key[prefix.len()..].to_owned()).collect()
+        let keys = keys.unwrap().into_iter().map(|key| key[prefix.len()..].to_owned());
+        // A node on a busy machine may write a probe at any time.
+        keys.filter(|key| !key.starts_with(LOG_PROBE_PREFIX)).collect()
     }
 
     pub async fn read_object(&self, key: &str) -> Bytes {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use flotilla_format::keys::LOG_PROBE_PREFIX;
 use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX, wait_until};
 use flotilla_teststore::Damage;
 use futures::future::try_join_all;
@@ -36,8 +37,12 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let cluster = Cluster::start(config).await?;
     let (node, store) = (cluster.get_node(0), cluster.get_store());
     let bucket = cluster.get_store_endpoint("").bucket;
-    let list_keys =
-        async |directory| store.list_keys(&bucket, &format!("{STORE_PREFIX}/{directory}/")).await;
+    let list_keys = async |directory| {
+        let mut keys = store.list_keys(&bucket, &format!("{STORE_PREFIX}/{directory}/")).await?;
+        // A node on a busy machine may write a probe at any time.
+        keys.retain(|key| !key.contains(LOG_PROBE_PREFIX));
+        anyhow::Ok(keys)
+    };
     let has_undamaged_database = directory == "layers";
     let mut undamaged_keys = Vec::new();
     if has_undamaged_database {
