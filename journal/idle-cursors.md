@@ -1,16 +1,19 @@
-# Unread cursors kept their buffers
+# Idle cursors blocked other tenants' large requests
 
-**Found by** an independent model tester of the clients. 0.3.0 has it too.
+**Found by** an independent model tester of the clients.
 
-**How it showed.** Idle WebSockets of two databases held cursors of 255 MiB, and a third database's request of 1.5 MB got 429. Neither a revocation of their tokens nor the deletion of their databases freed them.
+**How it showed.** Two WebSockets opened cursors of 255 MiB in all, and stayed idle. A third database's request of 1.5 MB waited 10 s and got 429,
+even after the two databases had been deleted.
 
-**Cause.** A cursor counts as an unread response, but lacked the timeout of one.
+**Cause.** A cursor counted as an unread response, but lacked the timeout of one.
 
-**Fix.** A cursor of over 4 KiB has that timeout, by the bytes fetched. `fetch_cursor` then gets `OUTCOME_UNKNOWN`, since the batch has run.
+**Fix.** After that timeout, its remaining entries are copied to the budget of socket state. Only if they do not fit is the cursor discarded, and
+`fetch_cursor` then fails with `OUTCOME_UNKNOWN`, since the batch has run. For the deleted databases, see [revoked-tokens-on-idle-sockets.md](revoked-tokens-on-idle-sockets.md).
 
-**Test.** `unread_cursor_frees_its_buffer`.
+**Rejected.** The first fix discarded every cursor of over 4 KiB at the timeout, which breaks programs that pause between fetches. Counting cursors as socket state from the
+start would halve the room for those that are read at once.
 
-**Cost.** A client that pauses for over 15 s before it has fetched such a cursor can lose its entries.
+**Tests.** `unread_cursor_frees_its_buffer`, `paused_cursor_frees_its_request_buffer_and_continues`, `paused_cursor_that_does_not_fit_fails_with_an_error`.
 
-**Open.** `store_sql` and `open_stream` check no token, so a revoked one can fill its database's [budget for sockets](idle-websocket-buffers.md), after which valid clients open no stream on that node.
-`revoked_token_cannot_store_sql` is expected to fail. No fix was built: a check of these requests would not free what a socket already holds.
+**Cost.** One copy of a slow cursor. Slow cursors of over 2 MiB per database share 128 to 144 MiB with streams and stored SQL, where they had 256 to 288 MiB.
+While they fill that, other databases can keep 2 MiB of socket state each.

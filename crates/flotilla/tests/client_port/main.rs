@@ -23,6 +23,7 @@ mod sql_routes;
 mod startup;
 mod transactions;
 mod websocket;
+mod websocket_buffers;
 mod websocket_errors;
 
 use flotilla_testkit::{Client, Cluster, ClusterConfig, Response, build_execute_request};

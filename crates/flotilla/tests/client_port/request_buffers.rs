@@ -97,13 +97,12 @@ async fn unread_cursor_frees_its_buffer() {
     wait_until("the cursor has freed its buffer", check_buffers).await.unwrap();
     let build_fetch = |id| json!({"type": "fetch_cursor", "cursor_id": id, "max_count": 9});
     assert_eq!(socket.call(build_fetch(1)).await.unwrap()["done"], true);
-    assert_eq!(socket.call(build_fetch(2)).await.unwrap_err()["code"], "OUTCOME_UNKNOWN");
+    assert_eq!(socket.call(build_fetch(2)).await.unwrap()["done"], true);
     socket.call(json!({"type": "close_cursor", "cursor_id": 2})).await.unwrap();
     assert_eq!(socket.execute_sql(2, "SELECT 1").await.unwrap(), "1");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a revoked token stores SQL")]
 async fn revoked_token_cannot_store_sql() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let token = create_token(&client, "app", json!({"access": "ro"})).await;
@@ -111,5 +110,5 @@ async fn revoked_token_cannot_store_sql() {
     client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
     socket.execute_sql(1, "SELECT 1").await.unwrap_err();
     let result = socket.call(json!({"type": "store_sql", "sql_id": 1, "sql": "SELECT 1"})).await;
-    assert!(result.is_err(), "known issue: a revoked token stores SQL");
+    assert_eq!(result.unwrap_err()["code"], "UNAUTHORIZED");
 }

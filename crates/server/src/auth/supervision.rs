@@ -39,20 +39,31 @@ impl ServerState {
             {
                 return error;
             }
-            let request = Request {
-                database: database.clone(),
-                credential: credential.clone(),
-                idempotency_key: None,
-                operation: Operation::Describe,
-                body: Bytes::new(),
-            };
-            if let Err(error) = self.node.execute(request).await
-                && (revocations.record_error(database, credential, &error)
-                    || error.code == ErrorCode::AuthInvalid)
+            if let Err(error) = self.query_owner(database, credential).await
+                && matches!(error.0.code, ErrorCode::Unauthorized | ErrorCode::AuthInvalid)
             {
-                return error.into();
+                return error;
             }
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    /// Asks the owner whether it accepts `credential`, and records a revocation.
+    pub async fn query_owner(
+        &self,
+        database: &DatabaseName,
+        credential: &Credential,
+    ) -> Result<(), ApiError> {
+        let request = Request {
+            database: database.clone(),
+            credential: credential.clone(),
+            idempotency_key: None,
+            operation: Operation::Describe,
+            body: Bytes::new(),
+        };
+        self.node.execute(request).await.inspect_err(|error| {
+            self.config.authenticator.revocations.record_error(database, credential, error);
+        })?;
+        Ok(())
     }
 }

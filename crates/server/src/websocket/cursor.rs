@@ -6,7 +6,6 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::messages::JsonText;
-use crate::budget::OVERHEAD_BYTES;
 use crate::limits::get_transfer_timeout;
 
 const MAX_FETCH_COUNT: u32 = 10_000;
@@ -15,8 +14,9 @@ pub struct Cursor {
     /// The entries that have not been fetched, each followed by a comma.
     pub entries: Bytes,
     entry_lengths: VecDeque<u32>,
-    initial_length: usize,
-    open_time: Instant,
+    fetched_bytes: usize,
+    /// `None` once `entries` no longer counts as an unread response.
+    pub open_time: Option<Instant>,
 }
 
 impl Cursor {
@@ -29,19 +29,13 @@ impl Cursor {
             entry_lengths.push_back((index + 1 - start) as u32);
             start = index + 1;
         }
-        Self {
-            entries: entries.into(),
-            entry_lengths,
-            initial_length: lines.len(),
-            open_time: Instant::now(),
-        }
+        let open_time = Some(Instant::now());
+        Self { entries: entries.into(), entry_lengths, fetched_bytes: 0, open_time }
     }
 
-    /// Returns the time at which it times out like any unread response, or `None` if it holds no buffer of the budget.
+    /// Returns the time until which `entries` may count as an unread response.
     pub fn get_deadline(&self) -> Option<Instant> {
-        (self.initial_length > OVERHEAD_BYTES && !self.entries.is_empty()).then(|| {
-            self.open_time + get_transfer_timeout(self.initial_length - self.entries.len())
-        })
+        Some(self.open_time? + get_transfer_timeout(self.fetched_bytes))
     }
 
     /// Removes up to `max_count` entries, and returns them as a `fetch_cursor` response.
@@ -49,6 +43,7 @@ impl Cursor {
         let count = self.entry_lengths.len().min(max_count.min(MAX_FETCH_COUNT) as usize);
         let length: u32 = self.entry_lengths.drain(..count).sum();
         let mut entries = self.entries.split_to(length as usize);
+        self.fetched_bytes += entries.len();
         entries.truncate(entries.len().saturating_sub(1));
         JsonText {
             prefix: r#"{"type":"fetch_cursor","entries":["#.to_owned(),

@@ -12,6 +12,7 @@ use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
 use crate::body::RequestBuffer;
+use crate::budget::OVERHEAD_BYTES;
 use crate::error::ApiError;
 use crate::limits::{CHUNK_BYTES, IDLE_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout};
 
@@ -83,6 +84,7 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
     }
 
     /// Appends to `buffer` until the message ends or a ping interrupts it. Not cancellation-safe.
+    /// A short message is read even if no reservation is available, since it may free a cursor.
     pub async fn receive_message(
         &mut self,
         buffer: &mut RequestBuffer<'_>,
@@ -103,7 +105,13 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
             })?;
             match (header.opcode, self.message_start_time) {
                 (OpCode::Data(Data::Text), None) | (OpCode::Data(Data::Continue), Some(_)) => {
-                    buffer.reserve_bytes(length).await?;
+                    if let Err(error) = buffer.reserve_bytes(length).await {
+                        let is_unfragmented = header.is_final && !self.is_in_message();
+                        if !is_unfragmented || length > OVERHEAD_BYTES as u64 {
+                            return Err(error.into());
+                        }
+                        *buffer = RequestBuffer::new_control();
+                    }
                     let start_time = *self.message_start_time.get_or_insert_with(Instant::now);
                     self.read_payload(buffer, length as usize, mask, start_time).await?;
                     if header.is_final {

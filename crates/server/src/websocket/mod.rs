@@ -9,6 +9,7 @@ pub(crate) mod frames;
 pub(crate) mod messages;
 mod outbox;
 pub(crate) mod pipeline;
+mod revocation;
 mod session;
 mod stream;
 #[cfg(test)]

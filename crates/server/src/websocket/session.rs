@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use flotilla_node::Credential;
 use tokio::io::AsyncBufRead;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::SocketContext;
@@ -19,6 +18,7 @@ use super::messages::{
 };
 use super::outbox::{Outbox, Responder, ResponseSlot};
 use super::pipeline::SqlWork;
+use super::revocation::{MAX_WEIGHT_BYTES, SocketUsage, wait_until_revoked};
 use super::stream::{Action, Command, Stream};
 use crate::body::RequestBuffer;
 use crate::budget::{OVERHEAD_BYTES, Reservation, attach_reservation};
@@ -58,8 +58,7 @@ pub struct Session {
     new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
     /// `None` until the first `hello`.
     token: Option<Arc<str>>,
-    /// What `token` granted at `hello`.
-    credential: Option<Credential>,
+    usage: watch::Sender<SocketUsage>,
     streams: HashMap<i32, StreamHandle>,
     stored_sql: HashMap<i32, Bytes>,
 }
@@ -70,8 +69,8 @@ impl Session {
         outbox: Outbox,
         new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
     ) -> Self {
-        let (streams, stored_sql) = Default::default();
-        Self { context, outbox, new_streams, token: None, credential: None, streams, stored_sql }
+        let (usage, streams, stored_sql) = Default::default();
+        Self { context, outbox, new_streams, token: None, usage, streams, stored_sql }
     }
 
     pub async fn read_messages(
@@ -80,9 +79,29 @@ impl Session {
     ) -> Result<Infallible, CloseReason> {
         let hello = tokio::time::timeout(SOCKET_TIMEOUT, self.read_message(reader)).await;
         hello.map_err(|_| CloseReason::new(CloseCode::Policy, "timed out waiting for hello"))??;
-        loop {
-            self.read_message(reader).await?;
+        let (context, usage) = (self.context.clone(), self.usage.subscribe());
+        let read_requests = async {
+            loop {
+                self.read_message(reader).await?;
+                self.publish_usage();
+            }
+        };
+        tokio::select! {
+            biased;
+            result = read_requests => result,
+            error = wait_until_revoked(&context, usage) => {
+                Err(CloseReason::new(CloseCode::Policy, error.0.message))
+            }
         }
+    }
+
+    fn publish_usage(&self) {
+        let stream_bytes = self.streams.values().map(|stream| match stream.cursor_id {
+            Some(_) => MAX_WEIGHT_BYTES,
+            None => OVERHEAD_BYTES,
+        });
+        let byte_count = stream_bytes.chain(self.stored_sql.values().map(Bytes::len)).sum();
+        self.usage.send_if_modified(|usage| usage.update_weight(byte_count));
     }
 
     async fn read_message(
@@ -106,8 +125,9 @@ impl Session {
                 Ok::<_, CloseReason>(Some(self.reserve_slot().await))
             };
             let refusal = async {
-                let Some(credential) = &self.credential else { return pending().await };
-                state.wait_until_refused(database, credential).await
+                let credential = self.usage.borrow().credential.clone();
+                let Some(credential) = credential else { return pending().await };
+                state.wait_until_refused(database, &credential).await
             };
             tokio::select! {
                 biased;
@@ -115,7 +135,7 @@ impl Session {
                 error = refusal => return Err(CloseReason::new(CloseCode::Policy, error.0.message)),
             }
         };
-        let (bytes, reservation) = buffer.into_parts();
+        let (bytes, mut reservation) = buffer.into_parts();
         let (byte_count, has_stored_sql) = (bytes.len(), !self.stored_sql.is_empty());
         let parse = move || (parse_message(&bytes, has_stored_sql), bytes);
         let (content, bytes) = self.context.state.process_bytes(byte_count, parse).await;
@@ -130,10 +150,18 @@ impl Session {
                 ));
                 let close_socket =
                     |error: ApiError| CloseReason::new(CloseCode::Policy, error.0.message);
-                self.credential = Some(result.map_err(close_socket)?);
+                let credential = result.map_err(close_socket)?;
+                self.usage.send_modify(|usage| usage.credential = Some(credential));
                 self.token = Some(token.into());
             }
             ClientMessage::Request { request_id, request } => {
+                // Only these requests keep their message, so only they need its reservation.
+                if let SocketRequest::Sql { .. } | SocketRequest::OpenCursor { .. } = request
+                    && reservation.is_none()
+                    && self.token.is_some()
+                {
+                    reservation = Some(state.budget.reserve_request(database, byte_count).await?);
+                }
                 let responder = Responder { request_id, slot };
                 match self.handle_request(request, Message { bytes, reservation })? {
                     Dispatch::Confirm(name) => responder.confirm_request(name),
@@ -169,6 +197,14 @@ impl Session {
         let token = self.token.clone();
         let token =
             token.ok_or_else(|| CloseReason::from_violation("the first message is not hello"))?;
+        let SocketContext { state, database, .. } = &*self.context;
+        if let SocketRequest::OpenStream { .. } | SocketRequest::StoreSql { .. } = request
+            && let Some(credential) = &self.usage.borrow().credential
+            && let Err(error) =
+                state.config.authenticator.revocations.check_credential(database, credential)
+        {
+            return Ok(Dispatch::Refuse(error.into()));
+        }
         Ok(match request {
             SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id)?,
             SocketRequest::CloseStream { stream_id } => match self.streams.remove(&stream_id) {

@@ -125,7 +125,6 @@ impl Stream {
         command
     }
 
-    /// Drops the cursor if its deadline passes first.
     async fn receive_command(
         &mut self,
         commands: &mut mpsc::UnboundedReceiver<Command>,
@@ -134,10 +133,23 @@ impl Stream {
             // Boxed, so that the timer does not enlarge each idle stream.
             match Box::pin(timeout_at(deadline, commands.recv())).await {
                 Ok(command) => return command,
-                Err(_) => (self.cursor, self.has_cursor_timed_out) = (None, true),
+                Err(_) => Box::pin(self.move_cursor_to_socket_state()).await,
             }
         }
         commands.recv().await
+    }
+
+    /// Frees the request buffers that a slowly read cursor holds. It is discarded if it does not fit.
+    async fn move_cursor_to_socket_state(&mut self) {
+        let Some(Cursor { entries, open_time, .. }) = &mut self.cursor else { return };
+        let SocketContext { state, database, .. } = &*self.context;
+        // A slice would keep the fetched entries and the reservation.
+        let remainder = std::mem::take(entries);
+        let copy = state.process_bytes(remainder.len(), move || remainder.to_vec()).await;
+        match state.socket_state_budget.hold_response(database, copy.into()) {
+            Ok(copy) => (*entries, *open_time) = (copy, None),
+            Err(_) => (self.cursor, self.has_cursor_timed_out) = (None, true),
+        }
     }
 
     async fn execute_work(
