@@ -12,3 +12,9 @@ After `COMMIT` the row existed, `MATCH` missed it, and `integrity_check` reporte
 **Test.** `failed_statement_keeps_the_pending_terms_of_earlier_ones` failed before.
 
 **Cost.** None is known.
+
+## A twin without an error
+
+The same tester found that, with a key to `_docsize`, an insert after a schema change in one script was not indexed. SQLite rolls back the module's outdated statement before it compiles it again.
+For FTS4 the fix above suffices. FTS5 skips the savepoint of its own statement, but remembered an earlier one with the same index, and so discarded its pending terms. It now forgets that one.
+`insert_after_a_schema_change_is_indexed_beside_a_key_to_a_shadow_table` failed before.

@@ -323,6 +323,12 @@ const VIRTUAL_TABLES: &[Patch] = &[
            pParse->isMultiWrite = pParse->mayAbort = 1;
          }",
     ),
+    // FTS5 skips the savepoint of its own statement. After an earlier one with that index, it would obey its rollback.
+    patch(
+        "static int fts5SavepointMethod(",
+        "if( pTab->p.pConfig->pzErrmsg )",
+        "$0 pTab->iSavepoint = MIN(pTab->iSavepoint, iSavepoint); $0",
+    ),
     // OR IGNORE and OR FAIL keep the module's changes, which only a conflict of its own or of a rowid precedes.
     patch(
         "\ncase OP_VUpdate:",

@@ -25,9 +25,9 @@ const STRUCTURE_QUERIES: [&str; 2] = [
      pragma_index_xinfo(list.name, 'main') AS info WHERE list.origin != 'c'",
 ];
 
-/// What determines the values of a column and their parents.
+/// What determines the values of a column and their parents. The size of a type does not.
 const KEY_QUERIES: [&str; 2] = [
-    "SELECT upper(type) FROM pragma_table_xinfo(?1, 'main') WHERE name = ?2 COLLATE NOCASE",
+    "SELECT rtrim(upper(type), '0123456789(), ') FROM pragma_table_xinfo(?1, 'main') WHERE name = ?2 COLLATE NOCASE",
     "SELECT lower(\"table\"), lower(\"to\") FROM pragma_foreign_key_list(?1, 'main') WHERE \"from\" = ?2 COLLATE NOCASE",
 ];
 

@@ -557,3 +557,19 @@ fn alter_column_changes_no_stored_column_whose_inputs_are_unchanged() {
         client.execute_all(&["UPDATE posts SET tags = tags", &alteration]);
     }
 }
+
+#[test]
+fn alter_column_that_widens_a_key_scans_its_children_once() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE users(id VARCHAR(36) PRIMARY KEY)",
+        "CREATE TABLE orders(user_id VARCHAR(36) REFERENCES users)",
+        "INSERT INTO users SELECT 'u' || value FROM generate_series(1, 1000)",
+        "INSERT INTO orders SELECT id FROM users",
+    ]);
+    let initial_count = client.platform.get_yield_count();
+    client.execute("ALTER TABLE users ALTER id TO id VARCHAR(64) PRIMARY KEY");
+    let yield_count = client.platform.get_yield_count() - initial_count;
+    // A scan for each parent makes about 190,000.
+    assert!(yield_count < 10_000, "{yield_count} progress checks");
+}

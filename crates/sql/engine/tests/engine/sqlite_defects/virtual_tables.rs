@@ -438,3 +438,28 @@ fn conflict_clause_keeps_no_part_of_a_write_that_a_shadow_table_refuses() {
         }
     }
 }
+
+#[test]
+fn insert_after_a_schema_change_is_indexed_beside_a_key_to_a_shadow_table() {
+    const INSERT_FIRST: &str = "INSERT INTO search VALUES ('first')";
+    const CHANGE_SCHEMA: &str = "CREATE TABLE other(a)";
+    const INSERT_LAST: &str = "INSERT INTO search VALUES ('last')";
+    for module in ["fts5", "fts4"] {
+        for script in [
+            &["BEGIN", INSERT_FIRST, INSERT_FIRST, "COMMIT", CHANGE_SCHEMA, INSERT_LAST][..],
+            &["BEGIN", INSERT_FIRST, CHANGE_SCHEMA, INSERT_LAST, "COMMIT"],
+            &[INSERT_FIRST, CHANGE_SCHEMA, INSERT_LAST],
+            &["SAVEPOINT a", INSERT_LAST, "ROLLBACK TO a", CHANGE_SCHEMA, INSERT_LAST, "RELEASE a"],
+        ] {
+            let mut client = Client::new();
+            client.execute_all(&[
+                &format!("CREATE VIRTUAL TABLE search USING {module}(body)"),
+                "CREATE TABLE child(document REFERENCES search_docsize)",
+            ]);
+            client.execute_all(script);
+            let count = client.execute("SELECT count(*) FROM search WHERE search MATCH 'last'");
+            assert_eq!(count, "1", "{module}: {script:?}");
+            assert_eq!(client.execute("PRAGMA integrity_check"), "ok", "{module}: {script:?}");
+        }
+    }
+}
