@@ -15,7 +15,7 @@ use serde::{Deserializer, Serialize};
 
 use crate::Endpoint;
 use crate::baton::{decode_transaction_baton, mark_transaction_as_aborted};
-use crate::plan::decode_pipeline;
+use crate::plan::{Plan, decode_pipeline};
 use crate::sql::{StatementKind, split_statements};
 
 /// No further result is written past this size, since the sender may have no token.
@@ -138,6 +138,13 @@ fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
     let Some(pipeline) = (body.len() <= MAX_DECODED_BYTES).then(decode_body).flatten() else {
         return true;
     };
+    // See `detach_script`: it autocommits on a new stream.
+    let baton = pipeline.baton.as_deref().and_then(decode_transaction_baton);
+    if baton.is_some_and(|baton| baton.follows_failed_commit())
+        && Plan::decode(endpoint, body).is_ok_and(|plan| plan.is_script())
+    {
+        return true;
+    }
     let mut sources = pipeline.requests.iter().flat_map(|request| match request {
         StreamRequest::Execute(statement) => vec![&statement.sql],
         StreamRequest::Sequence(source) => vec![source],
@@ -228,7 +235,7 @@ mod tests {
 
     use super::*;
     use crate::Access;
-    use crate::baton::Baton;
+    use crate::baton::{Baton, FAILED_COMMIT_NONCE};
 
     #[test]
     fn search_misses_no_spelling_of_a_baton() {
@@ -309,6 +316,21 @@ mod tests {
             &["RELEASE outermost"],
         ] {
             assert!(!is_aborted(&build_body(&baton, statements)), "{statements:?}");
+        }
+    }
+
+    #[test]
+    fn keyed_script_after_a_failed_commit_keeps_its_status() {
+        let baton = Baton::decode_unchecked(&create_baton(true)).unwrap();
+        let step = json!({"stmt": {"sql": "DELETE FROM t", "want_rows": false}});
+        let requests =
+            json!([{"type": "batch", "batch": {"steps": [step]}}, {"type": "get_autocommit"}]);
+        for (nonce, is_abort_expected) in [(baton.nonce, true), (FAILED_COMMIT_NONCE, false)] {
+            let baton = Baton { nonce, ..baton }.encode(7, Access::ReadWrite);
+            let body = json!({"baton": baton, "requests": requests}).to_string();
+            let response =
+                build_aborting_response(Endpoint::Pipeline, body.as_bytes(), true, "A", "b");
+            assert_eq!(response.is_some(), is_abort_expected);
         }
     }
 

@@ -182,11 +182,11 @@ pub const PATCHES: &[Patch] = &[
         "if( NEVER(pItem->pFExpr==pExpr) ) break;",
         "$0 if( FLOTILLA_CHARGE(pParse->db, 64) ){ sqlite3OomFault(pParse->db); break; }",
     ),
-    // A rename searches a list of all tokens for each name.
+    // A rename searches a list of all tokens for each name. DROP COLUMN, which has no context, needs its two results.
     patch(
         "static RenameToken *renameTokenFind(",
         "if( (*pp)->p==pPtr ){",
-        "if( FLOTILLA_CHARGE(pParse->db, 4) ){ return 0; } $0",
+        "if( pCtx && FLOTILLA_CHARGE(pParse->db, 4) ){ return 0; } $0",
     ),
     patch(
         "void sqlite3RenameTokenRemap(Parse *pParse, const void *pTo, const void *pFrom){",

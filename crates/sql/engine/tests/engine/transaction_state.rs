@@ -252,3 +252,18 @@ fn rollback_to_a_savepoint_that_times_out_aborts_its_transaction() {
     }
     assert_ne!(timeout_count, 0);
 }
+
+#[test]
+fn drop_column_survives_a_timeout_at_each_progress_check() {
+    let mut client = Client::new();
+    let columns = Vec::from_iter((0..1500).map(|index| format!("c{index}")));
+    client.execute(&format!("CREATE TABLE wide({})", columns.join(",")));
+    for check_index in 1.. {
+        let result = execute_with_timeout(&mut client, "ALTER TABLE wide DROP c0", check_index);
+        if result["type"] == "ok" {
+            break;
+        }
+        assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
+    }
+    assert_eq!(client.execute("SELECT count(*) FROM pragma_table_info('wide')"), "1499");
+}
