@@ -8,6 +8,6 @@
 
 **Fix.** Its searches, of which there are at most two, make no progress check. No other caller reads the result.
 
-**Test.** `drop_column_survives_a_timeout_at_each_progress_check`.
+**Test.** `drop_column_survives_a_timeout_at_each_progress_check` crashed before.
 
 **Cost.** None is known.
