@@ -13,3 +13,8 @@ A paste into a terminal without bracketed paste did the same.
 So the shell then refuses statements until `ROLLBACK`. Discarding the pending input instead could cut a long paste in the middle of a statement.
 
 **Tests.** `lines_that_are_typed_ahead_all_run` and `rest_of_a_lost_transaction_does_not_autocommit` failed before.
+
+**Regressions.** An independent model tester of this fix found two. `interruption_discards_typed_lines_and_denies_no_commit` covers both.
+
+- After Ctrl-C, the lines in the editor's buffer still ran. The shell now replaces the editor.
+- After a `COMMIT` with an unknown outcome, the shell demanded and confirmed a `ROLLBACK`. A statement that ends the transaction no longer needs one.

@@ -1,4 +1,5 @@
-use flotilla_testkit::wait_until;
+use flotilla_testkit::{STORE_PREFIX, wait_until};
+use flotilla_teststore::{Fault, FaultEffect};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 
@@ -214,4 +215,32 @@ async fn rest_of_a_lost_transaction_does_not_autocommit() {
         "INSERT INTO t VALUES (3);",
     ];
     assert_eq!(type_ahead("dumb", &lines).await, [["1"], ["2"], ["3"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interruption_discards_typed_lines_and_denies_no_commit() {
+    let harness = Harness::start(1).await;
+    let (client, store) = (harness.cluster.get_client(0), harness.cluster.get_store());
+    client.create_database("app").await.unwrap();
+    client.execute_sql("app", &["CREATE TABLE t (a)"]).await.unwrap();
+    let mut shell = harness.spawn_on_terminal_of_type("shell app", "xterm");
+    send_input(&mut shell, "").await;
+    let fault = Fault::new(FaultEffect::Hold).with_key_prefix(format!("{STORE_PREFIX}/log/"));
+    let fault_id = store.add_fault(fault).await.unwrap();
+    let mut input = shell.stdin.take().unwrap();
+    input.write_all(b"BEGIN; INSERT INTO t VALUES (1); COMMIT;\rDELETE FROM t;\r").await.unwrap();
+    let check_commit = || async {
+        anyhow::ensure!(store.get_trigger_count(fault_id).await? > 0);
+        Ok(())
+    };
+    wait_until("the commit waits for the store", check_commit).await.unwrap();
+    input.write_all(b"\x03").await.unwrap();
+    let mut output = Vec::new();
+    while !output.ends_with(b"interrupted") {
+        output.push(shell.stdout.as_mut().unwrap().read_u8().await.unwrap());
+    }
+    store.remove_fault(fault_id).await.unwrap();
+    input.write_all(b"INSERT INTO t VALUES (2);\r.quit\r").await.unwrap();
+    Outcome::wait_for_process(shell).await;
+    assert_eq!(client.query_integer("app", "SELECT sum(a) FROM t").await.unwrap(), 3);
 }

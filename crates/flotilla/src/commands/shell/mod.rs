@@ -140,10 +140,14 @@ impl Shell {
 
     async fn run_prompt(&mut self, name: &DatabaseName) -> Result<()> {
         self.session.execute_statement("SELECT 1", None).await?;
-        let mut editor = DefaultEditor::new()?;
         let history_path = std::env::home_dir().unwrap_or_default().join(".flotilla_history");
-        // The shell works without a history file.
-        drop(editor.load_history(&history_path));
+        let create_editor = || {
+            let mut editor = DefaultEditor::new()?;
+            // The shell works without a history file.
+            drop(editor.load_history(&history_path));
+            anyhow::Ok(editor)
+        };
+        let mut editor = create_editor()?;
         print_line(format!("Connected to {name}. Enter .help for help."))?;
         let mut entry = String::new();
         while !self.has_quit {
@@ -156,7 +160,16 @@ impl Shell {
                 Err(ReadlineError::Eof) => break,
                 Err(error) => return Err(error.into()),
             };
-            if let Err(error) = self.run_entry(&line).await {
+            let result = tokio::select! {
+                result = self.run_entry(&line) => result,
+                _ = tokio::signal::ctrl_c() => {
+                    // The terminal has discarded its pending input, but the editor has read ahead.
+                    editor = create_editor()?;
+                    let error = anyhow::anyhow!("interrupted").context(Failure::OutcomeUnknown);
+                    Err(self.session.abandon_stream(error))
+                }
+            };
+            if let Err(error) = result {
                 eprintln!("error: {error:#}");
                 self.splitter = Splitter::default();
             }
@@ -181,24 +194,15 @@ impl Shell {
         }
     }
 
-    /// Runs what was typed or pasted, until its first error or Ctrl-C.
+    /// Runs what was typed or pasted, until its first error.
     async fn run_entry(&mut self, text: &str) -> Result<()> {
-        let run_lines = async {
-            for line in text.split('\n') {
-                self.run_line(line).await?;
-                if self.has_quit {
-                    break;
-                }
+        for line in text.split('\n') {
+            self.run_line(line).await?;
+            if self.has_quit {
+                break;
             }
-            Ok(())
-        };
-        tokio::select! {
-            result = run_lines => return result,
-            _ = tokio::signal::ctrl_c() => {}
         }
-        Err(self
-            .session
-            .abandon_stream(anyhow::anyhow!("interrupted").context(Failure::OutcomeUnknown)))
+        Ok(())
     }
 
     async fn run_line(&mut self, line: &str) -> Result<()> {

@@ -97,13 +97,15 @@ impl Session {
         if self.needs_rollback {
             ensure!(
                 is_rollback(sql),
-                "the statement was not run, since its transaction has failed; enter ROLLBACK"
+                "the statement was not run, since an earlier error has ended the transaction; enter ROLLBACK to continue"
             );
             self.needs_rollback = false;
             return Ok(StatementResult::default());
         }
         // It is set first, since Ctrl-C drops this future.
-        self.needs_rollback = self.is_in_transaction || Lexer::new(sql).accept(&["BEGIN"]);
+        let ends_transaction = is_rollback(sql) || Lexer::new(sql).accept(&["COMMIT", "END"]);
+        self.needs_rollback =
+            self.is_in_transaction && !ends_transaction || Lexer::new(sql).accept(&["BEGIN"]);
         let result = self.send_with_pragmas(sql, argument).await;
         self.needs_rollback &= result.is_err() && !self.is_in_transaction;
         result
