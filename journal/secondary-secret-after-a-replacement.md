@@ -6,6 +6,7 @@
 
 **Cause.** The replacement removed the node's keys from both lists of the history, and then recorded only the signing one.
 
-**Fix.** A secondary key that signed before the signing one stays active, so step 3 retires it. One that signed later is back at step 1, where it is in neither list.
+**Fix.** An active secondary key that signed before the signing one stays active, so step 3 retires it. Any other is at step 1, where it is in neither list.
+The first version also revived a retired key, after which a second tester could not rotate back to it.
 
 **Test.** `node_with_a_wrong_or_retired_token_secret_does_not_join` failed before.

@@ -26,8 +26,8 @@ impl KeyHistory {
         is_replacement: bool,
     ) -> Result<Self, StartError> {
         if is_replacement {
-            self.retired.append(&mut self.active);
-            self.active.extend(self.retired.extract_if(.., |key| keys.contains(key)));
+            self.retired.extend(self.active.extract_if(.., |key| !keys.contains(key)));
+            self.retired.retain(|key| !keys.contains(key));
             // A secondary key that is newer than the signing one is back at step 1 of a rotation.
             if let Some(index) = self.active.iter().position(|key| *key == keys[0]) {
                 self.active.truncate(index + 1);

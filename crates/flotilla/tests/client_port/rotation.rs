@@ -93,8 +93,12 @@ async fn node_with_a_wrong_or_retired_token_secret_does_not_join() {
         ([last_secret, other_secret, "true"], None),
         ([last_secret, "", ""], None),
         ([last_secret, other_secret, ""], Some("retired")),
-        // A replacement that returns to step 1.
-        ([other_secret, last_secret, "true"], None),
+        // A rotation to a retired secret, with a return from step 2 to step 1.
+        ([last_secret, other_secret, "true"], None),
+        ([other_secret, last_secret, ""], None),
+        ([last_secret, other_secret, "true"], None),
+        ([last_secret, "", ""], None),
+        ([other_secret, last_secret, ""], None),
         ([other_secret, "", ""], None),
     ] {
         let names = ["TOKEN_SECRET", "SECONDARY_TOKEN_SECRET", "REPLACE_TOKEN_SECRET"];
