@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_format::{InheritedLog, Manifest, NodeRecord, ShardId, StoredFormat};
 use flotilla_testkit::{STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, RequestKind};
 use serde_json::json;
@@ -213,10 +213,15 @@ async fn repair_does_not_undo_a_revocation() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn outdated_manifest_is_named_and_is_repaired_only_on_request() {
-    tokio::join!(check_outdated_manifest(true), check_outdated_manifest(false));
+    tokio::join!(
+        check_outdated_manifest(true, false),
+        check_outdated_manifest(false, false),
+        check_outdated_manifest(true, true)
+    );
 }
 
-async fn check_outdated_manifest(restores_latest: bool) {
+/// With `has_inherited_log`, the copy's missing record is in a log that has no later one.
+async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool) {
     let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
     let keys = [format_manifest_key(ShardId(0))];
     let read_manifest = async || Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap();
@@ -225,7 +230,7 @@ async fn check_outdated_manifest(restores_latest: bool) {
         Ok(())
     };
     wait_until("a snapshot has both tables", check_snapshot).await.unwrap();
-    let outdated = read_manifest().await;
+    let mut outdated = read_manifest().await;
     fixture.insert_row(VICTIM).await;
     let check_trimming = || async {
         let record = fixture.read_object(&fixture.list_keys("nodes").await[0]).await;
@@ -235,8 +240,13 @@ async fn check_outdated_manifest(restores_latest: bool) {
         Ok(())
     };
     wait_until("the log is trimmed", check_trimming).await.unwrap();
+    if has_inherited_log {
+        let (incarnation, last_sequence) = (outdated.owner.unwrap(), outdated.checkpoint + 1);
+        outdated.inherit_log(InheritedLog { incarnation, last_sequence, parts: Vec::new() });
+        outdated.owner = None;
+    }
     // The log keeps the next record, since no further snapshot is stored.
-    let fault = Fault::new(FaultEffect::Hang).with_key_prefix(&format!("{STORE_PREFIX}/layers/"));
+    let fault = Fault::new(FaultEffect::Hang).with_key_prefix(format!("{STORE_PREFIX}/layers/"));
     let store = fixture.harness.cluster.get_store();
     let fault_id = store.add_fault(fault).await.unwrap();
     fixture.insert_row(VICTIM).await;

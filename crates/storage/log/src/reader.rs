@@ -261,10 +261,15 @@ impl LogReader {
             return Ok(());
         }
         let mut record = Some(self.read_record_unless(|_, _| true).await?);
-        let mut has_damaged_slot = false;
+        let mut is_intact = false;
         while let Some(current) = record {
-            (collector.error, has_damaged_slot) = (None, current.damaged_slot.is_some());
+            collector.error = None;
             self.collect_sections(collector, &current).await;
+            // The slots before `first_slot` are deleted once their records are in segments or snapshots.
+            is_intact = collector.error.is_none()
+                && current.damaged_slot.is_none()
+                && (collector.find_parts(log).first())
+                    .is_none_or(|part| part.slot < current.first_slot);
             // In a sealed log, parts replace damaged segments.
             self.collect_parts(collector, log).await;
             if collector.is_complete() {
@@ -274,23 +279,19 @@ impl LogReader {
             record = self.read_changed_record(&current).await?;
         }
         let (shard, sequence) = (collector.shard, collector.next_sequence);
-        // An intact log with later records was trimmed, which follows only a manifest with a later checkpoint.
-        let (key, cause) =
-            if !has_damaged_slot && collector.entries.range(sequence..).next().is_some() {
+        let node_key = format_node_key(self.incarnation);
+        let cause = format!("its log lacks record {sequence} of shard {shard}");
+        Err(match collector.error.take() {
+            // Only a manifest with a later checkpoint lets a log drop a record.
+            _ if is_intact => {
                 let cause = format!(
-                    "it is an outdated copy, since a later snapshot has replaced record {sequence}"
+                    "it is an outdated copy that needs record {sequence}, which {node_key} no longer has"
                 );
-                (format_manifest_key(shard), cause)
-            } else {
-                (
-                    format_node_key(self.incarnation),
-                    format!("its log lacks record {sequence} of shard {shard}"),
-                )
-            };
-        Err(collector
-            .error
-            .take()
-            .unwrap_or(ObjectError::Unreadable(key, FormatError::Corrupt(cause))))
+                ObjectError::Unreadable(format_manifest_key(shard), FormatError::Corrupt(cause))
+            }
+            Some(error) => error,
+            None => ObjectError::Unreadable(node_key, FormatError::Corrupt(cause)),
+        })
     }
 
     async fn collect_sections(&self, collector: &mut Collector<'_>, record: &NodeRecord) {
