@@ -163,3 +163,19 @@ async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {
     );
     get_baton_after_success(&response);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repetition_continues_the_transaction_that_its_first_attempt_has_begun() {
+    // Only a timeout would free the lock of the first attempt.
+    let config = configure_cluster(1)
+        .with_node_flag("--transaction-timeout", "10m")
+        .with_node_flag("--statement-timeout", "10m");
+    let (_cluster, client) = start_cluster(config).await;
+    let slow_insert = "INSERT INTO items SELECT count(*) FROM generate_series(1, 50000000)";
+    let requests = ["BEGIN IMMEDIATE", slow_insert].map(build_execute_request);
+    let body = json!({ "requests": requests }).to_string();
+    drop(send_keyed_request(&client.with_timeout(ARRIVAL_TIME), "key", &body).await);
+    let baton = get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
+    continue_stream(&client, &baton, "COMMIT").await;
+    assert_eq!(count_items(&client).await, 1);
+}

@@ -1,5 +1,6 @@
 //! The outcomes of keyed requests that have consumed a baton and have no receipt: reads, and writes whose
 //! client left before their response was logged. A repetition cannot run again, since its baton is used.
+//! Such a write is also kept if it has opened a stream, for whose lock a repetition would wait.
 //!
 //! A stream does not outlive its volume, so memory is enough. An evicted outcome gives `BATON_REUSED`.
 

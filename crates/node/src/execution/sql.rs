@@ -116,7 +116,8 @@ impl Execution {
             if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
-            if let Some(key) = outcome_key.filter(|_| outcome.has_consumed_baton) {
+            let holds_write = outcome.has_changed_stream && outcome.may_write;
+            if let Some(key) = outcome_key.filter(|_| outcome.has_consumed_baton || holds_write) {
                 executor.keyed_outcomes.keep_outcome(key, &outcome);
             }
             return self.release_outcome(database_id, outcome, client_receipt).await;
