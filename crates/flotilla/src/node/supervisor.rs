@@ -54,16 +54,21 @@ impl Supervisor {
             serve_peers(&peer_runtime, peer_listener, &self.peer_key, node.clone())
                 .context("cannot serve the peer port")?;
             let config = self.server_config.clone();
-            let server = Server::start(runtime, config, node.clone(), client_listener.clone());
+            let mut server = Server::start(runtime, config, node.clone(), client_listener.clone());
 
             if drain_request.run_until_cancelled(node.wait_until_stopped()).await.is_none() {
                 drop(client_listener);
                 return self.drain_node(&node, server).await;
             }
             tracing::warn!(%incarnation, "the incarnation was fenced; closing its connections");
-            server.stop(Duration::ZERO, FENCED_RESPONSE_TIMEOUT).await;
-            peer_runtime.cancel();
-            drain_request.run_until_cancelled(discard_backlog(&client_listener)).await;
+            server.stop_accepting().await;
+            // A connection that opens in reaction to an error waits for the next incarnation.
+            let discard = drain_request.run_until_cancelled(discard_backlog(&client_listener));
+            let stop = async {
+                server.stop(Duration::ZERO, FENCED_RESPONSE_TIMEOUT).await;
+                peer_runtime.cancel();
+            };
+            tokio::join!(biased; discard, stop);
         }
     }
 

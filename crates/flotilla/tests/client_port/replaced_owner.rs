@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use flotilla_testkit::{Client, Cluster, Response};
+use flotilla_testkit::{ADMIN_TOKEN, Client, Cluster, Response};
 use flotilla_teststore::{Fault, FaultEffect};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::{
     build_stream_request, configure_cluster, configure_database, continue_stream, count_items,
@@ -70,6 +72,31 @@ async fn replaced_owner_does_not_enforce_a_removed_rate_limit() {
     let old_owner = old_owner.with_timeout(Duration::from_secs(2));
     let body = build_stream_request(&Value::Null, "SELECT 1");
     check_no_answer(join_all((0..8).map(|_| old_owner.send_pipeline("app", &body))).await);
+}
+
+/// A serverless client asks for its transaction's state after an error, and drops its stream if that fails.
+#[tokio::test(flavor = "multi_thread")]
+async fn connection_that_opens_while_a_fenced_node_stops_gets_a_response() {
+    let (cluster, _) = start_cluster(configure_cluster(3)).await;
+    let node = cluster.find_owner("app", 0).await.unwrap();
+    let send_request = async |request: &str| {
+        let mut socket = TcpStream::connect(node.client_address).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket
+    };
+    // Its body never arrives, so the fenced incarnation stops only at its timeout.
+    let _busy_socket = send_request(&format!(
+        "POST /db/app/v3/pipeline HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\nContent-Length: 9\r\n\r\n"
+    ))
+    .await;
+    let health_check = "GET /health HTTP/1.1\r\n\r\n";
+    let mut idle_socket = send_request(health_check).await;
+    idle_socket.read_u8().await.unwrap();
+    node.pause();
+    assert_ne!(cluster.find_owner("app", (node.index + 1) % 3).await.unwrap().index, node.index);
+    node.resume();
+    idle_socket.read_to_end(&mut Vec::new()).await.unwrap();
+    assert_eq!(send_request(health_check).await.read_u8().await.unwrap(), b'H');
 }
 
 #[track_caller]

@@ -43,7 +43,7 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 /// The client port of one incarnation. Call its methods on the foreground pool.
 pub struct Server {
     state: Arc<ServerState>,
-    accept_task: JoinHandle<()>,
+    accept_task: Option<JoinHandle<()>>,
 }
 
 impl Server {
@@ -66,17 +66,23 @@ impl Server {
             close_idle: Default::default(),
             connection_tasks: Default::default(),
         });
-        let accept_task = tokio::spawn(accept_connections(state.clone(), listener));
+        let accept_task = Some(tokio::spawn(accept_connections(state.clone(), listener)));
         Self { state, accept_task }
+    }
+
+    pub async fn stop_accepting(&mut self) {
+        self.state.stop_accepting.cancel();
+        if let Some(task) = self.accept_task.take() {
+            task.await.expect("the accept loop does not panic");
+        }
     }
 
     /// Stops accepting, and returns once every connection is closed. A connection closes after its
     /// next response, which announces that. It is closed after `idle_timeout` if it is idle, and
     /// after `request_timeout` in any case.
-    pub async fn stop(self, idle_timeout: Duration, request_timeout: Duration) {
+    pub async fn stop(mut self, idle_timeout: Duration, request_timeout: Duration) {
+        self.stop_accepting().await;
         let state = self.state;
-        state.stop_accepting.cancel();
-        self.accept_task.await.expect("the accept loop does not panic");
         state.connection_tasks.close();
         drop(tokio::time::timeout(idle_timeout, state.connection_tasks.wait()).await);
         state.close_idle.cancel();
