@@ -6,7 +6,7 @@
 
 **Cause.** [The repair](stale-indexes-in-imports.md) rebuilt those indexes before it compared them with the quoted default.
 
-**Fix.** It compares before the rebuild too.
+**Fix.** It compares before the rebuild too. A second tester found a twin, `DEFAULT (0.50)`, whose literal is now found inside its parentheses.
 
 **Test.** `index_on_a_float_default_of_an_older_version_is_imported` failed before.
 

@@ -77,11 +77,13 @@ pub(crate) fn quote_defaults(sql: &str, defaults: &[(usize, String)]) -> String 
     let (items, mut text) = (split_items(sql), sql.to_owned());
     for (index, literal) in defaults.iter().rev() {
         let tokens = items.get(*index).into_iter().flatten();
-        if let Some(token) = tokens.skip_while(|token| !token.is("DEFAULT")).nth(1)
-            && sql[token.start..].starts_with(literal)
+        if let Some(first) = tokens.skip_while(|token| !token.is("DEFAULT")).nth(1)
+            && let Some(token) = Lexer::new(&sql[first.start..]).find(|token| !token.is("("))
+            && let start = first.start + token.start
+            && sql[start..].starts_with(literal)
         {
             text.replace_range(
-                token.start..token.start + literal.len(),
+                start..start + literal.len(),
                 &format!("'{}'", literal.trim_start_matches('+')),
             );
         }

@@ -625,12 +625,13 @@ fn index_on_a_float_default_of_an_older_version_is_imported() {
         "t(a) WHERE b = '0.50'",
         "t(b); CREATE INDEX stale ON t(printf('%.15g', a))",
     ];
-    for definition in index_definitions {
+    let cases = index_definitions.map(|definition| (definition, "0.50"));
+    for (definition, default) in cases.into_iter().chain([("t(b) WHERE a > 0", "( 0.50 )")]) {
         // SQLite 3.40 reads this default as '0.50', which the index holds.
         let bytes = create_file_bytes(&format!(
             "CREATE TABLE t(a); INSERT INTO t VALUES (0.1 + 0.2); ALTER TABLE t ADD b TEXT DEFAULT '0.50';
              CREATE INDEX i ON {definition}; ALTER TABLE t ADD zip TEXT DEFAULT 00000; PRAGMA writable_schema = ON;
-             UPDATE sqlite_schema SET sql = replace(sql, 'DEFAULT ''0.50''', 'DEFAULT 0.50');
+             UPDATE sqlite_schema SET sql = replace(sql, 'DEFAULT ''0.50''', 'DEFAULT {default}');
              UPDATE sqlite_schema SET sql = replace(sql, 'printf(''%.15g'', a)', 'a || ''''');"
         ));
         let mut result = None;
