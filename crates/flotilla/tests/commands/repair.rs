@@ -265,7 +265,42 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
     } else {
         let command = "repair --store STORE --yes --reset-shard 0";
         let report = fixture.harness.run_command(command).await.expect_success();
-        assert!(report.contains("lost records: 1"), "{report}");
+        assert!(report.contains("lost records: 1\n"), "{report}");
     }
     fixture.expect_row_counts(&[(NEIGHBOUR, 0)]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn manifest_that_omits_a_later_owner_is_never_repaired() {
+    let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
+    let keys = [format_manifest_key(ShardId(0))];
+    let read_manifest = async || Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap();
+    let mut outdated = read_manifest().await;
+    let log = InheritedLog {
+        incarnation: outdated.owner.take().unwrap(),
+        last_sequence: 4,
+        parts: Vec::new(),
+    };
+    (outdated.checkpoint, outdated.inherited) = (0, vec![log]);
+    fixture.damage_objects(&[], |_| {}).await;
+    fixture.expect_row_counts(&[(VICTIM, 0)]).await;
+    let wait_for_checkpoint = async |sequence| {
+        let check_checkpoint = || async {
+            ensure!(read_manifest().await.checkpoint == sequence);
+            Ok(())
+        };
+        wait_until("a snapshot has all records", check_checkpoint).await.unwrap();
+    };
+    wait_for_checkpoint(4).await;
+    fixture.insert_row(VICTIM).await;
+    wait_for_checkpoint(5).await;
+    fixture.kill_node().await;
+    // The copy needs a record that it cannot read.
+    let segments = fixture.list_keys("segments").await;
+    fixture.overwrite_objects(&segments, |bytes| bytes.fill(0)).await;
+    fixture.overwrite_objects(&keys, |bytes| *bytes = outdated.encode().into()).await;
+    let refusal = fixture.harness.run_command("repair --store STORE --yes --reset-shard 0").await;
+    let report = refusal.expect_failure(4, "is damaged");
+    assert!(report.contains("outdated copy without layers/0/"), "{report}");
+    assert_eq!(read_manifest().await, outdated);
 }

@@ -64,7 +64,7 @@ pub struct ShardRepair {
     pub is_reset: bool,
     pub damaged_batch: Option<DamagedBatch>,
     /// Shows that the manifest is an outdated copy. The repair would make the latest one useless.
-    pub outdated_error: Option<ObjectError>,
+    pub outdated_error: Option<PageError>,
     manifest: Manifest,
     condition: PutCondition,
 }
@@ -190,17 +190,12 @@ impl Repairer {
         if cause.is_none() && damaged_batch.is_none() {
             return Ok(None);
         }
-        let outdated_error = match read_error {
-            Some(PageError::Object(ref error @ ObjectError::Unreadable(ref key, _)))
-                if *key == format_manifest_key(shard) =>
-            {
-                Some(error.clone())
-            }
-            _ => {
-                let evidence = Evidence::list_packs(&self.store, shard, None).await;
-                evidence.check_manifest(&self.store, &manifest.value, 0).await.err()
-            }
-        };
+        // Nodes would refuse the repaired manifest too.
+        let evidence = Evidence::list_packs(&self.store, shard, None).await;
+        evidence.check_manifest(&self.store, &manifest.value, 0).await?;
+        let outdated_error = read_error.filter(|error| {
+            matches!(error, PageError::Object(ObjectError::Unreadable(key, _)) if *key == format_manifest_key(shard))
+        });
         let (cause, mut copies) = (cause.unwrap_or_default(), Vec::new());
         let mut known_sequence = manifest.value.checkpoint;
         for log in &mut manifest.value.inherited {
