@@ -14,7 +14,9 @@ So the shell then refuses statements until `ROLLBACK`. Discarding the pending in
 
 **Tests.** `lines_that_are_typed_ahead_all_run` and `rest_of_a_lost_transaction_does_not_autocommit` failed before.
 
-**Regressions.** An independent model tester of this fix found two. `interruption_discards_typed_lines_and_denies_no_commit` covers both.
+**Regressions.** An independent model tester of this fix found three, and that the editor dropped tabs, which it now inserts.
+`interruption_discards_typed_lines_and_denies_no_commit` covers the first two.
 
 - After Ctrl-C, the lines in the editor's buffer still ran. The shell now replaces the editor.
 - After a `COMMIT` with an unknown outcome, the shell demanded and confirmed a `ROLLBACK`. A statement that ends the transaction no longer needs one.
+- An error discarded a `BEGIN` later in its line, and the next lines autocommitted. That now counts as a failed `BEGIN`.

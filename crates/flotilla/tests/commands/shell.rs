@@ -195,8 +195,8 @@ async fn type_ahead(terminal_type: &str, lines: &[&str]) -> Vec<Vec<serde_json::
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lines_that_are_typed_ahead_all_run() {
-    let lines = ["DELETE FROM t", "WHERE a = 1", ";", "INSERT INTO t VALUES (3);"];
-    assert_eq!(type_ahead("xterm", &lines).await, [["2"], ["3"]]);
+    let lines = ["DELETE FROM t", "WHERE a = 1", ";", "INSERT INTO t VALUES ('3\t4');"];
+    assert_eq!(type_ahead("xterm", &lines).await, [["2"], ["3\t4"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -209,12 +209,17 @@ async fn rest_of_a_lost_transaction_does_not_autocommit() {
         "COMMIT;",
         "DELETE FROM t;",
         "ROLLBACK;",
+        "DROP TABLE missing; BEGIN;",
+        "DELETE FROM t;",
+        "ROLLBACK;",
         "BEGIN MISSPELLED;",
         "DELETE FROM t;",
         "ROLLBACK;",
         "INSERT INTO t VALUES (3);",
     ];
-    assert_eq!(type_ahead("dumb", &lines).await, [["1"], ["2"], ["3"]]);
+    for terminal_type in ["dumb", "xterm"] {
+        assert_eq!(type_ahead(terminal_type, &lines).await, [["1"], ["2"], ["3"]]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

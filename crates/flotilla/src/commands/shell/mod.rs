@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
 use flotilla_sqlite::lexer::scan_element;
 use flotilla_transfer::{Splitter, Statement};
-use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
+use rustyline::{Cmd, DefaultEditor, KeyEvent};
 
 use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
@@ -143,6 +143,8 @@ impl Shell {
         let history_path = std::env::home_dir().unwrap_or_default().join(".flotilla_history");
         let create_editor = || {
             let mut editor = DefaultEditor::new()?;
+            // By default, a tab requests a completion and is dropped.
+            editor.bind_sequence(KeyEvent::from('\t'), Cmd::Insert(1, "\t".into()));
             // The shell works without a history file.
             drop(editor.load_history(&history_path));
             anyhow::Ok(editor)
@@ -171,6 +173,9 @@ impl Shell {
             };
             if let Err(error) = result {
                 eprintln!("error: {error:#}");
+                while let Some(Statement { sql, .. }) = self.splitter.split_statement() {
+                    self.session.skip_statement(&String::from_utf8_lossy(sql));
+                }
                 self.splitter = Splitter::default();
             }
             entry.extend([&line, "\n"]);

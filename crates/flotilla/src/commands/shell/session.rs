@@ -62,6 +62,10 @@ pub struct Session {
     needs_pragmas: bool,
 }
 
+fn begins_transaction(sql: &str) -> bool {
+    Lexer::new(sql).accept(&["BEGIN", "SAVEPOINT"])
+}
+
 fn is_rollback(sql: &str) -> bool {
     let mut lexer = Lexer::new(sql);
     lexer.accept(&["ROLLBACK"]) && !lexer.any(|token| token.is("TO"))
@@ -89,6 +93,11 @@ impl Session {
         self.needs_rollback
     }
 
+    /// Call it for each statement that an earlier error has discarded.
+    pub fn skip_statement(&mut self, sql: &str) {
+        self.needs_rollback |= !self.is_in_transaction && begins_transaction(sql);
+    }
+
     pub async fn execute_statement(
         &mut self,
         sql: &str,
@@ -105,7 +114,7 @@ impl Session {
         // It is set first, since Ctrl-C drops this future.
         let ends_transaction = is_rollback(sql) || Lexer::new(sql).accept(&["COMMIT", "END"]);
         self.needs_rollback =
-            self.is_in_transaction && !ends_transaction || Lexer::new(sql).accept(&["BEGIN"]);
+            self.is_in_transaction && !ends_transaction || begins_transaction(sql);
         let result = self.send_with_pragmas(sql, argument).await;
         self.needs_rollback &= result.is_err() && !self.is_in_transaction;
         result
