@@ -132,6 +132,24 @@ test("expected failure: a proxy's error aborts its transaction", async (context)
   }, /known issue/);
 });
 
+// A fenced node closes the connections that the client could reuse for that request.
+test("expected failure: an error whose hidden request fails aborts its transaction", async (context) => {
+  const { connection, observer } = await createMigratedDatabase();
+  await connection.exec("BEGIN");
+  const failHiddenRequest = (url: string, options: { body: string }) =>
+    options.body.includes('"requests":[{"type":"get_autocommit"}]')
+      ? Promise.reject(new TypeError("fetch failed"))
+      : ORIGINAL_FETCH(url, options);
+  const mock = context.mock.method(globalThis, "fetch", failHiddenRequest);
+  await assert.rejects(connection.run("DELETE FROM missing"), /no such table/);
+  mock.mock.restore();
+  await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
+  const names = await queryColumn(observer, SELECT_NAMES);
+  assert.throws(() => {
+    assert.deepEqual(names, ["a"], "known issue: the client autocommits on a new stream");
+  }, /known issue/);
+});
+
 async function configureDatabase(database: Database, config: object): Promise<void> {
   const url = new URL(`/v1/namespaces/${database.name}/config`, database.urls[0]);
   const headers = { authorization: `Bearer ${process.env.FLOTILLA_ADMIN_TOKEN}` };

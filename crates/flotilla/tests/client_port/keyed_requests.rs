@@ -1,6 +1,6 @@
 //! Repetitions of a request with an `Idempotency-Key`.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use flotilla_testkit::{CacheState, Client, build_execute_request, build_pipeline, wait_until};
@@ -166,16 +166,18 @@ async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn repetition_continues_the_transaction_that_its_first_attempt_has_begun() {
-    // Only a timeout would free the lock of the first attempt.
-    let config = configure_cluster(1)
-        .with_node_flag("--transaction-timeout", "10m")
-        .with_node_flag("--statement-timeout", "10m");
+    let config = configure_cluster(1).with_node_flag("--statement-timeout", "10m");
     let (_cluster, client) = start_cluster(config).await;
+    let get_time = "SELECT unixepoch('subsec')";
     let slow_insert = "INSERT INTO items SELECT count(*) FROM generate_series(1, 50000000)";
-    let requests = ["BEGIN IMMEDIATE", slow_insert].map(build_execute_request);
+    let requests = ["BEGIN IMMEDIATE", get_time, slow_insert].map(build_execute_request);
     let body = json!({ "requests": requests }).to_string();
     drop(send_keyed_request(&client.with_timeout(ARRIVAL_TIME), "key", &body).await);
-    let baton = get_baton_after_success(&send_keyed_request(&client, "key", &body).await.unwrap());
-    continue_stream(&client, &baton, "COMMIT").await;
+    // A second attempt would start when the first has held the lock for 5 s.
+    let second_attempt_time = UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 4.0;
+    let response = send_keyed_request(&client, "key", &body).await.unwrap();
+    let rows = &response.parse_json().unwrap()["results"][1]["response"]["result"]["rows"];
+    assert!(rows[0][0]["value"].as_f64().unwrap() < second_attempt_time);
+    continue_stream(&client, &get_baton_after_success(&response), "COMMIT").await;
     assert_eq!(count_items(&client).await, 1);
 }
