@@ -10,3 +10,6 @@ With a client timeout of 0.5 s, 60 repetitions got no response.
 **Fix.** It is also kept if the request may write and has left state in a stream. A request that only reads still runs again.
 
 **Test.** `repetition_continues_the_transaction_that_its_first_attempt_has_begun` failed before.
+
+**Cost.** An independent model tester of this fix showed that a repetition after the transaction's timeout gets the first response too, and its `COMMIT` then fails with `TRANSACTION_TIMEOUT`.
+It used to run again. That is kept: a response that is lost after it was logged behaves the same, and the manual promises that nothing runs again.

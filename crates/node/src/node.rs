@@ -184,6 +184,10 @@ impl Node {
     pub async fn wait_until_stopped(&self) {
         self.runtime.wait_until_cancelled().await;
     }
+
+    pub fn is_stopped(&self) -> bool {
+        self.runtime.is_cancelled()
+    }
 }
 
 impl ShardClaims for Arc<Node> {

@@ -77,26 +77,40 @@ async fn replaced_owner_does_not_enforce_a_removed_rate_limit() {
 /// A serverless client asks for its transaction's state after an error, and drops its stream if that fails.
 #[tokio::test(flavor = "multi_thread")]
 async fn connection_that_opens_while_a_fenced_node_stops_gets_a_response() {
-    let (cluster, _) = start_cluster(configure_cluster(3)).await;
+    let (cluster, _) = start_cluster(configure_cluster(3).with_peer_proxies()).await;
     let node = cluster.find_owner("app", 0).await.unwrap();
     let send_request = async |request: &str| {
         let mut socket = TcpStream::connect(node.client_address).await.unwrap();
         socket.write_all(request.as_bytes()).await.unwrap();
         socket
     };
+    let body = build_stream_request(&Value::Null, "INSERT INTO items VALUES (1)").to_string();
+    let headers = format!(
+        "POST /db/app/v3/pipeline HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
     // Its body never arrives, so the fenced incarnation stops only at its timeout.
-    let _busy_socket = send_request(&format!(
-        "POST /db/app/v3/pipeline HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\nContent-Length: 9\r\n\r\n"
-    ))
-    .await;
-    let health_check = "GET /health HTTP/1.1\r\n\r\n";
-    let mut idle_socket = send_request(health_check).await;
-    idle_socket.read_u8().await.unwrap();
-    node.pause();
-    assert_ne!(cluster.find_owner("app", (node.index + 1) % 3).await.unwrap().index, node.index);
-    node.resume();
-    idle_socket.read_to_end(&mut Vec::new()).await.unwrap();
-    assert_eq!(send_request(health_check).await.read_u8().await.unwrap(), b'H');
+    let _busy_socket = send_request(&headers).await;
+    let hold = Fault::new(FaultEffect::Hold).with_caller(&node.access_key_id);
+    let fault = cluster.get_store().add_fault(hold).await.unwrap();
+    let survivors = [1, 2].map(|offset| (node.index + offset) % 3);
+    cluster.get_network().partition_node(node.index, survivors);
+    let request = headers + &body;
+    let sockets = join_all((0..64).map(|_| send_request(&request))).await;
+    assert_ne!(cluster.find_owner("app", survivors[0]).await.unwrap().index, node.index);
+    let reactions = join_all(sockets.into_iter().map(async |mut socket| {
+        let mut response = [0; 1024];
+        let length = socket.read(&mut response).await.unwrap_or(0);
+        let is_fenced = String::from_utf8_lossy(&response[..length]).contains("was fenced");
+        let mut socket = send_request("GET /health HTTP/1.1\r\n\r\n").await;
+        cluster.restore_links();
+        let first_byte = socket.read_u8().await;
+        assert!(!is_fenced || first_byte.is_ok(), "{first_byte:?}");
+        is_fenced
+    }));
+    let (reactions, result) = tokio::join!(reactions, cluster.get_store().remove_fault(fault));
+    result.unwrap();
+    assert!(reactions.contains(&true));
 }
 
 #[track_caller]

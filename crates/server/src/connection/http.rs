@@ -58,6 +58,10 @@ where
             // A browser silently resends a POST if a reused connection ends before the response.
             let is_browser = request.headers().contains_key(header::ORIGIN);
             let mut response = route_request(state, router, request).await;
+            // A client may react to a fenced node's error with a new connection, which only the next incarnation may accept.
+            if state.node.is_stopped() {
+                state.close_idle.wait_until_cancelled().await;
+            }
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 // The next request cannot be found behind an unread body, so the connection must end.
                 let has_unread_body = has_unread_body.load(Relaxed);
