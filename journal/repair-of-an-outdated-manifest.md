@@ -14,4 +14,5 @@ A manifest that [omits a later owner's pack](outdated-manifest.md) is never repa
 
 **Tests.** `outdated_manifest_is_named_and_is_repaired_only_on_request` and `manifest_that_omits_a_later_owner_is_never_repaired` failed before.
 
-**Cost.** `repair` lists the packs of each damaged shard.
+**Cost.** `repair` lists the packs of each damaged shard. A third tester showed that an outdated node record, or a segment with another segment's bytes, looks the same.
+The error names those too, and giving up their records also needs `--reset-shard`.

@@ -257,6 +257,7 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
 
     fixture.expect_error(VICTIM, &keys).await;
     fixture.expect_problem(&keys).await;
+    fixture.expect_problem(&fixture.list_keys("nodes").await).await;
     let refusal = fixture.harness.run_command("repair --store STORE --yes").await;
     assert!(refusal.expect_failure(4, "is damaged").contains("outdated copy"));
     if restores_latest {

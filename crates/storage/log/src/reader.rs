@@ -285,7 +285,7 @@ impl LogReader {
             // Only a manifest with a later checkpoint lets a log drop a record.
             _ if is_intact => {
                 let cause = format!(
-                    "it is an outdated copy that needs record {sequence}, which {node_key} no longer has"
+                    "it is an outdated copy, unless {node_key} or one of its segments is: neither has record {sequence}"
                 );
                 ObjectError::Unreadable(format_manifest_key(shard), FormatError::Corrupt(cause))
             }
