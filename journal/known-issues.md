@@ -4,11 +4,11 @@ The README describes each open bug. A test with "known issue" in its expected pa
 
 | Bug | What was tried, and the test |
 |---|---|
-| The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](serverless-session-after-refusal.md) |
+| The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](serverless-session-after-refusal.md), [hidden-request-after-a-fence.md](hidden-request-after-a-fence.md) |
 | Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
 | SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](failed-commit-before-close.md), [script-after-failed-commit.md](script-after-failed-commit.md) |
 | `DROP TABLE`; Knex | [foreign-key-default.md](foreign-key-default.md), [knex-restores-foreign-keys.md](knex-restores-foreign-keys.md) |
-| The memory of cached statements | [memory-of-refused-streams.md](memory-of-refused-streams.md) |
+| The memory of idle streams | [memory-of-refused-streams.md](memory-of-refused-streams.md) |
 | A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](raised-limit-on-inherited-bytes.md) |
 | Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
@@ -16,15 +16,15 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
 | Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
 | Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
-| A stall of all heartbeats | [heartbeat-probe-prevented-takeover.md](heartbeat-probe-prevented-takeover.md) |
+| A shared loss of blob uploads | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](four-small-deviations.md) |
-| Probes that remain; a cancelled pragma | [late-log-probes.md](late-log-probes.md), [cancelled-statement-commits.md](cancelled-statement-commits.md) |
-| Cold starts | [cold-start-during-a-cut.md](cold-start-during-a-cut.md), [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
+| Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](write-lock-after-a-lost-response.md) |
+| Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
 | An export that is ahead of the owner | [export-ahead-of-the-owner.md](export-ahead-of-the-owner.md) |
 | A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |
 | Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](hanging-downloads.md), [restart-during-a-cut.md](restart-during-a-cut.md), [tie-during-a-stall.md](tie-during-a-stall.md) |
-| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [detached-script-regressions.md](detached-script-regressions.md) |
+| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [go-transactions-without-begin.md](go-transactions-without-begin.md), [detached-script-regressions.md](detached-script-regressions.md) |
 | Partitions and shedding under throttling | [partition-after-a-stall.md](partition-after-a-stall.md), [slow-node-after-a-stall.md](slow-node-after-a-stall.md) |
 | Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](sum-of-memory-limits.md) |
@@ -56,6 +56,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Beside 0.4.0 peers, whose probes do not read, a shared stall of downloads may make a node give away its shards. One shard's hanging upload may hide a later hang of downloads.
 - With 95% of all log PUTs failing, a busy node was fenced in one of three runs.
 - Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
+- A receipt that is displaced from a full budget may let a keyed `BEGIN IMMEDIATE` run again. A forwarded `cancel` has no receipt, so its repetition may cancel a later statement.
+- Folder markers under `segments/ID/` may prevent a log's collection. In one run of 0.4.1 under random SQL, a node exited without a panic, and its exit status was not recorded.
 - Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
 **Resources**
@@ -65,6 +67,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Under memory pressure, a forwarded body over 2 MiB is sent again for 60 s instead of getting 429. A killed entry node may hold transfer slots for 300 s.
 - `silent-nodes.lua` cannot tell a full node from a frozen one over TLS. A Kubernetes Service still uses a node that reaches the store but no peer.
 - Unread WebSocket responses are in no account. `COMMIT; BEGIN IMMEDIATE` in one request keeps the old lock time. The recount of deferred keys ignores `cancel`.
+- Abandoned read transactions may exhaust a database's 256 streams. Chromium's fragmented WebSocket messages may wait for buffers as chunked bodies do.
 - In an outage of the store, a rate-limited request, `cancel` and an invalid baton wait for the request timeout.
 
 **SQL and clients**
@@ -75,10 +78,12 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Django's `executemany` outside `atomic()` once committed the rows after a failed one, and Django over WebSocket once lost a write.
 - `foreign_keys = SUSPEND` outlasts an aborted transaction. A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
-- Go over HTTP may still reach its hidden `ROLLBACK` with `COMMIT; BEGIN;` and a failure in one call. Rust and Python report a refused cursor in a transaction as invalid JSON.
+- Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.
 - A WebSocket request with a pragma and `BEGIN` may time out before its `BEGIN`, after which queued statements autocommit.
 - `PRAGMA optimize` can fail under `query_only`. Transactions beyond 256 streams of a WebSocket get `STREAM_NOT_OPEN`. The npm package `libsql` fails a statement that was prepared before its transaction, as Rust does.
+- A join on `generate_series` may repeat it for each row. One FTS4 `snippet` with `NEAR`, `NOT` and a descending order differed from SQLite's. `text_upper('ß')` and empty search strings differ from sqlean.
+- `owner-fetch` does not repeat a response that breaks inside its body.
 - Not tried: SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
 
 **Commands**
@@ -90,3 +95,6 @@ Independent model testers noted these, mostly from the code. None has been shown
 - `2024-9-1-9-46_a` once ran after `20240901_1243_b`. The shell may take quadratic time for a long block comment, or a string with a quote on each line.
 - An import of SQLite 3.40 once changed old rows' added defaults `0xFFFFFFFF` and `1.0`. A dump with a trigram document of 1.8 MB once took 90 s. A dump omits `sqlite_stat4`.
 - A deferred violation or a savepoint passes between the migration files of one run. `V2.1__x.java` is probably ignored.
+- One file's orphans failed a later file of the same migration run in 3 of 559 random sets. A dump once omitted an imported table named `sqlite_*`. A lone `/` or `go` line in a view may break a dump in `sqlite3`.
+- After a unique index with `WHERE a != "c"`, `ADD COLUMN c` once made both exports unimportable. An added `INT DEFAULT -0.0` reads as a float in old rows.
+- The terminal cuts a line of over 4,095 bytes that is typed ahead in the shell. A paste with CRLF and without brackets doubles the newlines in strings.

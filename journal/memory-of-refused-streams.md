@@ -12,7 +12,7 @@ One such stream on each of 2,000 databases did the same to a node.
 **Test.** `refusal_frees_the_memory_that_its_stream_can_restore` failed before.
 
 **Open.** The first refusal still happens: in the second case, other tenants recovered, but 2 of 2,000 requests were still refused after 76 s.
-A silent stream keeps its memory for 60 s.
+A silent stream keeps its memory for 60 s. `idle_stream_with_a_pragma_causes_no_refusal` is expected to fail.
 
 ## Statements of a pooled connection
 

@@ -42,7 +42,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: flotilla
-          image: flotilla:0.4.1
+          image: flotilla:0.4.2
           args:
             - node
             - --store=s3://BUCKET/PREFIX

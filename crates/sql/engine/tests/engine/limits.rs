@@ -423,6 +423,14 @@ fn refusal_frees_the_memory_that_its_stream_can_restore() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an idle stream keeps its compiled statements")]
+fn idle_stream_with_a_pragma_causes_no_refusal() {
+    let mut client = create_client_without_burst_memory("PRAGMA analysis_limit = 400");
+    let result = client.try_send(build_requests(&[COUNT]));
+    assert!(result.is_ok(), "known issue: an idle stream keeps its compiled statements");
+}
+
+#[test]
 fn small_query_needs_no_burst_memory_for_cached_statements() {
     let mut client = create_client_without_burst_memory("SELECT 1");
     assert_eq!(client.execute(COUNT), "0");
