@@ -12,3 +12,7 @@
 **Test.** `statements_do_not_run_behind_a_begin_or_pragma_without_memory`.
 
 **Cost.** A pragma that only reads, such as `integrity_check`, also got that refusal, [at first](reading-pragma-without-memory.md).
+
+**Review of the rewritten test**, by a developer who did not [rewrite it](memory-of-refused-streams.md). Without the fix it still fails, but only at its assertion of the refusal.
+Its `INSERT` now lacks memory for the schema too, so its assertion that no row was written could no longer fail. In that respect it was weaker than before.
+`small_statement_does_not_run_behind_a_savepoint_without_memory` restores that check: without the fix, its `INSERT` autocommits.

@@ -17,3 +17,11 @@ start would halve the room for those that are read at once.
 
 **Cost.** One copy of a slow cursor. Slow cursors of over 2 MiB per database share 128 to 144 MiB with streams and stored SQL, where they had 256 to 288 MiB.
 While they fill that, other databases can keep 2 MiB of socket state each.
+
+## What remains
+
+| Case | Verdict |
+|---|---|
+| Unfetched cursors hold request buffers for their first 15 s, so other databases' large requests can get 429 | A [documented limit](../docs/api.md#limits-of-the-client-port): any unread response does that, within the same bounds and timeout |
+| Slow cursors fill the budget of socket state | A documented limit, on the same page. The database gets the documented errors, and others keep their 2 MiB |
+| While buffers are plentiful, a revoked token's idle sockets keep what they hold | Open. It breaks the promise that a revoked token cannot hold its database's buffers, although they are freed once they are scarce. `revocation_frees_a_small_cursor` is expected to fail. See the [rejected fix](revoked-tokens-on-idle-sockets.md) |

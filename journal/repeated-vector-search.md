@@ -6,7 +6,7 @@
 
 **Cause.** `vector_top_k` gave the planner its 10 result rows as its cost, although it reads the whole table. So the search became the inner loop.
 
-**Fix.** Its estimated cost is 10,000 rows.
+**Fix.** Its estimated cost is 10,000 rows, unless [an argument is a column](correlated-vector-search.md).
 
 **Test.** `search_with_an_indexed_filter_runs_once` failed before.
 

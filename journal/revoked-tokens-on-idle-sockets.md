@@ -9,7 +9,7 @@ Sockets that were opened after the revocation could also fill the database's 128
 
 **Fix.** While either budget is past its limit for reading ahead, each socket asks the owner, and closes with 1008 if its token is revoked or its database is deleted.
 The interval is inversely proportional to what the socket keeps, from 2 s to 128 s. The first version ignored deletion, which the owner reports with
-another code, and the tester's script for [idle cursors](idle-cursors.md) still failed. `open_stream` and `store_sql` also refuse a token that the node knows as revoked.
+another code, and the tester's script for [idle cursors](idle-cursors.md) still failed. `store_sql` also refuses a token that the node knows as revoked, as `open_stream` did [at first](revoked-token-behind-open-stream.md).
 
 **Rejected.** Asking at all times would cost store requests for idle databases, and close sockets that are about to replace their token with `hello`.
 A threshold for each socket is avoided by opening more sockets.

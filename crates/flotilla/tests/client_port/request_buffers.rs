@@ -112,3 +112,16 @@ async fn revoked_token_cannot_store_sql() {
     let result = socket.call(json!({"type": "store_sql", "sql_id": 1, "sql": "SELECT 1"})).await;
     assert_eq!(result.unwrap_err()["code"], "UNAUTHORIZED");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_behind_open_stream_reports_a_revoked_token() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let mut socket = Socket::open(&client, &token).await;
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    for stream_id in 10..13 {
+        socket.send_request(json!({"type": "open_stream", "stream_id": stream_id})).await;
+        let error = socket.execute_sql(stream_id, "SELECT 1").await.unwrap_err();
+        assert_eq!(error["code"], "UNAUTHORIZED", "stream {stream_id}");
+    }
+}

@@ -198,7 +198,8 @@ impl Session {
         let token =
             token.ok_or_else(|| CloseReason::from_violation("the first message is not hello"))?;
         let SocketContext { state, database, .. } = &*self.context;
-        if let SocketRequest::OpenStream { .. } | SocketRequest::StoreSql { .. } = request
+        // `open_stream` is not refused: clients report only the error of the statement that they send behind it.
+        if let SocketRequest::StoreSql { .. } = request
             && let Some(credential) = &self.usage.borrow().credential
             && let Err(error) =
                 state.config.authenticator.revocations.check_credential(database, credential)

@@ -21,6 +21,7 @@ use crate::expiry::{ExpiryGuard, run_expiry};
 use crate::interruption::{AdmittedJob, ThreadPermits};
 use crate::job::Job;
 use crate::plan::Plan;
+use crate::refusal::continues_transaction;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId, execution,
@@ -198,8 +199,11 @@ impl Engine {
         }
         reservation.resize(body.len())?;
         let deadline = arrival_time + self.config.queue_timeout;
-        let _permit =
-            database.acquire_permit(&database.decoder_queue, true, deadline, "a thread").await?;
+        // A search of the whole body would block this thread, and clients send the baton first.
+        let may_be_shed = !continues_transaction(&body[..MAX_INLINE_BODY_BYTES]);
+        let _permit = database
+            .acquire_permit(&database.decoder_queue, may_be_shed, deadline, "a thread")
+            .await?;
         let decode_body = move || {
             reservation.resize(Plan::estimate_decoding_bytes(&body))?;
             let plan = Plan::decode(endpoint, &body)?;

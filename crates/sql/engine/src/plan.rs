@@ -164,13 +164,13 @@ pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
         && decode_pipeline(endpoint, body).is_ok_and(|pipeline| is_closing_pipeline(&pipeline))
 }
 
-/// Returns whether one of `steps` may end a transaction that a statement of `begin_kind` has begun.
-pub(crate) fn may_end_transaction(steps: &[BatchStep], begin_kind: StatementKind) -> bool {
-    steps.iter().any(|step| {
+/// Returns the index of the last of `steps` that may end a transaction, which a SAVEPOINT has begun if `is_savepoint`.
+pub(crate) fn find_last_transaction_end(steps: &[BatchStep], is_savepoint: bool) -> Option<usize> {
+    steps.iter().rposition(|step| {
         let SqlSource::Text(text) = &step.statement.sql else { return true };
         match StatementKind::classify(text) {
             StatementKind::Commit | StatementKind::Rollback => true,
-            kind => begin_kind == StatementKind::Savepoint && kind.may_commit(text),
+            kind => is_savepoint && kind.may_commit(text),
         }
     })
 }

@@ -461,4 +461,6 @@ const VIRTUAL_TABLES: &[Patch] = &[
     ),
     // R-Tree moves an entry with REPLACE, which cascades to the children of `_rowid`. Its other statement updates.
     patch_unique("if( i!=3 || pRtree->nAux==0 ){", "if( i!=3 ){"),
+    // With an auxiliary column, R-Tree would ignore a failed compilation, and then skip the missing statements.
+    patch_unique("if( pRtree->nAux && rc!=SQLITE_NOMEM ){", "if( pRtree->nAux && rc==SQLITE_OK ){"),
 ];

@@ -27,6 +27,12 @@ static Module *flotillaRegisterModule(sqlite3 *db, const char *name){
   return module ? sqlite3VtabCreateModule(db, name, module, userData, 0) : 0;
 }
 
+/* Returns whether the value of the constraint at `index` depends on another table of the join. */
+int flotilla_is_correlated_constraint(sqlite3_index_info *plan, int index){
+  HiddenIndexInfo *hidden = (HiddenIndexInfo*)&plan[1];
+  return termFromWhereClause(hidden->pWC, plan->aConstraint[index].iTermOffset)->prereqRight!=0;
+}
+
 static int flotillaIsVectorIndexOption(const Expr *option){
   static const char *const patterns[] = {
     "metric=cos", "metric=cosine", "metric=l2", "type=diskann",

@@ -60,6 +60,10 @@ unsafe extern "C" {
     pub(crate) fn flotilla_get_state(handle: *mut ffi::sqlite3) -> *mut State;
     /// Returns nonzero if the running statement must stop.
     pub(crate) fn flotilla_charge_work(handle: *mut ffi::sqlite3, work: i64) -> c_int;
+    pub(crate) fn flotilla_is_correlated_constraint(
+        plan: *mut ffi::sqlite3_index_info,
+        index: c_int,
+    ) -> c_int;
     pub(crate) fn flotilla_clear_interrupt(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_implicit_transaction(handle: *mut ffi::sqlite3);
     pub(crate) fn flotilla_end_read_transaction(handle: *mut ffi::sqlite3);

@@ -189,7 +189,9 @@ fn run_with_stored_column_check(
     ColumnAlteration { table, column, .. }: &ColumnAlteration,
     rewrite: impl FnOnce() -> Result<(), SqliteError>,
 ) -> Result<(), Failure> {
-    const LIST_STORED_COLUMNS: &str = "SELECT group_concat(format('\"%w\"', name)) FROM pragma_table_xinfo(?1, 'main') WHERE hidden = 3";
+    const LIST_STORED_COLUMNS: &str =
+        "SELECT group_concat(format('typeof(\"%w\") || \"%w\" AS \"%w\"', name, name, name))
+        FROM pragma_table_xinfo(?1, 'main') WHERE hidden = 3";
     let rows = connection.query(LIST_STORED_COLUMNS, &[ValueRef::Text(table.as_bytes())])?;
     let Value::Text(columns) = &rows[0][0] else { return Ok(rewrite()?) };
     let query = format!("SELECT {columns} FROM main.{}", quote_identifier(table));
@@ -201,7 +203,7 @@ fn run_with_stored_column_check(
         None => Ok(()),
         Some(((name, _), _)) => Err(create_error(format!(
             "ALTER COLUMN would change the stored column {name}, whose expression now has another result; \
-             to accept that, first run UPDATE {table} SET {column} = {column}"
+             to accept that, first run UPDATE {table} SET {column} = {column}, and drop any temporary trigger that changes it"
         ))),
     }
 }

@@ -12,6 +12,7 @@ mod restart;
 mod statement;
 mod transaction;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -28,7 +29,7 @@ use self::restart::RestartPoint;
 use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
-use crate::plan::may_end_transaction;
+use crate::plan::find_last_transaction_end;
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
@@ -253,6 +254,12 @@ impl<'a> Execution<'a> {
         // A smaller script ends in a conditional ROLLBACK.
         let is_large_script =
             self.aborts_on_step_error && steps.last().is_some_and(|step| step.condition.is_none());
+        // Each search runs at most once, since any number of steps can fail.
+        let last_end_indexes = [false, true].map(|is_savepoint| {
+            LazyCell::new(move || {
+                find_last_transaction_end(&steps[..steps.len() - 1], is_savepoint)
+            })
+        });
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             let is_autocommit = self.stream.is_autocommit();
             let continues_transaction = !is_autocommit && self.begin_kind.is_none();
@@ -273,7 +280,9 @@ impl<'a> Execution<'a> {
                     && self.aborts_on_step_error
                     && !is_autocommit
                     && self.begin_kind.is_none_or(|kind| {
-                        !may_end_transaction(&steps[index..steps.len() - 1], kind)
+                        let is_savepoint = kind == sql::StatementKind::Savepoint;
+                        last_end_indexes[usize::from(is_savepoint)]
+                            .is_none_or(|end_index| end_index < index)
                     })
                 {
                     self.abort_after_step_error(error)?;

@@ -254,6 +254,12 @@ fn step_statement(
     };
     if let Err(failure) = write_result() {
         statement.abort();
+        // SQLite releases a write's statement journal at its first row, so a later step cannot undo it alone.
+        if kind.changes_rows()
+            && matches!(&failure, Failure::Sqlite(error) if !error.is_constraint_violation())
+        {
+            connection.roll_back().map_err(convert_to_request_error)?;
+        }
         return Err(failure);
     }
     if request.is_some() {

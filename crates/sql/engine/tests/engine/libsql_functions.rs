@@ -310,3 +310,24 @@ fn search_with_an_indexed_filter_runs_once() {
         assert!(result["response"]["result"]["rows_read"].as_u64().unwrap() < 400, "{result}");
     }
 }
+
+#[test]
+fn search_for_a_column_runs_only_for_the_selected_rows() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE users(id INTEGER PRIMARY KEY, email TEXT UNIQUE)",
+        "CREATE TABLE documents(id INTEGER PRIMARY KEY, user_id INT, embedding F32_BLOB(1))",
+        "CREATE INDEX by_embedding ON documents(libsql_vector_idx(embedding, 'metric=l2'))",
+        "INSERT INTO users SELECT value, 'user' || value FROM generate_series(0, 99)",
+        "INSERT INTO documents SELECT value, value % 100, vector(json_array(value)) FROM generate_series(1, 500)",
+    ]);
+    for setup in ["SELECT 1", "ANALYZE"] {
+        client.execute(setup);
+        let query = "SELECT nearest.id FROM users JOIN documents ON user_id = users.id
+                     JOIN vector_top_k('by_embedding', embedding, 1) AS nearest WHERE email = 'user7'";
+        let result = client.send_statements(&[query]).results.remove(0);
+        assert_eq!(format_rows(&result), "7;107;207;307;407");
+        let row_count = result["response"]["result"]["rows_read"].as_u64().unwrap();
+        assert!(row_count < 10_000, "{setup}: {row_count}");
+    }
+}

@@ -54,6 +54,17 @@ fn statements_do_not_run_behind_a_begin_or_pragma_without_memory() {
     }
 }
 
+/// Here the INSERT would get its memory, since only the first statement is large.
+#[test]
+fn small_statement_does_not_run_behind_a_savepoint_without_memory() {
+    let mut client = create_client_without_burst_memory("SELECT 1");
+    let savepoint = format!("SAVEPOINT {}", "a".repeat(600_000));
+    let result = client.try_send(build_requests(&[&savepoint, INSERT]));
+    assert_eq!(client.open_stream().execute(COUNT), "0");
+    assert_eq!(get_refusal(result), "OUT_OF_MEMORY");
+    client.execute(INSERT);
+}
+
 #[test]
 fn reading_pragma_without_memory_fails_only_its_statement() {
     let mut client = create_client_with_little_memory();
@@ -450,4 +461,29 @@ fn integrity_check_beyond_the_size_limit_reports_no_damage() {
     assert_starts_with(format_error(&results[3]), "SQLITE_FULL");
     assert_eq!(client.execute("PRAGMA integrity_check"), "ok");
     assert_eq!(client.execute(COUNT), "100");
+}
+
+#[test]
+fn write_without_memory_for_a_later_returned_row_commits_nothing() {
+    let mut failure_count = 0;
+    // The response takes 6 bytes for each character of the first row.
+    for first_length in (200_000..2_400_000).step_by(100_000) {
+        let mut client = create_client_with_little_memory();
+        client.execute_all(&[
+            "CREATE TABLE jobs(id INTEGER PRIMARY KEY, attempt_count NOT NULL)",
+            "INSERT INTO jobs VALUES (1, 0), (2, 0)",
+        ]);
+        let update = format!(
+            "UPDATE jobs SET attempt_count = attempt_count + 1
+             RETURNING iif(id = 1, format('%.*c', {first_length}, char(1)), randomblob(3000000))"
+        );
+        let results = client.send_statements(&["BEGIN", &update, "COMMIT"]).results;
+        if results[1]["type"] == "error" {
+            let total = client.open_stream().execute("SELECT sum(attempt_count) FROM jobs");
+            assert_eq!(total, "0", "{first_length}");
+            assert_eq!(results[2]["type"], "error", "{first_length}");
+            failure_count += 1;
+        }
+    }
+    assert_ne!(failure_count, 0);
 }

@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use flotilla_engine::{EngineConfig, SqlError, Volume};
+use flotilla_engine::{Endpoint, EngineConfig, SqlError, Volume};
 use futures::future::BoxFuture;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::support::*;
 
@@ -124,6 +124,45 @@ fn overloaded_node_refuses_new_streams_before_decoding() {
     assert_eq!(get_refusal(client.open_stream().try_send(json!("invalid"))), "OVERLOADED");
     assert_eq!(transaction.execute(COUNT), "0");
     client.open_database(2).create_table();
+}
+
+/// Returns whether a transaction's request of 40 KB is shed among new ones. `build_body` gets its baton and requests.
+fn is_large_continuation_shed(build_body: fn(&Value, &Value) -> String) -> bool {
+    let mut client = Client::with_table();
+    *client.platform.scheduling_delay.write() = Duration::from_millis(100);
+    assert_eq!(grow_queue(&mut client, 0), Some("OVERLOADED"));
+    let mut transaction = client.open_database(2);
+    transaction.execute("BEGIN");
+    let requests = build_requests(&[&format!("SELECT length('{}')", "x".repeat(40_000))]);
+    let start_reader = |_| transaction.open_stream().start(requests.clone());
+    let blocked_jobs = client.platform.job_lock.write();
+    let mut readers: Vec<_> = (0..5).map(start_reader).collect();
+    let response =
+        transaction.start_body(Endpoint::Pipeline, build_body(&transaction.baton, &requests));
+    readers.extend((0..5).map(start_reader));
+    client.platform.advance_clock(Duration::from_millis(100));
+    drop(blocked_jobs);
+    assert_ne!(count_refusals(readers), 0);
+    let result = wait_for(response).and_then(|outcome| outcome.response);
+    let is_refused = result.is_err();
+    assert!(!is_refused || get_refusal(result) == "OVERLOADED");
+    is_refused
+}
+
+#[test]
+fn large_request_of_a_transaction_is_not_shed_before_decoding() {
+    assert!(!is_large_continuation_shed(|baton, requests| format!(
+        r#"{{"baton":{baton},"requests":{requests}}}"#
+    )));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a baton after 32 KiB is not found")]
+fn large_request_that_ends_with_its_baton_is_not_shed() {
+    let is_shed = is_large_continuation_shed(|baton, requests| {
+        format!(r#"{{"requests":{requests},"baton":{baton}}}"#)
+    });
+    assert!(!is_shed, "known issue: a baton after 32 KiB is not found");
 }
 
 #[test]

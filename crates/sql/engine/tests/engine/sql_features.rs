@@ -559,6 +559,52 @@ fn alter_column_changes_no_stored_column_whose_inputs_are_unchanged() {
 }
 
 #[test]
+fn alter_column_keeps_the_type_of_a_stored_value() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(score TEXT, copy AS (json_object('k', score) ->> 'k') STORED)",
+        "INSERT INTO posts VALUES (json('1'))",
+    ]);
+    let error = client.execute_error("ALTER TABLE posts ALTER score TO score TEXT NOT NULL");
+    assert_starts_with(error, "SQLITE_ERROR: ALTER COLUMN would change the stored column copy");
+    assert_eq!(client.execute("SELECT typeof(copy) FROM posts"), "integer");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cascade recomputes a stored column")]
+fn alter_column_keeps_the_stored_column_of_a_child() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE users(id TEXT PRIMARY KEY)",
+        "CREATE TABLE posts(user_id TEXT REFERENCES users ON UPDATE CASCADE, tags TEXT,
+                            document AS (json_array(user_id, tags)) STORED)",
+        "INSERT INTO users VALUES ('1')",
+        "INSERT INTO posts VALUES ('1', json('[1]'))",
+    ]);
+    client.send_statements(&["ALTER TABLE users ALTER id TO id INT PRIMARY KEY"]);
+    let document = client.execute("SELECT document FROM posts");
+    assert_eq!(document, r#"["1",[1]]"#, "known issue: a cascade recomputes a stored column");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a temporary trigger's change is refused")]
+fn alter_column_lets_a_temporary_trigger_change_a_stored_column() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE posts(title TEXT, version INT, next_version AS (version + 1) STORED)",
+        "INSERT INTO posts VALUES ('a', 1)",
+        "CREATE TEMP TRIGGER count_updates AFTER UPDATE OF title ON posts
+         BEGIN UPDATE posts SET version = version + 1; END",
+    ]);
+    let response =
+        client.send_statements(&["ALTER TABLE posts ALTER title TO title TEXT NOT NULL"]);
+    assert_eq!(
+        response.results[0]["type"], "ok",
+        "known issue: a temporary trigger's change is refused"
+    );
+}
+
+#[test]
 fn alter_column_that_widens_a_key_scans_its_children_once() {
     let mut client = Client::new();
     client.execute_all(&[

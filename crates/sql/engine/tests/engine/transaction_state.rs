@@ -1,6 +1,7 @@
 //! After any failure, the stream and SQLite agree on the transaction, which commits whole or not at all.
 
 use flotilla_engine::{Endpoint, EngineConfig, MemoryLimits};
+use futures::FutureExt;
 use serde_json::json;
 
 use crate::support::*;
@@ -266,4 +267,55 @@ fn drop_column_survives_a_timeout_at_each_progress_check() {
         assert_starts_with(format_error(&result), "STATEMENT_TIMEOUT");
     }
     assert_eq!(client.execute("SELECT count(*) FROM pragma_table_info('wide')"), "1499");
+}
+
+#[test]
+fn rtree_finds_its_rows_after_a_timeout_in_its_connection() {
+    let mut client = Client::with_table();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE places USING rtree(id, x0, x1, +name)",
+        "INSERT INTO places VALUES (1, 0, 1, 'a')",
+        "ANALYZE",
+        "DELETE FROM sqlite_stat1",
+        // The table scans these rows when it is connected.
+        "INSERT INTO sqlite_stat1 SELECT 't' || value, NULL, format('%-1000s', 1) FROM generate_series(1, 500)",
+    ]);
+    let mut timeout_count = 0;
+    // The rename makes the query connect the table again.
+    let script = "ALTER TABLE items RENAME value TO value; SELECT count(*) FROM places";
+    for check_index in 1.. {
+        client.execute("BEGIN");
+        let timeout = EngineConfig::default().statement_timeout;
+        client.platform.schedule_clock_advance(check_index, timeout);
+        let result = client.send(json!([{"type": "sequence", "sql": script}])).results.remove(0);
+        client.platform.schedule_clock_advance(0, std::time::Duration::ZERO);
+        if result["type"] == "ok" {
+            break;
+        }
+        let lookup =
+            client.send_statements(&["SELECT name FROM places WHERE id = 1"]).results.remove(0);
+        if lookup["type"] == "ok" {
+            assert_eq!(format_rows(&lookup), "a", "check {check_index}");
+            timeout_count += 1;
+        }
+        client.execute("ROLLBACK");
+    }
+    assert_ne!(timeout_count, 0);
+}
+
+/// It takes under a second, and minutes with a search for the COMMIT after each failed step.
+#[test]
+fn batch_with_many_failed_steps_takes_linear_time() {
+    let mut client = Client::with_table();
+    let padded_query = format!("{}SELECT 1", "/**/".repeat(1_000_000));
+    let mut texts = vec!["BEGIN TRANSACTION"];
+    texts.extend(["SELECT missing"; 10_000]);
+    texts.extend([&padded_query, INSERT, "COMMIT"]);
+    let mut steps: Vec<_> = texts.iter().map(|sql| json!({"stmt": {"sql": sql}})).collect();
+    let condition = json!({"type": "not", "cond": {"type": "ok", "step": steps.len() - 1}});
+    steps.push(json!({"stmt": {"sql": "ROLLBACK"}, "condition": condition}));
+    let batch = json!({"type": "batch", "batch": {"steps": steps}});
+    let mut response = client.start(json!([batch, {"type": "get_autocommit"}, {"type": "close"}]));
+    wait_until(|| (&mut response).now_or_never().is_some());
+    assert_eq!(client.execute(COUNT), "1");
 }

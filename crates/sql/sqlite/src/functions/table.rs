@@ -6,6 +6,7 @@ use std::slice;
 use rusqlite::ffi;
 
 use super::call::{Call, CallResult, Exit};
+use crate::extension::flotilla_is_correlated_constraint;
 
 const PARAMETER_COUNT: usize = 3;
 
@@ -17,7 +18,7 @@ pub(super) struct TableFunction {
     /// The values of the hidden columns after the first `min_argument_count`, if they have no argument.
     pub default_arguments: &'static [i64],
     pub estimated_row_count: i64,
-    /// The cost of one call, in rows read.
+    /// The cost of one call, in rows read, if its arguments depend on no other table.
     pub estimated_cost: f64,
     pub open: fn(&Call) -> CallResult<Box<dyn Rows>>,
 }
@@ -127,16 +128,16 @@ unsafe extern "C" fn disconnect_table(table: *mut ffi::sqlite3_vtab) -> c_int {
 /// Passes the equality constraints on the hidden columns to `start_scan`, as the arguments.
 unsafe extern "C" fn plan_scan(
     table: *mut ffi::sqlite3_vtab,
-    plan: *mut ffi::sqlite3_index_info,
+    info: *mut ffi::sqlite3_index_info,
 ) -> c_int {
     // SAFETY: The table is ours. Both arrays have `nConstraint` elements.
-    let (function, plan, constraints, usages) = unsafe {
-        let (plan, count) = (&mut *plan, (*plan).nConstraint as usize);
+    let (function, constraints, usages) = unsafe {
+        let (plan, count) = (&*info, (*info).nConstraint as usize);
         let constraints = slice::from_raw_parts(plan.aConstraint, count);
         let usages = slice::from_raw_parts_mut(plan.aConstraintUsage, count);
-        ((*table.cast::<Table>()).function, plan, constraints, usages)
+        ((*table.cast::<Table>()).function, constraints, usages)
     };
-    let mut argument_count = 0;
+    let (mut argument_count, mut is_correlated) = (0, false);
     for column in 1..=PARAMETER_COUNT {
         let is_argument = |constraint: &ffi::sqlite3_index_constraint| {
             constraint.iColumn == column as c_int
@@ -155,14 +156,22 @@ unsafe extern "C" fn plan_scan(
             break;
         }
         (usages[index].argvIndex, usages[index].omit) = (column as c_int, 1);
+        // SAFETY: `index` is below `nConstraint`.
+        is_correlated |= unsafe { flotilla_is_correlated_constraint(info, index as c_int) } != 0;
     }
     if argument_count < function.min_argument_count {
         let message = format!("an argument of {}() is missing", function.name);
         // SAFETY: The table is valid.
         return unsafe { report_result(table, Err(Exit::from_message(message))) };
     }
+    // SAFETY: SQLite passes a valid pointer.
+    let plan = unsafe { &mut *info };
     plan.estimatedRows = function.estimated_row_count;
-    plan.estimatedCost = function.estimated_cost;
+    // A correlated call is repeated in any order of the loops, and a high cost would hide that of the other loops.
+    plan.estimatedCost = match is_correlated {
+        true => function.estimated_row_count as f64,
+        false => function.estimated_cost,
+    };
     ffi::SQLITE_OK
 }
 

@@ -463,3 +463,16 @@ fn insert_after_a_schema_change_is_indexed_beside_a_key_to_a_shadow_table() {
         }
     }
 }
+
+#[test]
+fn rtree_with_an_auxiliary_column_reports_a_failed_compilation() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE VIRTUAL TABLE places USING rtree(id, x0, x1, +name)",
+        "CREATE TABLE reviews(place REFERENCES places_rowid(missing))",
+    ]);
+    let insert = "INSERT INTO places VALUES (1, 0, 1, 'a')";
+    assert!(client.execute_error(insert).contains("foreign key mismatch"));
+    client.execute_all(&["DROP TABLE reviews", insert]);
+    assert_eq!(client.execute("SELECT name FROM places WHERE id = 1"), "a");
+}

@@ -1,0 +1,13 @@
+# A vector search for each selected row ran for every row
+
+**Found by** an independent model tester of the engine. The fix of [a repeated search](repeated-vector-search.md) caused it, and no release has it.
+
+**How it showed.** A join that searches for the neighbours of one user's 5 documents searched for all 5,000, and timed out.
+
+**Cause.** The high cost of the search hid that of the loop which selects the user, so the planner put that loop last.
+
+**Fix.** The high cost applies only if the arguments depend on no other table of the join. Other searches have the cost that they had in 0.4.1.
+
+**Test.** `search_for_a_column_runs_only_for_the_selected_rows` failed before.
+
+**Cost.** As in 0.4.1, a search whose argument is a column can become the inner loop of a filtered table. A search in a correlated subquery, such as `EXISTS`, runs for each outer row.
