@@ -10,4 +10,7 @@
 
 **Test.** `search_for_a_column_runs_only_for_the_selected_rows` failed before.
 
-**Cost.** As in 0.4.1, a search whose argument is a column can become the inner loop of a filtered table. A search in a correlated subquery, such as `EXISTS`, runs for each outer row.
+**Cost.** As in 0.4.1, a search whose argument is a column can become the inner loop of a filtered table.
+
+**Open.** As in 0.4.1, a search in a correlated subquery, such as `EXISTS`, runs for each outer row, even with constant arguments. Keeping its result while the arguments are equal was not tried.
+`search_with_constant_arguments_in_a_subquery_runs_once` is expected to fail.

@@ -331,3 +331,20 @@ fn search_for_a_column_runs_only_for_the_selected_rows() {
         assert!(row_count < 10_000, "{setup}: {row_count}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a subquery repeats an equal search")]
+fn search_with_constant_arguments_in_a_subquery_runs_once() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE documents(id INTEGER PRIMARY KEY, category, embedding F32_BLOB(1))",
+        "CREATE INDEX by_embedding ON documents(libsql_vector_idx(embedding, 'metric=l2'))",
+        "INSERT INTO documents SELECT value, value % 2, vector(json_array(value)) FROM generate_series(1, 200)",
+    ]);
+    let query = "SELECT id FROM documents WHERE category = 1 AND EXISTS (
+                     SELECT 1 FROM vector_top_k('by_embedding', '[200]', 6) AS nearest WHERE nearest.id = documents.id)";
+    let result = client.send_statements(&[query]).results.remove(0);
+    assert_eq!(format_rows(&result), "195;197;199");
+    let row_count = result["response"]["result"]["rows_read"].as_u64().unwrap();
+    assert!(row_count < 2000, "known issue: a subquery repeats an equal search");
+}
