@@ -15,7 +15,8 @@ A member without the store reports the same impairment as an idle one whose hear
 Without that probe, as in 0.4.0 and 0.4.1, busy nodes fenced those without commits. A busy node's log uploads count as writes, but an idle node had only its heartbeats.
 
 **Fix.** The member tells the two cases apart itself, so no message changes. After half of its write timeout without a write, it writes one byte under `log/probe-`, and reports no impairment while such probes succeed.
-A member without the store fails them, and is replaced as before.
+A member without the store fails them, and is replaced if a peer is busy, but [not beside idle ones](no-takeover-during-heartbeat-stall.md).
+At first, the probes also [hid a hang of the member's own log](log-probe-hid-hanging-log.md).
 
 A probe does not make the node count as stable, which it must be to fence another. Otherwise, idle nodes would begin to fence idle members of 0.4.1 in such a stall.
 

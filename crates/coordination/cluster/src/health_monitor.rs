@@ -8,7 +8,7 @@ use flotilla_format::keys::{LOG_PREFIX, LOG_PROBE_PREFIX, format_blob_keys, form
 use flotilla_format::{BlobRef, Heartbeat};
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{Store, TrafficClass};
+use flotilla_store::{PutCondition, Store, TrafficClass};
 use futures::future::join;
 use parking_lot::Mutex;
 use strum::IntoEnumIterator;
@@ -171,7 +171,9 @@ impl HealthMonitor {
     async fn probe_log(&self) {
         let key = format!("{LOG_PROBE_PREFIX}{:016x}", self.runtime.generate_random_u64());
         self.log_probe_signal.notify_one();
-        self.write_probe_at(key, Bytes::from_static(&[0])).await;
+        // Log batches are conditional too, and a store can stall such PUTs alone.
+        self.store.put_if(&key, Bytes::from_static(&[0]), PutCondition::Absent).await;
+        self.store.enqueue_deletion(vec![key]);
     }
 
     /// Deletes the log probes of all nodes, after the start and after each of this node's own. It is not periodic,

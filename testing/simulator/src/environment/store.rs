@@ -164,7 +164,14 @@ struct Client {
 
 impl Client {
     fn describe_request(&self, method: Method, key: &str, body: Bytes) -> StoreRequest {
-        StoreRequest { machine: self.machine, method, key: key.to_owned(), body, offset: 0 }
+        StoreRequest {
+            machine: self.machine,
+            method,
+            key: key.to_owned(),
+            body,
+            offset: 0,
+            is_conditional: false,
+        }
     }
 
     async fn send_put(
@@ -174,8 +181,11 @@ impl Client {
         condition: PutCondition,
         paced_chunks: Option<BoxStream<'static, Bytes>>,
     ) -> Result<ObjectVersion, StoreError> {
-        let request = self.describe_request(Method::Put, key, bytes.clone());
-        let is_conflict = condition != PutCondition::None && random::generate_bool(0.5);
+        let request = StoreRequest {
+            is_conditional: condition != PutCondition::None,
+            ..self.describe_request(Method::Put, key, bytes.clone())
+        };
+        let is_conflict = request.is_conditional && random::generate_bool(0.5);
         let refusal = if is_conflict { StoreError::Rejected } else { create_slow_down_error() };
         let (store, key) = (self.store.clone(), key.to_owned());
         let effect = async move { store.put_object(&key, bytes, condition) };

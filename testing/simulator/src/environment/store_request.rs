@@ -20,6 +20,8 @@ pub struct StoreRequest {
     pub body: Bytes,
     /// The first byte that a GET requests.
     pub offset: u64,
+    /// Whether a PUT has a precondition.
+    pub is_conditional: bool,
 }
 
 impl StoreRequest {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
-use flotilla_format::keys::{format_manifest_key, parse_pack_key};
+use flotilla_format::keys::{LOG_PROBE_PREFIX, format_manifest_key, parse_pack_key};
 use flotilla_format::{NodeStatus, PackId, ShardId};
 use futures::future::{Either, join, join_all, select};
 
@@ -16,7 +16,7 @@ use super::script::{
 };
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig, TOOL_MACHINE};
-use crate::environment::{Effect, Method, Phase};
+use crate::environment::{Effect, Method, Phase, StoreRequest};
 use crate::executor::{get_time, random, run_with_timeout, sleep, wait_until};
 use crate::failure::{Failure, require};
 use crate::statistics::get_statistics;
@@ -625,13 +625,15 @@ pub async fn run_balancing_during_cut() -> Result<(), Failure> {
     .await
 }
 
-/// All nodes' PUTs under `prefix` hang for 8 s, while only one node has commits. No node may be fenced.
-pub async fn run_shared_hang_beside_idle_nodes(prefix: &'static str) -> Result<(), Failure> {
+/// All nodes' PUTs that match `is_held` hang for 8 s, while only one node has commits. No node may be fenced.
+pub async fn run_shared_hang_beside_idle_nodes(
+    is_held: fn(&StoreRequest) -> bool,
+) -> Result<(), Failure> {
     run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
         let script = async {
             sleep(Duration::from_secs(4)).await;
             let fault = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
-                request.is_request_for(Method::Put, prefix)
+                request.method == Method::Put && is_held(request)
             });
             sleep(Duration::from_secs(8)).await;
             drop(fault);
@@ -697,6 +699,49 @@ pub async fn run_store_cut_during_heartbeat_hang() -> Result<(), Failure> {
         require_duration("the takeover", duration, Duration::from_secs(5))
     })
     .await
+}
+
+/// An owner of an idle cluster loses the store after all heartbeats have hung for 4 s. A write must succeed within 5 s.
+pub async fn run_idle_store_cut_during_heartbeat_hang() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        sleep(Duration::from_secs(4)).await;
+        let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.is_request_for(Method::Put, "heartbeats/")
+        });
+        sleep(Duration::from_secs(4)).await;
+        let _cut = cluster
+            .intercept_store(Phase::Request, Effect::Hold, move |request| request.machine == index);
+        require_takeover_by_write(cluster, index).await
+    })
+    .await
+}
+
+/// An owner's log uploads and heartbeats hang beside idle nodes, but not its probes. A write must succeed within 5 s.
+pub async fn run_hang_of_own_keys() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        sleep(random::generate_duration(Duration::from_secs(4)..Duration::from_secs(5))).await;
+        let _hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == index
+                && request.method == Method::Put
+                && matches!(request.get_directory(), "log" | "heartbeats")
+                && !request.key.starts_with(LOG_PROBE_PREFIX)
+        });
+        require_takeover_by_write(cluster, index).await
+    })
+    .await
+}
+
+/// A write to database 0, whose owner `index` is impaired, must succeed within 5 s.
+async fn require_takeover_by_write(
+    cluster: &std::rc::Rc<Cluster>,
+    index: usize,
+) -> Result<(), Failure> {
+    let write = cluster.run_operation(Target::AnyExcept(index), OperationKind::Write, 0);
+    let (outcome, duration) = measure_duration(write).await;
+    require_duration("the takeover", duration, Duration::from_secs(5))?;
+    require_success("a waiting write", [outcome])
 }
 
 /// All nodes restart while the link between two of them is cut. They must be ready within 10 s.

@@ -191,10 +191,18 @@ pub enum Scenario {
     SharedLogHang,
     /// The same for heartbeats.
     SharedHeartbeatHang,
+    /// The same for both. It fails, since a watcher probes the log only for `Impairment::Log`.
+    SharedLogAndHeartbeatHang,
+    /// The same for all conditional PUTs.
+    SharedConditionalPutHang,
     /// The blob uploads of all nodes are lost for a time. It fails, since a node repeats its probe too late.
     SharedBlobHang,
     /// An owner loses the store while the heartbeats of all nodes hang.
     StoreCutDuringHeartbeatHang,
+    /// The same in an idle cluster. It fails, since probes of the log do not make a watcher stable.
+    IdleStoreCutDuringHeartbeatHang,
+    /// An owner's log uploads and heartbeats hang, while its probes of the log succeed.
+    HangOfOwnKeys,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
     /// One node has all large commits. It fails, since placement counts requests.
@@ -429,10 +437,29 @@ impl Scenario {
                 impairments::run_hang_in_busy_cluster("blobs/", OperationKind::LargeWrite).await
             }
             Self::SlowLinkOfReceiver => impairments::run_slow_link_of_receiver().await,
-            Self::SharedLogHang => impairments::run_shared_hang_beside_idle_nodes("log/").await,
-            Self::SharedHeartbeatHang => {
-                impairments::run_shared_hang_beside_idle_nodes("heartbeats/").await
+            Self::SharedLogHang => {
+                impairments::run_shared_hang_beside_idle_nodes(|put| put.get_directory() == "log")
+                    .await
             }
+            Self::SharedHeartbeatHang => {
+                impairments::run_shared_hang_beside_idle_nodes(|put| {
+                    put.get_directory() == "heartbeats"
+                })
+                .await
+            }
+            Self::SharedLogAndHeartbeatHang => {
+                impairments::run_shared_hang_beside_idle_nodes(|put| {
+                    matches!(put.get_directory(), "log" | "heartbeats")
+                })
+                .await
+            }
+            Self::SharedConditionalPutHang => {
+                impairments::run_shared_hang_beside_idle_nodes(|put| put.is_conditional).await
+            }
+            Self::IdleStoreCutDuringHeartbeatHang => {
+                impairments::run_idle_store_cut_during_heartbeat_hang().await
+            }
+            Self::HangOfOwnKeys => impairments::run_hang_of_own_keys().await,
             Self::StoreCutDuringHeartbeatHang => {
                 impairments::run_store_cut_during_heartbeat_hang().await
             }

@@ -590,6 +590,35 @@ fn hang_of_all_heartbeats_fences_no_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a stall of all logs and heartbeats fences a node")]
+fn hang_of_all_logs_and_heartbeats_fences_no_node() {
+    let failure_count =
+        count_failures(Scenario::SharedLogAndHeartbeatHang, 10, "1 nodes were fenced");
+    assert_eq!(failure_count, 0, "known issue: a stall of all logs and heartbeats fences a node");
+}
+
+#[test]
+fn hang_of_all_conditional_puts_fences_no_node() {
+    assert_seeds_pass(Scenario::SharedConditionalPutHang, 3);
+}
+
+#[test]
+fn owner_whose_log_and_heartbeats_hang_is_replaced_despite_its_probes() {
+    assert_seeds_pass(Scenario::HangOfOwnKeys, 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle nodes replace no member while all heartbeats hang")]
+fn idle_nodes_replace_an_owner_without_the_store_while_all_heartbeats_hang() {
+    let failure_count =
+        count_failures(Scenario::IdleStoreCutDuringHeartbeatHang, 3, "the takeover took");
+    assert_eq!(
+        failure_count, 0,
+        "known issue: idle nodes replace no member while all heartbeats hang"
+    );
+}
+
+#[test]
 fn late_probes_of_the_log_are_deleted() {
     assert_seeds_pass(Scenario::LateLogProbes, 1);
 }

@@ -24,7 +24,7 @@ const THROTTLING_TIMEOUT: Duration = Duration::from_secs(30);
 )]
 #[strum(serialize_all = "lowercase", const_into_str)]
 pub enum Impairment {
-    /// Neither heartbeats, log uploads nor probes of the log succeed.
+    /// Neither heartbeats nor log uploads succeed. On a node without commits, probes of the log replace the latter.
     Writes,
     Log,
     Reads,
@@ -171,7 +171,10 @@ impl Health {
         self.start_times[Impairment::Log as usize] = Some(now.saturating_sub(log.stalled_time));
         self.remove_old_successes(now);
         let is_overdue = |kind| self.get_stalled_time(kind, now) >= self.get_timeout(kind);
-        let has_recent_probe = now < self.last_probe_time + self.get_timeout(Impairment::Writes);
+        let write_timeout = self.get_timeout(Impairment::Writes);
+        // A probe stands in for commits, so it does not count while the log itself stalls.
+        let has_recent_probe =
+            now < self.last_probe_time + write_timeout && log.stalled_time < write_timeout;
         // A probe keeps this node from being fenced, but does not let it fence a member of 0.4.1, which sends none.
         let is_unstable =
             Impairment::iter().any(|kind| kind != Impairment::Peers && is_overdue(kind));
