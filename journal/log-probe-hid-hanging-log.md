@@ -7,4 +7,4 @@ A write to its database waited 6.2 s beside idle peers, instead of 0.9 s.
 
 **Fix.** A probe counts only while the log has stalled for less than the write timeout. A node with commits is thus judged as in 0.4.1, so the fix adds no cost.
 
-**Test.** In the scenario `hang-of-own-keys`, 200 of 200 seeds failed without the fix, and none with it. On real processes, the write waits 1.0-1.1 s.
+**Test.** In the scenario `hang-of-own-keys`, 200 of 200 seeds failed without the fix, and none with it. On real processes, the write waits 0.8 s.

@@ -592,9 +592,11 @@ fn hang_of_all_heartbeats_fences_no_node() {
 #[test]
 #[should_panic(expected = "known issue: a stall of all logs and heartbeats fences a node")]
 fn hang_of_all_logs_and_heartbeats_fences_no_node() {
-    let failure_count =
-        count_failures(Scenario::SharedLogAndHeartbeatHang, 10, "1 nodes were fenced");
-    assert_eq!(failure_count, 0, "known issue: a stall of all logs and heartbeats fences a node");
+    let experiment = Experiment { scenario: Scenario::SharedLogAndHeartbeatHang, mutation: None };
+    let failures = experiment.run_seeds(0..10, 1, |_, _| true).failures;
+    let is_fencing = |failure: &Failure| failure.description.ends_with("nodes were fenced");
+    assert!(failures.values().all(is_fencing), "{failures:#?}");
+    assert!(failures.is_empty(), "known issue: a stall of all logs and heartbeats fences a node");
 }
 
 #[test]
