@@ -1,4 +1,4 @@
-# What the fixes of 0.4.0 and 0.4.1 cost
+# What the fixes of 0.4.0 to 0.4.2 cost
 
 ## At the standard load
 
@@ -57,3 +57,36 @@ No run had a violation or a fenced node.
 | Failed commits in the outage | 0, 1, 2 | 0, 0, 0 |
 | In the other events, through survivors | 0, 0, 0 | 0, 0, 0 |
 | Node CPU per commit (µs) | 612, 568, 580 | 669, 661, 707 |
+
+## 0.4.2
+
+The standard case and the case with an outage of 8 s again, in three alternating runs on the same kind of machine. `4c0c8ce` precedes the release's last corrections,
+including one to the detection of stalled logs. No run had a violation or a fenced node.
+
+| Standard load, median and range | 0.3.0 | `4c0c8ce` |
+|---|---|---|
+| Commit p50 (ms) | 10.8 (10.8-10.9) | 10.9 (10.8-10.9) |
+| Commit p99 (ms) | 14.8 (14.6-15.9) | 14.5 (14.5-14.6) |
+| Read p99 / floor p99 | 1.15 (1.15-1.16) | 1.14 (1.14-1.15) |
+| Node CPU per commit (µs) | 586 (540-587) | 677 (654-678) |
+| Peak node memory (MB) | 878 (862-903) | 835 (832-849) |
+| Shard moves | 0 (0-0) | 33 (5-33) |
+
+No request failed. CPU per commit is 16% higher, and the ranges do not overlap. The cause of the shard moves, and their share of that CPU time, were not examined.
+
+| With an outage of 8 s, three runs | 0.3.0 | `4c0c8ce` |
+|---|---|---|
+| Failed commits in the outage | 19, 0, 0 | 0, 1, 0 |
+| In the other events, through survivors | 0, 0, 0 | 0, 0, 0 |
+| Longest commit after a kill (ms) | 843, 1,187, 1,245 | 1,048, 969, 1,258 |
+| After the node's return | 325, 274, 357 | 362, 287, 277 |
+| In a rolling restart | 781, 487, 686 | 357, 313, 353 |
+| On a throttled store | 570, 2,089, 7,927 | 3,281, 3,481, 3,560 |
+| In the outage | 10,001, 9,944, 9,900 | 8,781, 10,001, 8,857 |
+| Commit p50 of the whole run (ms) | 17.2, 17.2, 17.4 | 17.5, 17.5, 17.4 |
+| Commit p99 of the whole run (ms) | 7,864, 7,963, 7,946 | 7,913, 7,897, 7,946 |
+| Commit p99 before the first event (ms) | 19.8, 19.4, 20.1 | 20.2, 19.7, 19.7 |
+| Node CPU per commit (µs) | 629, 585, 572 | 653, 675, 648 |
+
+The commits that failed in the outage reached the client's timeout of 10 s. Another 33-42 commits of each run on 0.3.0, and 36-38 on `4c0c8ce`, lost their connection to a stopped node, and 6 reads of every run lost theirs.
+The second run of `4c0c8ce` counted two takeovers, and all others one. CPU per commit is 12% higher. In all six runs, the generator warned that it was behind its schedule, so the latencies include some of its lag.
