@@ -16,3 +16,6 @@ A manifest that [omits a later owner's pack](outdated-manifest.md) is never repa
 
 **Cost.** `repair` lists the packs of each damaged shard. A third tester showed that an outdated node record, or a segment with another segment's bytes, looks the same.
 The error names those too, and giving up their records also needs `--reset-shard`.
+
+**Open.** A fourth tester showed that `repair` exits with 0 while nodes still refuse the manifest, if its own records are readable, or if a later owner has left only log records. It checks only the packs of damaged shards.
+Nodes serve nothing from that manifest, and `verify` reports it. No fix was tried. `outdated_manifest_without_unreadable_records_is_reported` is expected to fail.

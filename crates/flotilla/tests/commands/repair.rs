@@ -273,6 +273,17 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
 
 #[tokio::test(flavor = "multi_thread")]
 async fn manifest_that_omits_a_later_owner_is_never_repaired() {
+    check_manifest_of_earlier_owner(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: repair succeeds on a refused manifest")]
+async fn outdated_manifest_without_unreadable_records_is_reported() {
+    check_manifest_of_earlier_owner(4).await;
+}
+
+/// The copy has four records, and needs those after `checkpoint` from a log that it cannot read.
+async fn check_manifest_of_earlier_owner(checkpoint: u64) {
     let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
     let keys = [format_manifest_key(ShardId(0))];
     let read_manifest = async || Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap();
@@ -282,7 +293,8 @@ async fn manifest_that_omits_a_later_owner_is_never_repaired() {
         last_sequence: 4,
         parts: Vec::new(),
     };
-    (outdated.checkpoint, outdated.inherited) = (0, vec![log]);
+    (outdated.checkpoint, outdated.inherited) = (checkpoint, Vec::new());
+    outdated.inherit_log(log);
     fixture.damage_objects(&[], |_| {}).await;
     fixture.expect_row_counts(&[(VICTIM, 0)]).await;
     let wait_for_checkpoint = async |sequence| {
@@ -296,11 +308,11 @@ async fn manifest_that_omits_a_later_owner_is_never_repaired() {
     fixture.insert_row(VICTIM).await;
     wait_for_checkpoint(5).await;
     fixture.kill_node().await;
-    // The copy needs a record that it cannot read.
     let segments = fixture.list_keys("segments").await;
     fixture.overwrite_objects(&segments, |bytes| bytes.fill(0)).await;
     fixture.overwrite_objects(&keys, |bytes| *bytes = outdated.encode().into()).await;
     let refusal = fixture.harness.run_command("repair --store STORE --yes --reset-shard 0").await;
+    assert_ne!(refusal.exit_code, Some(0), "known issue: repair succeeds on a refused manifest");
     let report = refusal.expect_failure(4, "is damaged");
     assert!(report.contains("outdated copy without layers/0/"), "{report}");
     assert_eq!(read_manifest().await, outdated);
