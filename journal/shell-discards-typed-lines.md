@@ -7,16 +7,21 @@ A paste into a terminal without bracketed paste did the same.
 
 **Cause.** Each `readline` of rustyline read up to 1,024 bytes into a new buffer, and dropped what followed the first line.
 
-**Fix.** Its feature `buffer-redux` keeps the buffer.
+**Fix.** Its feature `buffer-redux` keeps the buffer. The editor also dropped tabs, and now inserts them.
 
-**Twin.** Lines that are typed ahead now run after an error, as in `sqlite3`. If that error had ended a transaction or failed its `BEGIN`, they would autocommit, as they already did on a dumb terminal.
-So the shell then refuses statements until `ROLLBACK`. Discarding the pending input instead could cut a long paste in the middle of a statement.
+## Lines after an error
 
-**Tests.** `lines_that_are_typed_ahead_all_run` and `rest_of_a_lost_transaction_does_not_autocommit` failed before.
+At first they ran, as in `sqlite3`. Two independent model testers of that version made them delete rows:
 
-**Regressions.** An independent model tester of this fix found three, and that the editor dropped tabs, which it now inserts.
-`interruption_discards_typed_lines_and_denies_no_commit` covers the first two.
+| How it showed | Fix |
+|---|---|
+| An error dropped the rest of its entry, such as a `BEGIN`, a `ROLLBACK`, or the start of a trigger or comment. Later lines ran without it | An error discards the editor's buffer and the terminal's input, until a paste pauses for 100 ms, and says so. A rule for a dropped `BEGIN` alone was removed |
+| The lines in the editor's buffer ran after Ctrl-C | The same |
+| Ctrl-C during the output was seen only after the next statement had been sent, also in 0.3.0 | The shell checks for it after each output |
 
-- After Ctrl-C, the lines in the editor's buffer still ran. The shell now replaces the editor.
-- After a `COMMIT` with an unknown outcome, the shell demanded and confirmed a `ROLLBACK`. A statement that ends the transaction no longer needs one.
-- An error discarded a `BEGIN` later in its line, and the next lines autocommitted. That now counts as a failed `BEGIN`.
+The rest of a transaction may still arrive later, and would autocommit. So after an error that ends a transaction or fails its `BEGIN`, the shell refuses statements until `ROLLBACK`.
+A statement that ends the transaction itself needs none: the first version confirmed a `ROLLBACK` after a `COMMIT` with an unknown outcome. By the code, an outermost `RELEASE` still does that.
+
+**Tests.** The last five of `shell.rs`. The testers' scripts showed each case before its fix, and pass now. No tester has checked the last version.
+
+**Cost.** An error appears 100 ms later.

@@ -1,5 +1,6 @@
 use flotilla_testkit::{STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 
@@ -177,16 +178,34 @@ async fn nothing_runs_after_a_pasted_quit_or_the_error_comment_of_a_dump() {
     outcome.expect_failure(1, "line 3: the dump has an ERROR comment");
 }
 
-/// Types all of `lines` in one write, and returns the values of the table `t` after the shell has ended.
-async fn type_ahead(terminal_type: &str, lines: &[&str]) -> Vec<Vec<serde_json::Value>> {
+const ERROR_END: &str = "Any further input was discarded.";
+
+async fn wait_for_output(shell: &mut Child, text: &str) {
+    let mut output = Vec::new();
+    while !String::from_utf8_lossy(&output).contains(text) {
+        output.drain(..output.len().saturating_sub(text.len()));
+        output.reserve(1 << 16);
+        let read = shell.stdout.as_mut().unwrap().read_buf(&mut output);
+        let length = tokio::time::timeout(std::time::Duration::from_secs(60), read).await;
+        assert_ne!(length.expect(text).unwrap(), 0, "{text}");
+    }
+}
+
+/// Types each of `inputs` in one write, after the error of the previous one. Returns the final values of the table `t`.
+async fn type_inputs(inputs: &[&str]) -> Vec<Vec<serde_json::Value>> {
     let harness = Harness::start(1).await;
     let client = harness.cluster.get_client(0);
     client.create_database("app").await.unwrap();
     let schema = ["CREATE TABLE t (a UNIQUE)", "INSERT INTO t VALUES (1), (2)"];
     client.execute_sql("app", &schema).await.unwrap();
-    let mut shell = harness.spawn_on_terminal_of_type("shell app", terminal_type);
+    let mut shell = harness.spawn_on_terminal_of_type("shell app", "xterm");
     send_input(&mut shell, "").await;
-    let text = format!("{}\r.quit\r", lines.join("\r"));
+    let (last_input, failing_inputs) = inputs.split_last().unwrap();
+    for input in failing_inputs {
+        shell.stdin.as_mut().unwrap().write_all(format!("{input}\r").as_bytes()).await.unwrap();
+        wait_for_output(&mut shell, ERROR_END).await;
+    }
+    let text = format!("{last_input}\r.quit\r");
     shell.stdin.as_mut().unwrap().write_all(text.as_bytes()).await.unwrap();
     // This closes the input, so a shell that has dropped `.quit` ends too.
     Outcome::wait_for_process(shell).await;
@@ -195,31 +214,56 @@ async fn type_ahead(terminal_type: &str, lines: &[&str]) -> Vec<Vec<serde_json::
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lines_that_are_typed_ahead_all_run() {
-    let lines = ["DELETE FROM t", "WHERE a = 1", ";", "INSERT INTO t VALUES ('3\t4');"];
-    assert_eq!(type_ahead("xterm", &lines).await, [["2"], ["3\t4"]]);
+    let input = "DELETE FROM t\rWHERE a = 1\r;\rINSERT INTO t VALUES ('3\t4');";
+    assert_eq!(type_inputs(&[input]).await, [["2"], ["3\t4"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_discards_the_lines_that_are_typed_ahead() {
+    let comment = "DROP TABLE missing; /* not yet:\rDELETE FROM t;\r*/";
+    // This exceeds the buffer of the editor.
+    let long_input = format!("DROP TABLE missing; BEGIN;{}", "\rDELETE FROM t;".repeat(100));
+    let inputs = [comment, &long_input, "INSERT INTO t VALUES (3);"];
+    assert_eq!(type_inputs(&inputs).await, [["1"], ["2"], ["3"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rest_of_a_lost_transaction_does_not_autocommit() {
-    let lines = [
-        "BEGIN; SAVEPOINT first;",
-        "INSERT OR ROLLBACK INTO t VALUES (1);",
+    let inputs = [
+        "BEGIN; SAVEPOINT first; INSERT OR ROLLBACK INTO t VALUES (1);",
         "ROLLBACK TO first;",
-        "DELETE FROM t;",
+        "DELETE FROM t; SELECT missing;",
         "COMMIT;",
-        "DELETE FROM t;",
-        "ROLLBACK;",
-        "DROP TABLE missing; BEGIN;",
-        "DELETE FROM t;",
-        "ROLLBACK;",
-        "BEGIN MISSPELLED;",
-        "DELETE FROM t;",
-        "ROLLBACK;",
-        "INSERT INTO t VALUES (3);",
+        "DELETE FROM t; SELECT missing;",
+        "ROLLBACK; BEGIN MISSPELLED;",
+        "DELETE FROM t; SELECT missing;",
+        "ROLLBACK; INSERT INTO t VALUES (3);",
     ];
-    for terminal_type in ["dumb", "xterm"] {
-        assert_eq!(type_ahead(terminal_type, &lines).await, [["1"], ["2"], ["3"]]);
-    }
+    assert_eq!(type_inputs(&inputs).await, [["1"], ["2"], ["3"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interruption_of_the_output_stops_the_next_statement() {
+    let harness = Harness::start(1).await;
+    let client = harness.cluster.get_client(0);
+    client.create_database("app").await.unwrap();
+    let schema = "CREATE TABLE t AS SELECT hex(zeroblob(1000000)) AS a";
+    client.execute_sql("app", &[schema]).await.unwrap();
+    let mut shell = harness.spawn_on_terminal_of_type("shell app", "xterm");
+    send_input(&mut shell, "").await;
+    let mut input = shell.stdin.take().unwrap();
+    input.write_all(b".mode json\rSELECT a FROM t;\rDELETE FROM t;\r").await.unwrap();
+    // The rest of the output exceeds the buffers between the shell and this test.
+    wait_for_output(&mut shell, "0000000000").await;
+    // `script` would forward Ctrl-C only after the output.
+    let parent_id = shell.id().unwrap();
+    let children = std::fs::read_to_string(format!("/proc/{parent_id}/task/{parent_id}/children"));
+    let pid = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
+    kill_process(pid, Signal::INT).unwrap();
+    wait_for_output(&mut shell, ERROR_END).await;
+    input.write_all(b"INSERT INTO t VALUES (1);\r.quit\r").await.unwrap();
+    Outcome::wait_for_process(shell).await;
+    assert_eq!(client.query_integer("app", "SELECT count(*) FROM t").await.unwrap(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -240,10 +284,7 @@ async fn interruption_discards_typed_lines_and_denies_no_commit() {
     };
     wait_until("the commit waits for the store", check_commit).await.unwrap();
     input.write_all(b"\x03").await.unwrap();
-    let mut output = Vec::new();
-    while !output.ends_with(b"interrupted") {
-        output.push(shell.stdout.as_mut().unwrap().read_u8().await.unwrap());
-    }
+    wait_for_output(&mut shell, ERROR_END).await;
     store.remove_fault(fault_id).await.unwrap();
     input.write_all(b"INSERT INTO t VALUES (2);\r.quit\r").await.unwrap();
     Outcome::wait_for_process(shell).await;

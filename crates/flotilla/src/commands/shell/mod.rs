@@ -5,13 +5,16 @@ mod session;
 mod stream_state;
 
 use std::io::{self, BufRead, IsTerminal};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
 use flotilla_sqlite::lexer::scan_element;
 use flotilla_transfer::{Splitter, Statement};
+use rustix::termios::{QueueSelector, tcflush};
 use rustyline::error::ReadlineError;
 use rustyline::{Cmd, DefaultEditor, KeyEvent};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
@@ -19,6 +22,8 @@ use super::output::print_line;
 use session::Session;
 
 const DUMP_FIRST_STATEMENT: &str = "PRAGMA foreign_keys=OFF;";
+/// A paste that exceeds the terminal's buffer has ended after a pause of this length.
+const PASTE_PAUSE: Duration = Duration::from_millis(100);
 
 const HELP: &str = "\
 End a statement with a semicolon. Ctrl-C discards the input, and Ctrl-D exits.
@@ -59,6 +64,8 @@ struct Shell {
     /// Whether the input has had the first statement of a dump.
     is_dump: bool,
     has_quit: bool,
+    /// Each Ctrl-C since the start of the current interactive entry.
+    interruptions: Option<Signal>,
 }
 
 pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Result<()> {
@@ -69,6 +76,7 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
         is_interactive: sql.is_none() && io::stdin().is_terminal(),
         is_dump: false,
         has_quit: false,
+        interruptions: None,
     };
     let result = match sql {
         Some(sql) => shell.run_script(sql.as_bytes(), true).await,
@@ -95,6 +103,16 @@ fn has_carriage_return_in_comment(pending: Option<Statement>, line: &str) -> boo
         rest = &rest[length..];
     }
     false
+}
+
+async fn discard_terminal_input() -> io::Result<()> {
+    loop {
+        tcflush(io::stdin(), QueueSelector::IFlush)?;
+        tokio::time::sleep(PASTE_PAUSE).await;
+        if rustix::io::ioctl_fionread(io::stdin())? == 0 {
+            return Ok(());
+        }
+    }
 }
 
 impl Shell {
@@ -162,21 +180,20 @@ impl Shell {
                 Err(ReadlineError::Eof) => break,
                 Err(error) => return Err(error.into()),
             };
+            self.interruptions = Some(signal(SignalKind::interrupt())?);
             let result = tokio::select! {
+                biased;
                 result = self.run_entry(&line) => result,
                 _ = tokio::signal::ctrl_c() => {
-                    // The terminal has discarded its pending input, but the editor has read ahead.
-                    editor = create_editor()?;
                     let error = anyhow::anyhow!("interrupted").context(Failure::OutcomeUnknown);
                     Err(self.session.abandon_stream(error))
                 }
             };
             if let Err(error) = result {
-                eprintln!("error: {error:#}");
-                while let Some(Statement { sql, .. }) = self.splitter.split_statement() {
-                    self.session.skip_statement(&String::from_utf8_lossy(sql));
-                }
-                self.splitter = Splitter::default();
+                // The input that follows was written for a success, and the editor has read some of it.
+                (editor, self.splitter) = (create_editor()?, Splitter::default());
+                discard_terminal_input().await?;
+                eprintln!("error: {error:#}\nAny further input was discarded.");
             }
             entry.extend([&line, "\n"]);
             if self.splitter.get_pending_statement().is_none() {
@@ -216,6 +233,7 @@ impl Shell {
         if is_command {
             let result = self.run_command(line).await;
             self.add_line_context(result, self.splitter.get_line_number())?;
+            self.check_interruption().await?;
         }
         // The splitter counts the lines of commands too.
         let text = format!("{}\n", if is_command { "" } else { line });
@@ -225,9 +243,20 @@ impl Shell {
             self.is_dump |= sql == DUMP_FIRST_STATEMENT;
             let result = self.run_statement(&sql).await;
             self.add_line_context(result, line_number)?;
+            self.check_interruption().await?;
         }
         self.splitter.check_dump_comments()?;
         Ok(())
+    }
+
+    /// Output blocks the runtime, which delivers a Ctrl-C from that time only once this task yields.
+    async fn check_interruption(&mut self) -> Result<()> {
+        let Some(interruptions) = &mut self.interruptions else { return Ok(()) };
+        tokio::select! {
+            biased;
+            _ = interruptions.recv() => bail!("interrupted after the statement had succeeded"),
+            () = tokio::task::yield_now() => Ok(()),
+        }
     }
 
     fn add_line_context(&self, result: Result<()>, line_number: u64) -> Result<()> {

@@ -55,7 +55,7 @@ pub struct Session {
     path: String,
     baton: Option<String>,
     is_in_transaction: bool,
-    /// Whether an error has ended or prevented a transaction. Its further statements may be typed ahead, and must not autocommit.
+    /// Whether an error has ended or prevented a transaction. Its further statements may still arrive, and must not autocommit.
     needs_rollback: bool,
     state: StreamState,
     /// Whether the stream may lack some of the pragmas of `state`.
@@ -91,11 +91,6 @@ impl Session {
 
     pub fn needs_rollback(&self) -> bool {
         self.needs_rollback
-    }
-
-    /// Call it for each statement that an earlier error has discarded.
-    pub fn skip_statement(&mut self, sql: &str) {
-        self.needs_rollback |= !self.is_in_transaction && begins_transaction(sql);
     }
 
     pub async fn execute_statement(
