@@ -66,3 +66,17 @@ Five buckets of each earlier release, written until a kill under load, opened wh
 | `22c25c5` | 339,086 operations and 202 rounds of faults, with an upgrade from 0.3.0, and 118,109 writes behind a slow request | No violation of durability, order, outcomes, keys, transactions, revocations or drains. The longest of 32 takeovers took 1.4 s. Buckets of all four releases opened whole, with their tokens. Scripts **broke** [cold starts](cold-start-during-a-cut.md), [stalls of heartbeats](heartbeat-probe-prevented-takeover.md) and [garbage collection](late-log-probes.md). Scale, latency, repair and limits were not checked |
 
 After `22c25c5`, only the recount of foreign keys in large Go scripts was undone.
+
+## Histories of 0.4.1 and 0.4.2
+
+An independent model tester recorded 1,746,365 operations and 1,812 faults in 36 runs of `31b2981`, with one to six nodes. Its checker reports the known loss of 0.3.0.
+
+| Promise | Result |
+|---|---|
+| Durability, order, atomicity, freshness, fencing, outages of up to 60 s, leases, definite failures, aborted transactions, virtual tables | Held |
+| Admin requests, revocations, blocks, exports, forks, `verify`, drains, damaged caches, nodes mixed with 0.4.0 | Held. One export from the bucket was [ahead of the owner](export-ahead-of-the-owner.md) |
+| A repetition gets the first response | Held in the record. **Broke** in a script, [fixed](refused-repetition-of-a-keyed-script.md) |
+| A takeover takes under 5 s | Held. The longest of 66 took 3.8 s |
+| Scale, latency, slow nodes, limits, damaged objects, garbage collection, clock steps, external tokens, TLS, other stores | Not checked |
+
+Another tester ran that harness on `ab09b00`: about 399,000 operations in six runs, three of them mixed with 0.4.1, had no violation.

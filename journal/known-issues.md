@@ -30,6 +30,10 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | The sum of the memory limits | [sum-of-memory-limits.md](sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](delete-at-the-size-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
+| Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](no-takeover-during-heartbeat-stall.md) |
+| `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](repair-of-an-outdated-manifest.md) |
+| `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](alter-column-changes-stored-columns.md), [correlated-vector-search.md](correlated-vector-search.md) |
+| A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](revoked-tokens-on-idle-sockets.md) |
 | An issuer's clock | [revocation-and-issuer-clock.md](revocation-and-issuer-clock.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
@@ -58,6 +62,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
 - A receipt that is displaced from a full budget may let a keyed `BEGIN IMMEDIATE` run again. A forwarded `cancel` has no receipt, so its repetition may cancel a later statement.
 - Folder markers under `segments/ID/` may prevent a log's collection. In one run of 0.4.1 under random SQL, a node exited without a panic, and its exit status was not recorded.
+- At the standard load, 0.4.2 moved 5 to 33 shards in runs in which 0.3.0 moved none. One of three runs with an outage of 8 s had a second takeover. Neither was examined.
 - Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
 **Resources**
@@ -84,6 +89,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - `PRAGMA optimize` can fail under `query_only`. Transactions beyond 256 streams of a WebSocket get `STREAM_NOT_OPEN`. The npm package `libsql` fails a statement that was prepared before its transaction, as Rust does.
 - A join on `generate_series` may repeat it for each row. One FTS4 `snippet` with `NEAR`, `NOT` and a descending order differed from SQLite's. `text_upper('ß')` and empty search strings differ from sqlean.
 - `owner-fetch` does not repeat a response that breaks inside its body.
+- One failed allocation while FTS5 connects may drop its `rank` setting. FTS3's `merge=` and then `ROLLBACK TO` may fail the `COMMIT`. Both showed only in a private build of SQLite.
+- After Go's script `SAVEPOINT a; SAVEPOINT b; <a failure>; RELEASE b`, the next statement once autocommitted. With `WithSchemaDb`, a failed script may leave its connection aborted.
 - Not tried: SQLite's later corrections for deliberately corrupt files, and browsers other than Chromium.
 
 **Commands**
@@ -98,3 +105,4 @@ Independent model testers noted these, mostly from the code. None has been shown
 - One file's orphans failed a later file of the same migration run in 3 of 559 random sets. A dump once omitted an imported table named `sqlite_*`. A lone `/` or `go` line in a view may break a dump in `sqlite3`.
 - After a unique index with `WHERE a != "c"`, `ADD COLUMN c` once made both exports unimportable. An added `INT DEFAULT -0.0` reads as a float in old rows.
 - The terminal cuts a line of over 4,095 bytes that is typed ahead in the shell. A paste with CRLF and without brackets doubles the newlines in strings.
+- An old default that an import reads as `0.5` can violate its column's `CHECK`. An indexed `DEFAULT ((0.50))` was refused.
