@@ -19,3 +19,5 @@
 **Test.** `haproxy: a request at a frozen owner ends before the owner resumes`.
 
 **Cost.** The configuration needs a second file, and Lua, which Debian's HAProxy has.
+
+The original script copies only `haproxy.cfg`, so HAProxy does not start in it. A copy that also copies the second file passes on 0.4.2, with a longest gap of 3.1 s.

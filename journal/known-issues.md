@@ -31,6 +31,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](delete-at-the-size-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
 | Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](no-takeover-during-heartbeat-stall.md) |
+| A slow paste into the shell | [shell-discards-typed-lines.md](shell-discards-typed-lines.md) |
 | `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](repair-of-an-outdated-manifest.md) |
 | `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](alter-column-changes-stored-columns.md), [correlated-vector-search.md](correlated-vector-search.md) |
 | A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](revoked-tokens-on-idle-sockets.md) |
@@ -106,3 +107,4 @@ Independent model testers noted these, mostly from the code. None has been shown
 - After a unique index with `WHERE a != "c"`, `ADD COLUMN c` once made both exports unimportable. An added `INT DEFAULT -0.0` reads as a float in old rows.
 - The terminal cuts a line of over 4,095 bytes that is typed ahead in the shell. A paste with CRLF and without brackets doubles the newlines in strings.
 - An old default that an import reads as `0.5` can violate its column's `CHECK`. An indexed `DEFAULT ((0.50))` was refused.
+- With `TERM=dumb`, Ctrl-C at the shell's prompt interrupts the next statement, which still commits. A terminal of width 0 gets tables with one character on each line.

@@ -22,6 +22,12 @@ At first they ran, as in `sqlite3`. Two independent model testers of that versio
 The rest of a transaction may still arrive later, and would autocommit. So after an error that ends a transaction or fails its `BEGIN`, the shell refuses statements until `ROLLBACK`.
 A statement that ends the transaction itself needs none: the first version confirmed a `ROLLBACK` after a `COMMIT` with an unknown outcome. By the code, an outermost `RELEASE` still does that.
 
-**Tests.** The last five of `shell.rs`. The testers' scripts showed each case before its fix, and pass now. No tester has checked the last version.
+**Tests.** Those of `shell.rs` from `lines_that_are_typed_ahead_all_run` on. The testers' scripts showed each case before its fix, and pass now.
 
 **Cost.** An error appears 100 ms later.
+
+## A slow paste (open)
+
+A third tester found that the discarding is a regression for a paste without brackets whose lines arrive over 100 ms apart. After an error, its `BEGIN` was discarded, and its later `DELETE` autocommitted, in 7 of 7 runs. 0.4.1 kept the rows.
+The fix stays, since the old bug needed neither an error nor a slow terminal. Refusing statements until `ROLLBACK` after any discarded input was not tried.
+`rest_of_a_slow_paste_does_not_run_without_its_begin` is expected to fail.

@@ -228,6 +228,13 @@ async fn error_discards_the_lines_that_are_typed_ahead() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the rest of a slow paste autocommits")]
+async fn rest_of_a_slow_paste_does_not_run_without_its_begin() {
+    let rows = type_inputs(&["DROP TABLE missing;\rBEGIN;", "DELETE FROM t;\rROLLBACK;"]).await;
+    assert_eq!(rows, [["1"], ["2"]], "known issue: the rest of a slow paste autocommits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rest_of_a_lost_transaction_does_not_autocommit() {
     let inputs = [
         "BEGIN; SAVEPOINT first; INSERT OR ROLLBACK INTO t VALUES (1);",
