@@ -72,7 +72,7 @@ including one to the detection of stalled logs. No run had a violation or a fenc
 | Peak node memory (MB) | 878 (862-903) | 835 (832-849) |
 | Shard moves | 0 (0-0) | 33 (5-33) |
 
-No request failed. CPU per commit is 16% higher, and the ranges do not overlap. The cause of the shard moves, and their share of that CPU time, were not examined.
+No request failed. CPU per commit is 16% higher, and the ranges do not overlap. The moves are for balance. In three further alternating runs, 0.4.1 made 4-40 and `099546d` 0-22. Their share of the CPU time was not examined.
 
 | With an outage of 8 s, three runs | 0.3.0 | `4c0c8ce` |
 |---|---|---|

@@ -80,3 +80,14 @@ An independent model tester recorded 1,746,365 operations and 1,812 faults in 36
 | Scale, latency, slow nodes, limits, damaged objects, garbage collection, clock steps, external tokens, TLS, other stores | Not checked |
 
 Another tester ran that harness on `ab09b00`: about 399,000 operations in six runs, three of them mixed with 0.4.1, had no violation.
+
+A third recorded 381,870 operations and 626 faults in 15 runs of `099546d`, which has the product code of 0.4.2. Eight were mixed with 0.4.1, and the checker caught all ten injected errors.
+
+| Promise | Result |
+|---|---|
+| Durability, order, atomicity, freshness, fencing, leases, definite failures, keyed repetitions, aborted transactions, admin requests, damaged caches, `verify` | Held |
+| A takeover takes under 5 s | **Broke** for [a node that rejoins with a hanging log](rejoin-with-a-hanging-log.md). The other 32 held |
+| A shared stall of logs or of heartbeats replaces no node | Held in 12 |
+| Scale, latency, damaged objects, clock steps, long outages, stock clients, other stores | Not checked |
+
+On that build, 100,000 simulator seeds from 7,000,000 passed. Buckets that each earlier release wrote until a kill under load opened whole with their tokens, and rolling upgrades from 0.3.0 and 0.4.1 lost nothing.

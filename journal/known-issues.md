@@ -31,6 +31,7 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](delete-at-the-size-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
 | Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](no-takeover-during-heartbeat-stall.md) |
+| A node that rejoins with a hanging log | [rejoin-with-a-hanging-log.md](rejoin-with-a-hanging-log.md) |
 | A slow paste into the shell | [shell-discards-typed-lines.md](shell-discards-typed-lines.md) |
 | `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](repair-of-an-outdated-manifest.md) |
 | `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](alter-column-changes-stored-columns.md), [correlated-vector-search.md](correlated-vector-search.md) |
@@ -63,7 +64,8 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
 - A receipt that is displaced from a full budget may let a keyed `BEGIN IMMEDIATE` run again. A forwarded `cancel` has no receipt, so its repetition may cancel a later statement.
 - Folder markers under `segments/ID/` may prevent a log's collection. In one run of 0.4.1 under random SQL, a node exited without a panic, and its exit status was not recorded.
-- At the standard load, 0.4.2 moved 5 to 33 shards in runs in which 0.3.0 moved none. One of three runs with an outage of 8 s had a second takeover. Neither was examined.
+- At the standard load, 0.4.1 and 0.4.2 move up to 40 shards for balance, where 0.3.0 moved none. One of three runs with an outage of 8 s had a second takeover. Neither cause is known.
+- An update of a database with pages of 512 bytes took up to 128 s under faults before its `STATEMENT_TIMEOUT`.
 - Not tried: hanging checkpoints beside 0.3.0, a reset beside a damaged receipt file, a cloud store, TLS under faults, and the files in `deploy/` other than HAProxy's.
 
 **Resources**

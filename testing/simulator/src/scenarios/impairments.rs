@@ -733,6 +733,20 @@ pub async fn run_hang_of_own_keys() -> Result<(), Failure> {
     .await
 }
 
+/// An owner whose log uploads hang is replaced. It must not become ready again while the fault lasts.
+pub async fn run_rejoin_with_hanging_log() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 6), async |cluster| {
+        let owner = cluster.find_owner(0)?;
+        let _hang = cluster.hold_requests(owner.index, Method::Put, "log/");
+        let write = cluster.run_operation(Target::AnyExcept(owner.index), OperationKind::Write, 0);
+        require_success("a waiting write", [write.await])?;
+        sleep(Duration::from_secs(5)).await;
+        let is_ready = wait_until(Duration::from_secs(10), || owner.machine.is_ready()).await;
+        require(!is_ready, || "the node has rejoined with a hanging log".to_owned())
+    })
+    .await
+}
+
 /// A write to database 0, whose owner `index` is impaired, must succeed within 5 s.
 async fn require_takeover_by_write(
     cluster: &std::rc::Rc<Cluster>,

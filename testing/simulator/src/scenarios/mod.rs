@@ -203,6 +203,8 @@ pub enum Scenario {
     IdleStoreCutDuringHeartbeatHang,
     /// An owner's log uploads and heartbeats hang, while its probes of the log succeed.
     HangOfOwnKeys,
+    /// A node whose log uploads hang must not rejoin. It fails, since a join does not probe the log.
+    RejoinWithHangingLog,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
     /// One node has all large commits. It fails, since placement counts requests.
@@ -460,6 +462,7 @@ impl Scenario {
                 impairments::run_idle_store_cut_during_heartbeat_hang().await
             }
             Self::HangOfOwnKeys => impairments::run_hang_of_own_keys().await,
+            Self::RejoinWithHangingLog => impairments::run_rejoin_with_hanging_log().await,
             Self::StoreCutDuringHeartbeatHang => {
                 impairments::run_store_cut_during_heartbeat_hang().await
             }

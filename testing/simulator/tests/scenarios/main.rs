@@ -600,6 +600,13 @@ fn hang_of_all_logs_and_heartbeats_fences_no_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a node rejoins with a hanging log")]
+fn node_with_a_hanging_log_does_not_rejoin() {
+    let failure_count = count_failures(Scenario::RejoinWithHangingLog, 3, "the node has rejoined");
+    assert_eq!(failure_count, 0, "known issue: a node rejoins with a hanging log");
+}
+
+#[test]
 fn hang_of_all_conditional_puts_fences_no_node() {
     assert_seeds_pass(Scenario::SharedConditionalPutHang, 3);
 }
