@@ -38,4 +38,4 @@ and so kept that shard's charges. A move now frees the shard's contents itself.
 died with its owner, since only a snapshot started one. A claim now starts one too, but 23 of 60 still hung. Those held exactly one merged pack after the database's deletion.
 A paced upload of the previous owner had evidently ended after the new owner's sweep, and sweeps counted snapshots, of which an idle shard has none. With a second sweep
 30 maintenances after a claim, 60 of 60 passed. The state with 9.3 MB did not recur, so either cause or both may explain it.
-[uncompacted-idle-shards.md](uncompacted-idle-shards.md) has what was found later.
+[uncompacted-idle-shards.md](bugs/uncompacted-idle-shards.md) has what was found later.

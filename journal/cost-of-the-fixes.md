@@ -45,7 +45,7 @@ Both cases again, for `93908e4`, which precedes the corrections that its testers
 | On a throttled store | 3,518, 542, 1,671 | 777, 2,515, 2,828 |
 | In an outage of 5 s | 6,218, 6,715, 6,793 | 5,929, 5,615, 5,783 |
 
-CPU per commit is 10% higher. A separate run attributes 6% to [the end of shared statements](statement-cache-timing.md). The peak throughput was not measured again, and is probably lower by as much.
+CPU per commit is 10% higher. A separate run attributes 6% to [the end of shared statements](bugs/statement-cache-timing.md). The peak throughput was not measured again, and is probably lower by as much.
 
 ### With an outage of 8 s
 

@@ -66,4 +66,4 @@ code gave the first two rows. An independent model tester of the engine found th
 | An old orphan failed the commit after a rename | The counts were by table name | Rows are identified by root page and rowid | The same |
 
 The cost is a scan of the deferred keys at each `COMMIT` or `RELEASE` after such a change. The identity by root page was wrong too:
-see [deferred-key-identity.md](deferred-key-identity.md).
+see [deferred-key-identity.md](bugs/deferred-key-identity.md).

@@ -32,8 +32,8 @@ throttling, slow links and late writes. One history also had a read lease, damag
 | SQL features, stock clients, the shell, routing to the owner, proxies and deployment files | Not checked |
 | Expiry of keys and tokens, clock steps, rotation of secrets, the audit log, repair of real losses, TLS to clients, other stores | Not checked |
 
-The two rows on keyed requests ([page-hash-collision.md](page-hash-collision.md)) and the one on a lost upload were fixed afterwards, and their scripts pass.
-So were [the partition](partition-after-a-stall.md) and [the stall](slow-node-after-a-stall.md), in part.
+The two rows on keyed requests ([page-hash-collision.md](bugs/page-hash-collision.md)) and the one on a lost upload were fixed afterwards, and their scripts pass.
+So were [the partition](bugs/partition-after-a-stall.md) and [the stall](bugs/slow-node-after-a-stall.md), in part.
 
 ## Later histories
 
@@ -44,9 +44,9 @@ Two further upgrades of the first tester had corrupt databases, a stale read and
 |---|---|
 | Durability, order, atomicity, freshness, fencing, outages, leases, definite failures, aborted transactions | Held in both |
 | Admin requests, revocations, blocks, exports, forks, `verify`, drains, damaged caches, rolling upgrades | Held in both |
-| Repetitions of keyed requests; streams across moves | Held in both records. **Broke** in scripts at `b3f189e`: [in upgrades](page-hash-collision.md), mostly fixed, and after [a late duplicate](late-duplicate-of-a-keyed-read.md), open |
-| A takeover takes under 5 s | **Broke** in 1 of 137 at `b3f189e`, [fixed](takeover-after-a-stall.md). The longest of 43 at `83d0255` took 1.4 s |
-| Stock clients that roll back after an error | Held in 63,565 operations with 108 faults at `83d0255`. **Broke** in scripts, for [Go's large scripts](hidden-rollback-in-scripts.md) and [Python's scripts](detached-script-regressions.md) |
+| Repetitions of keyed requests; streams across moves | Held in both records. **Broke** in scripts at `b3f189e`: [in upgrades](bugs/page-hash-collision.md), mostly fixed, and after [a late duplicate](bugs/late-duplicate-of-a-keyed-read.md), open |
+| A takeover takes under 5 s | **Broke** in 1 of 137 at `b3f189e`, [fixed](bugs/takeover-after-a-stall.md). The longest of 43 at `83d0255` took 1.4 s |
+| Stock clients that roll back after an error | Held in 63,565 operations with 108 faults at `83d0255`. **Broke** in scripts, for [Go's large scripts](bugs/hidden-rollback-in-scripts.md) and [Python's scripts](bugs/detached-script-regressions.md) |
 | Scale, latency, most bounds on memory and overload, steps of the clock, other stores | Not checked |
 
 After `83d0255`, the tie of two nodes, shedding after throttling, the drain's repair of manifests, R-Tree splits and two rules for scripts changed.
@@ -58,12 +58,12 @@ Five buckets of each earlier release, written until a kill under load, opened wh
 | Build | Record | Result |
 |---|---|---|
 | `c6187c9` | 13 runs, about 870,000 operations and 623 rounds of faults, with disk faults and an upgrade from 0.3.0 | No lost commit or wrong answer. Two runs with tiny caches had partly applied batches: one showed `STATEMENT_TIMEOUT`, and the other's clients had left. Retention of receipts and garbage collection held |
-| `c6187c9` | Directed scripts | Takeover and health **broke** for [a stalled cache disk](stalled-cache-disk.md), [hanging downloads](hanging-downloads.md), [a restart during a cut](restart-during-a-cut.md) and [a suspended node](takeover-by-a-suspended-node.md) |
+| `c6187c9` | Directed scripts | Takeover and health **broke** for [a stalled cache disk](bugs/stalled-cache-disk.md), [hanging downloads](bugs/hanging-downloads.md), [a restart during a cut](bugs/restart-during-a-cut.md) and [a suspended node](bugs/takeover-by-a-suspended-node.md) |
 | `72b92c0` | 180,000 operations in rolling upgrades from 0.3.0 and 0.4.0, and about 400 full restarts | No lost commit. Twice, an export from the bucket had an unacknowledged commit that a later read lacked, as the manual allows |
-| `b854515` | 218,938 operations and 219 faults, with disk faults, a read lease and an upgrade from 0.3.0 | No violation of durability, order, outcomes, keys, transactions, revocations, exports or drains. The longest of 15 takeovers took 1.4 s. A script **broke** the limit with [hanging reads of manifests](move-with-hanging-manifest-reads.md). Scale, latency, clocks, damage and TLS were not checked |
-| `51d7c75` | 841,842 operations and 703 faults, with upgrades from 0.3.0 and 0.4.0, and over 60 stalls of the store for 8 s | No lost commit or wrong answer of a node. Those stalls fenced no node and failed no single-request commit, but [aborted contended transactions](contended-transaction-in-a-stall.md). **Broke:** a stall of only the log fenced nodes; [an export from the bucket](export-ahead-of-the-owner.md) was ahead of four reads; 2 of 198 takeovers took 5.2 and 6.1 s on a saturated machine. Scale, latency, clocks and TLS were not checked |
+| `b854515` | 218,938 operations and 219 faults, with disk faults, a read lease and an upgrade from 0.3.0 | No violation of durability, order, outcomes, keys, transactions, revocations, exports or drains. The longest of 15 takeovers took 1.4 s. A script **broke** the limit with [hanging reads of manifests](bugs/move-with-hanging-manifest-reads.md). Scale, latency, clocks, damage and TLS were not checked |
+| `51d7c75` | 841,842 operations and 703 faults, with upgrades from 0.3.0 and 0.4.0, and over 60 stalls of the store for 8 s | No lost commit or wrong answer of a node. Those stalls fenced no node and failed no single-request commit, but [aborted contended transactions](bugs/contended-transaction-in-a-stall.md). **Broke:** a stall of only the log fenced nodes; [an export from the bucket](bugs/export-ahead-of-the-owner.md) was ahead of four reads; 2 of 198 takeovers took 5.2 and 6.1 s on a saturated machine. Scale, latency, clocks and TLS were not checked |
 | `9a65dd3` | About 498,000 operations, with a permanent cut, nodes of 0.4.0, and killed receivers of moves | No lost commit. 18 reads were behind an export from the bucket. Eight takeovers took 5.3-5.4 s while a survivor's reads of manifests hung |
-| `22c25c5` | 339,086 operations and 202 rounds of faults, with an upgrade from 0.3.0, and 118,109 writes behind a slow request | No violation of durability, order, outcomes, keys, transactions, revocations or drains. The longest of 32 takeovers took 1.4 s. Buckets of all four releases opened whole, with their tokens. Scripts **broke** [cold starts](cold-start-during-a-cut.md), [stalls of heartbeats](heartbeat-probe-prevented-takeover.md) and [garbage collection](late-log-probes.md). Scale, latency, repair and limits were not checked |
+| `22c25c5` | 339,086 operations and 202 rounds of faults, with an upgrade from 0.3.0, and 118,109 writes behind a slow request | No violation of durability, order, outcomes, keys, transactions, revocations or drains. The longest of 32 takeovers took 1.4 s. Buckets of all four releases opened whole, with their tokens. Scripts **broke** [cold starts](bugs/cold-start-during-a-cut.md), [stalls of heartbeats](bugs/heartbeat-probe-prevented-takeover.md) and [garbage collection](bugs/late-log-probes.md). Scale, latency, repair and limits were not checked |
 
 After `22c25c5`, only the recount of foreign keys in large Go scripts was undone.
 
@@ -74,8 +74,8 @@ An independent model tester recorded 1,746,365 operations and 1,812 faults in 36
 | Promise | Result |
 |---|---|
 | Durability, order, atomicity, freshness, fencing, outages of up to 60 s, leases, definite failures, aborted transactions, virtual tables | Held |
-| Admin requests, revocations, blocks, exports, forks, `verify`, drains, damaged caches, nodes mixed with 0.4.0 | Held. One export from the bucket was [ahead of the owner](export-ahead-of-the-owner.md) |
-| A repetition gets the first response | Held in the record. **Broke** in a script, [fixed](refused-repetition-of-a-keyed-script.md) |
+| Admin requests, revocations, blocks, exports, forks, `verify`, drains, damaged caches, nodes mixed with 0.4.0 | Held. One export from the bucket was [ahead of the owner](bugs/export-ahead-of-the-owner.md) |
+| A repetition gets the first response | Held in the record. **Broke** in a script, [fixed](bugs/refused-repetition-of-a-keyed-script.md) |
 | A takeover takes under 5 s | Held. The longest of 66 took 3.8 s |
 | Scale, latency, slow nodes, limits, damaged objects, garbage collection, clock steps, external tokens, TLS, other stores | Not checked |
 
@@ -86,7 +86,7 @@ A third recorded 381,870 operations and 626 faults in 15 runs of `099546d`, whic
 | Promise | Result |
 |---|---|
 | Durability, order, atomicity, freshness, fencing, leases, definite failures, keyed repetitions, aborted transactions, admin requests, damaged caches, `verify` | Held |
-| A takeover takes under 5 s | **Broke** for [a node that rejoins with a hanging log](rejoin-with-a-hanging-log.md). The other 32 held |
+| A takeover takes under 5 s | **Broke** for [a node that rejoins with a hanging log](bugs/rejoin-with-a-hanging-log.md). The other 32 held |
 | A shared stall of logs or of heartbeats replaces no node | Held in 12 |
 | Scale, latency, damaged objects, clock steps, long outages, stock clients, other stores | Not checked |
 

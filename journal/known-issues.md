@@ -4,39 +4,39 @@ The README describes each open bug. A test with "known issue" in its expected pa
 
 | Bug | What was tried, and the test |
 |---|---|
-| The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](serverless-session-after-refusal.md), [hidden-request-after-a-fence.md](hidden-request-after-a-fence.md) |
+| The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](bugs/serverless-session-after-refusal.md), [hidden-request-after-a-fence.md](bugs/hidden-request-after-a-fence.md) |
 | Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
-| SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](failed-commit-before-close.md), [script-after-failed-commit.md](script-after-failed-commit.md) |
-| `DROP TABLE`; Knex | [foreign-key-default.md](foreign-key-default.md), [knex-restores-foreign-keys.md](knex-restores-foreign-keys.md) |
-| The memory of idle streams | [memory-of-refused-streams.md](memory-of-refused-streams.md) |
-| A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](raised-limit-on-inherited-bytes.md) |
-| Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
-| Deleted batches; an outdated manifest | [deleted-end-of-log.md](deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
-| Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](late-duplicate-of-a-keyed-read.md) |
+| SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](bugs/failed-commit-before-close.md), [script-after-failed-commit.md](bugs/script-after-failed-commit.md) |
+| `DROP TABLE`; Knex | [foreign-key-default.md](foreign-key-default.md), [knex-restores-foreign-keys.md](bugs/knex-restores-foreign-keys.md) |
+| The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
+| A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](bugs/raised-limit-on-inherited-bytes.md) |
+| Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](bugs/queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
+| Deleted batches; an outdated manifest | [deleted-end-of-log.md](bugs/deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
+| Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
 | Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
-| Files that cannot be imported | [unrestorable-exports.md](unrestorable-exports.md), [mixed-like-indexes.md](mixed-like-indexes.md), [unusual-dumps.md](unusual-dumps.md) |
-| Imported full-text indexes of floats | [stale-full-text-floats.md](stale-full-text-floats.md) |
-| A shared loss of blob uploads | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md) |
-| Temporary tables after `BLOCKED` | [four-small-deviations.md](four-small-deviations.md) |
-| Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](write-lock-after-a-lost-response.md) |
-| Cold starts | [cold-start-with-slow-listings.md](cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](abandoned-history-after-upgrade.md) |
-| An export that is ahead of the owner | [export-ahead-of-the-owner.md](export-ahead-of-the-owner.md) |
-| A browser's repeated write | [browser-resends-a-write.md](browser-resends-a-write.md) |
-| Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](quadratic-compilation.md), [alter-column-violation-count.md](alter-column-violation-count.md), [alter-column-beside-many-orphans.md](alter-column-beside-many-orphans.md) |
-| Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](hanging-downloads.md), [restart-during-a-cut.md](restart-during-a-cut.md), [tie-during-a-stall.md](tie-during-a-stall.md) |
-| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](hidden-rollback-in-scripts.md), [go-websocket-pool.md](go-websocket-pool.md), [go-transactions-without-begin.md](go-transactions-without-begin.md), [detached-script-regressions.md](detached-script-regressions.md) |
-| Partitions and shedding under throttling | [partition-after-a-stall.md](partition-after-a-stall.md), [slow-node-after-a-stall.md](slow-node-after-a-stall.md) |
-| Late takeovers; nearly full links | [late-confirmation-of-hangs.md](late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](hedges-on-a-full-link.md) |
-| The sum of the memory limits | [sum-of-memory-limits.md](sum-of-memory-limits.md) |
-| Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](websocket-commit-behind-waiting-requests.md) |
-| A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](delete-at-the-size-limit.md), [burst-of-transactions.md](burst-of-transactions.md) |
-| Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](no-takeover-during-heartbeat-stall.md) |
-| A node that rejoins with a hanging log | [rejoin-with-a-hanging-log.md](rejoin-with-a-hanging-log.md) |
-| A slow paste into the shell | [shell-discards-typed-lines.md](shell-discards-typed-lines.md) |
-| `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](repair-of-an-outdated-manifest.md) |
-| `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](alter-column-changes-stored-columns.md), [correlated-vector-search.md](correlated-vector-search.md) |
-| A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](revoked-tokens-on-idle-sockets.md) |
-| An issuer's clock | [revocation-and-issuer-clock.md](revocation-and-issuer-clock.md) |
+| Files that cannot be imported | [unrestorable-exports.md](bugs/unrestorable-exports.md), [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [unusual-dumps.md](bugs/unusual-dumps.md) |
+| Imported full-text indexes of floats | [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
+| A shared loss of blob uploads | [late-confirmation-of-hangs.md](bugs/late-confirmation-of-hangs.md) |
+| Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
+| Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
+| Cold starts | [cold-start-with-slow-listings.md](bugs/cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](bugs/abandoned-history-after-upgrade.md) |
+| An export that is ahead of the owner | [export-ahead-of-the-owner.md](bugs/export-ahead-of-the-owner.md) |
+| A browser's repeated write | [browser-resends-a-write.md](bugs/browser-resends-a-write.md) |
+| Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
+| Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](bugs/hanging-downloads.md), [restart-during-a-cut.md](bugs/restart-during-a-cut.md), [tie-during-a-stall.md](bugs/tie-during-a-stall.md) |
+| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](bugs/hidden-rollback-in-scripts.md), [go-websocket-pool.md](bugs/go-websocket-pool.md), [go-transactions-without-begin.md](bugs/go-transactions-without-begin.md), [detached-script-regressions.md](bugs/detached-script-regressions.md) |
+| Partitions and shedding under throttling | [partition-after-a-stall.md](bugs/partition-after-a-stall.md), [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
+| Late takeovers; nearly full links | [late-confirmation-of-hangs.md](bugs/late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
+| The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |
+| Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |
+| A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
+| Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](bugs/shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](bugs/no-takeover-during-heartbeat-stall.md) |
+| A node that rejoins with a hanging log | [rejoin-with-a-hanging-log.md](bugs/rejoin-with-a-hanging-log.md) |
+| A slow paste into the shell | [shell-discards-typed-lines.md](bugs/shell-discards-typed-lines.md) |
+| `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](bugs/repair-of-an-outdated-manifest.md) |
+| `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](bugs/alter-column-changes-stored-columns.md), [correlated-vector-search.md](bugs/correlated-vector-search.md) |
+| A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](bugs/shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
+| An issuer's clock | [revocation-and-issuer-clock.md](bugs/revocation-and-issuer-clock.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
 
@@ -48,7 +48,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 
 **Storage and cluster**
 
-- A node whose backlog filled its link was once [fenced after a stall](slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
+- A node whose backlog filled its link was once [fenced after a stall](bugs/slow-node-after-a-stall.md#leads). Three runs had a request of 32 s, probably while all nodes drained at once.
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.

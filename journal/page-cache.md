@@ -11,7 +11,7 @@ pages synchronously, one after another.
 | Part | Choice | Why |
 |---|---|---|
 | Unit | 256 KiB blocks of a layer; pages are compressed singly | A block's transfer takes a third of a round trip |
-| Memory | Decoded pages (5/8 of `--memory-cache`), indexes (1/8), recent blocks (1/4) | A page's key is its layer's position, since [a hash is no identity](page-hash-collision.md) |
+| Memory | Decoded pages (5/8 of `--memory-cache`), indexes (1/8), recent blocks (1/4) | A page's key is its layer's position, since [a hash is no identity](bugs/page-hash-collision.md) |
 | Disk | One file of 16 KiB slots, never synced, truncated at start | One descriptor for any number of databases. Every read is checked against the manifest's hashes |
 | First request | Waits as a task for the whole database (up to 4 MB), or for the first block of each layer of region 0 | One round trip and no thread |
 | A miss | Also fetches the indexes of its region, 8 more blocks if the previous block is cached, and 2 blocks for each request that waits for the database | A point query stays cheap, a scan streams, and a hot database loads in parallel |

@@ -20,7 +20,7 @@ The second check is a parameter, because 0.2.0 ignores it and gives the strict a
 an upgrade. The cost is that a Kubernetes Service no longer avoids a slow or cut-off node. Warnings replace what `/health` told
 operators. They travel in the body of the existing readiness reply, which needed no new message.
 
-A node that reaches neither the store nor a peer now [fails `/health` too](isolated-node-stays-ready.md).
+A node that reaches neither the store nor a peer now [fails `/health` too](bugs/isolated-node-stays-ready.md).
 
 ## DNS
 

@@ -27,14 +27,14 @@
 
 **Tests.** The engine's `sqlite_defects`. Each test of a correction failed without the patches.
 
-SQLite's own tests of the affected areas, 282,000 cases, ran once with assertions on, with and without the corrections, before these were [narrowed](sqlite-correction-regressions.md). 19 differ: 6 expect a removed plan,
+SQLite's own tests of the affected areas, 282,000 cases, ran once with assertions on, with and without the corrections, before these were [narrowed](bugs/sqlite-correction-regressions.md). 19 differ: 6 expect a removed plan,
 12 an error from a trigger on a shadow table, and one another error message for a corrupt table.
 
 **Cost**, not measured: a seek for each value of `IN`, and a sort of a materialized subquery that was already sorted. An index that is already wrong needs `REINDEX`.
 
 ## After 0.4.0
 
-Earlier patches of these [changed stored values](sqlite-correction-regressions.md), or were incomplete. Each test failed before. JSON has [its own entry](json-in-schema-expressions.md).
+Earlier patches of these [changed stored values](bugs/sqlite-correction-regressions.md), or were incomplete. Each test failed before. JSON has [its own entry](bugs/json-in-schema-expressions.md).
 
 | How it showed | Fix |
 |---|---|
@@ -54,7 +54,7 @@ Earlier patches of these [changed stored values](sqlite-correction-regressions.m
 |---|---|
 | `-0.0` stays a float in a generated `INTEGER` column, and in the default of an added column for its older rows | Every release must compute the same index keys from a stored row. A patch converted the generated value, and an index of 0.4.0 on its text then missed the row |
 | A numeric column stores a text with a NUL after its digits as that number. An independent model tester of the operator's tools found it | A patch kept the text, and an index of 0.4.0 on such a virtual column then missed the row |
-| `CREATE TABLE AS` with `CAST(... AS REAL)` in only some terms of a compound, or in a compound subquery, stores whole floats that an `UPDATE` makes integers | A column without a type [changed comparisons](untyped-column-from-a-compound.md). `REAL` and `NUM` each change values |
+| `CREATE TABLE AS` with `CAST(... AS REAL)` in only some terms of a compound, or in a compound subquery, stores whole floats that an `UPDATE` makes integers | A column without a type [changed comparisons](bugs/untyped-column-from-a-compound.md). `REAL` and `NUM` each change values |
 | A virtual JSON column that is read through a view is a string in a query with a window function. An independent model tester of the fixes found it | The correction requires `COLFLAG_VIRTUAL`, which a view's column lacks. No further patch was tried, since earlier ones caused regressions |
 | `start of day` ignores the zone of a time without a date | Its patch changed index keys. Correcting only queries would make an answer depend on its index |
 

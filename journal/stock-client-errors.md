@@ -29,7 +29,7 @@ In each case the server gets the same requests as from a correct program that ne
 | Go, over WebSocket | If the socket breaks before the response, the write runs again on a new socket | A program that runs the same statement twice | `go_client_writes_once_if_its_socket_breaks`, which replays its requests |
 | Django | In `atomic()`, it sends a statement with `RETURNING` without `BEGIN`, and commits earlier writes before a read | Statements outside `atomic()` | `test_django_rolls_back_a_created_model` |
 | Django | If `DatabaseError` is caught around an inner `atomic()`, the outer block loses its earlier writes | One block that must roll back as a whole | `test_django_keeps_the_outer_block_after_an_inner_error` |
-| Django | After a broken connection during a commit, it buffers all later writes and never sends them | An idle program, once the connection has broken. The server does prevent [the client's timeout in a store outage](django-commit-timeout.md), which had the same effect | `test_django_sends_writes_after_a_broken_commit` |
+| Django | After a broken connection during a commit, it buffers all later writes and never sends them | An idle program, once the connection has broken. The server does prevent [the client's timeout in a store outage](bugs/django-commit-timeout.md), which had the same effect | `test_django_sends_writes_after_a_broken_commit` |
 | Python `libsql` | It converts integers from 2^31 to floats before it sends them | A program that binds that float. Above 2^53 the digits are already lost | `test_large_integer_keeps_its_value` |
 | Python `libsql` | It sends no `BEGIN` before a write that starts with `REPLACE`, `WITH` or a comment, so `rollback()` keeps it | A connection in autocommit mode, which sends no `COMMIT` and needs the write to be durable | `test_rollback_undoes_the_first_write` |
 | Django | In `atomic()`, it reports one row for a buffered `UPDATE`, so `save()` with a new primary key, and `loaddata`, send no `INSERT` | `filter(pk=...).update(...)` of an absent row, which must neither insert nor fail. `test_django_sends_the_same_request_for_a_save_and_an_update` compares the bytes | `test_django_saves_a_new_model_with_a_primary_key` |

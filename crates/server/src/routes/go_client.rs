@@ -1,4 +1,4 @@
-//! The batches in which `libsql-client-go` sends a text of several statements (journal/hidden-rollback-in-scripts.md).
+//! The batches in which `libsql-client-go` sends a text of several statements (journal/bugs/hidden-rollback-in-scripts.md).
 //!
 //! They end in a ROLLBACK that the application cannot see, or the client ignores their errors. Other programs may
 //! send the same bodies on purpose, so only the header identifies them.

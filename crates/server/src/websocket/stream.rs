@@ -55,7 +55,7 @@ pub struct Stream {
     /// Why the server has refused statements, such as a BEGIN, on which the requests behind them may depend.
     interruption: Option<&'static str>,
     /// Whether Go's COMMIT failed to end its transaction. `database/sql` then returns the connection to its pool, whose
-    /// next user's writes would succeed and never be committed (journal/go-websocket-pool.md).
+    /// next user's writes would succeed and never be committed (journal/bugs/go-websocket-pool.md).
     has_failed_go_commit: bool,
     cursor: Option<Cursor>,
     has_cursor_timed_out: bool,

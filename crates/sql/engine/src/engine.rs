@@ -215,7 +215,7 @@ impl Engine {
 }
 
 /// Moves a script to a new stream if the client's COMMIT has already failed on its aborted transaction. Python's
-/// `executescript` would hide that error (journal/script-after-failed-commit.md).
+/// `executescript` would hide that error (journal/bugs/script-after-failed-commit.md).
 fn detach_script(baton: Baton, plan: &Plan, database: &Database) -> Baton {
     if !(baton.follows_failed_commit() && plan.is_script()) {
         return baton;

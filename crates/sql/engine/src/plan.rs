@@ -133,7 +133,7 @@ impl Plan {
     }
 
     /// See [`Pipeline::aborts_on_step_error`]. It also applies to Rust's `execute_transactional_batch`, whose ROLLBACK
-    /// would end the transaction in which its BEGIN has failed (journal/hidden-rollback-in-scripts.md).
+    /// would end the transaction in which its BEGIN has failed (journal/bugs/hidden-rollback-in-scripts.md).
     pub fn aborts_on_step_error(&self) -> bool {
         use StreamRequest::{Batch, Close, GetAutocommit};
         self.pipeline.aborts_on_step_error == Some(true)

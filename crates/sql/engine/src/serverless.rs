@@ -1,5 +1,5 @@
-//! The failures that `@tursodatabase/serverless` and its Python port must get with status 200 (journal/serverless-session-after-refusal.md
-//! and journal/serverless-rollback-hides-outcome.md).
+//! The failures that `@tursodatabase/serverless` and its Python port must get with status 200 (journal/bugs/serverless-session-after-refusal.md
+//! and journal/bugs/serverless-rollback-hides-outcome.md).
 //!
 //! After an HTTP error it silently continues on a new stream. It is recognized by the start and end of its bodies, so that
 //! other clients keep their HTTP status.

@@ -1,6 +1,6 @@
 /*
 ** Makes the JSON functions in an index or a virtual column depend only on the stored row
-** (journal/json-in-schema-expressions.md). A new value also has a subtype, and the JSONB of the edit that produced it.
+** (journal/bugs/json-in-schema-expressions.md). A new value also has a subtype, and the JSONB of the edit that produced it.
 */
 
 static int flotillaFindJsonState(Walker *walker, Expr *expression){

@@ -1,4 +1,4 @@
-//! Decides atomically whether a statement is cancelled or commits (journal/cancelled-statement-commits.md).
+//! Decides atomically whether a statement is cancelled or commits (journal/bugs/cancelled-statement-commits.md).
 
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,5 +1,5 @@
 //! Detects a call that has left SQLite's transaction other than its caller asked
-//! (journal/transaction-state-after-failures.md).
+//! (journal/bugs/transaction-state-after-failures.md).
 
 use crate::{Connection, extension};
 

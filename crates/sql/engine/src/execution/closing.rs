@@ -1,5 +1,5 @@
 //! The `get_autocommit` and `close` with which the Rust and Python clients end a statement that they expect to
-//! leave no transaction (journal/failed-commit-before-close.md).
+//! leave no transaction (journal/bugs/failed-commit-before-close.md).
 //!
 //! They keep the answer for their next stream. After `false` they would omit its BEGIN, and autocommit its
 //! statements. After an error of either request, they keep their previous answer and the returned baton.

@@ -1,5 +1,5 @@
 //! The steps of a Go script of over 20 MiB, around which the client puts a transaction that its author did not write
-//! (journal/hidden-rollback-in-scripts.md).
+//! (journal/bugs/hidden-rollback-in-scripts.md).
 
 use flotilla_hrana::Statement;
 use flotilla_sqlite::lexer::{Lexer, Token};

@@ -233,7 +233,7 @@ impl Execution<'_> {
 }
 
 /// Rolls back the rest of a transaction that a failed statement has begun or damaged, so that SQLite's autocommit flag
-/// shows the loss (journal/transaction-state-after-failures.md). `result` is that of the statement.
+/// shows the loss (journal/bugs/transaction-state-after-failures.md). `result` is that of the statement.
 fn reconcile_transaction(
     connection: &Connection,
     kind: StatementKind,

@@ -1,4 +1,4 @@
-//! Values and query plans of 0.3.0 that no correction may change (journal/sqlite-correction-regressions.md).
+//! Values and query plans of 0.3.0 that no correction may change (journal/bugs/sqlite-correction-regressions.md).
 
 use flotilla_engine::{EngineConfig, MemoryLimits};
 use serde_json::json;

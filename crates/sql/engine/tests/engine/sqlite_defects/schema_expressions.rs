@@ -1,4 +1,4 @@
-//! JSON functions in indexes and generated columns (journal/json-in-schema-expressions.md).
+//! JSON functions in indexes and generated columns (journal/bugs/json-in-schema-expressions.md).
 
 use crate::support::*;
 

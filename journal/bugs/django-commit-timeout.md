@@ -19,7 +19,7 @@ The client's other requests need no limit: outside a commit, an exception of any
 ## Cost
 
 A block that takes over 25 s gets `OUTCOME_UNKNOWN`, even if its client has a longer timeout. A shorter timeout, a paused receiving node and a
-broken connection still cause the loss: see [stock-client-errors.md](stock-client-errors.md).
+broken connection still cause the loss: see [stock-client-errors.md](../stock-client-errors.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Batches that were deleted before the seal went unnoticed
 
-Found by an independent model checker, see [the independent check](independent-check.md). The last log objects of a killed node were deleted before a successor sealed its log. Acknowledged commits
+Found by an independent model checker, see [the independent check](../independent-check.md). The last log objects of a killed node were deleted before a successor sealed its log. Acknowledged commits
 vanished without an error, and `verify` found no problem.
 
 ## Cause and partial fix

@@ -1,6 +1,6 @@
 # After an upgrade, a shard that 0.4.0 served was refused
 
-Found by an independent model tester of the unreleased [check for outdated manifests](outdated-manifest.md). Under 0.4.0, a shard was [reset twice](reset-after-a-repair.md), or a backup was copied over the bucket
+Found by an independent model tester of the unreleased [check for outdated manifests](../outdated-manifest.md). Under 0.4.0, a shard was [reset twice](reset-after-a-repair.md), or a backup was copied over the bucket
 without deleting the newer objects. That release then served the shard and acknowledged commits. After the upgrade, all its databases got `STORAGE_ERROR` for good.
 
 **Cause.** The check took any higher sequence number or epoch for proof of a later manifest. Earlier releases could continue from lower ones, and never deleted the objects of the abandoned history.
@@ -33,4 +33,4 @@ return to 0.4.0, write, and upgrade again. The shard serves after the rolling up
 | Ignore a log that is older than the manifest's writer | Node records have no order, and 0.4.0 would store none |
 | Delete the abandoned objects after a claim with a grant | In a mixed cluster, 0.4.0 may have accepted an outdated manifest by accident. Those objects are then the only copy of acknowledged commits |
 
-Only the operator knows which history is the intended one. [The manual](../docs/damage.md#an-outdated-manifest) has a procedure, after which the shard served in 4 of 4 runs on real processes.
+Only the operator knows which history is the intended one. [The manual](../../docs/damage.md#an-outdated-manifest) has a procedure, after which the shard served in 4 of 4 runs on real processes.

@@ -1,6 +1,6 @@
 # Regressions from the corrections of SQLite
 
-**Found by** an independent model tester of queries, who compared the [corrections](sqlite-wrong-answers.md) with 0.3.0. No release had them.
+**Found by** an independent model tester of queries, who compared the [corrections](../sqlite-wrong-answers.md) with 0.3.0. No release had them.
 
 **Cause.** Some patches removed more of an optimization than the defect required. Others changed a value that an index or a row stores, which no patch may do:
 a database moves between nodes of both releases.
@@ -20,6 +20,6 @@ a database moves between nodes of both releases.
 | `json_each` copied its argument on each call | The arguments of a virtual table have their own registers |
 | An older orphan failed a rebuild that changed the child's type | [Its values are compared as text](orphan-after-key-type-change.md) |
 
-**Tests.** Each of `sqlite_defects/compatibility.rs` failed before. Narrower patches [followed 0.4.0](sqlite-wrong-answers.md#after-040).
+**Tests.** Each of `sqlite_defects/compatibility.rs` failed before. Narrower patches [followed 0.4.0](../sqlite-wrong-answers.md#after-040).
 
 **Cost.** The right term of such an `EXCEPT` is read in full.

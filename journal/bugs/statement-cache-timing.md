@@ -1,10 +1,10 @@
 # Timing showed whether another tenant had run a guessed SQL text
 
-**Found by** the model review in [tenant-isolation.md](tenant-isolation.md).
+**Found by** the model review in [tenant-isolation.md](../tenant-isolation.md).
 
 **Cause.** Databases with equal schemas shared connections and their compiled statements, so a text that another had run needed no compilation. That showed no bound value, and not which database ran it.
 
-**Fix.** A connection discards its statements when it changes its database. The parsed schema is still [shared](schema-sharing.md), and the relocation of statements is removed.
+**Fix.** A connection discards its statements when it changes its database. The parsed schema is still [shared](../schema-sharing.md), and the relocation of statements is removed.
 
 | Rejected | Reason |
 |---|---|

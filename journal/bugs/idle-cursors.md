@@ -22,6 +22,6 @@ While they fill that, other databases can keep 2 MiB of socket state each.
 
 | Case | Verdict |
 |---|---|
-| Unfetched cursors hold request buffers for their first 15 s, so other databases' large requests can get 429 | A [documented limit](../docs/api.md#limits-of-the-client-port): any unread response does that, within the same bounds and timeout |
+| Unfetched cursors hold request buffers for their first 15 s, so other databases' large requests can get 429 | A [documented limit](../../docs/api.md#limits-of-the-client-port): any unread response does that, within the same bounds and timeout |
 | Slow cursors fill the budget of socket state | A documented limit, on the same page. The database gets the documented errors, and others keep their 2 MiB |
 | While buffers are plentiful, a revoked token's idle sockets keep what they hold | Open. It breaks the promise that a revoked token cannot hold its database's buffers, although they are freed once they are scarce. `revocation_frees_a_small_cursor` is expected to fail. See the [rejected fix](revoked-tokens-on-idle-sockets.md) |

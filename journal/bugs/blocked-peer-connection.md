@@ -12,7 +12,7 @@ included bodies that the engine had long decoded, freed, and charged to their da
 the SQL bodies that it really holds, by database and for all senders together, up to 256 MiB, and less under memory pressure. A body that does not fit is answered with the
 unchanged route. Senders of 0.3.0 also take that as "not executed", and repeat the request after their backoff.
 
-**Twin.** The old limit applied to each connection, so 39 peers could each fill it. [fleet.md](fleet.md) suspects that behind a node that
+**Twin.** The old limit applied to each connection, so 39 peers could each fill it. [fleet.md](../fleet.md) suspects that behind a node that
 reached 3.6 GB. That case was not reproduced.
 
 **Tests.** `unanswered_requests_of_a_full_client_port_do_not_block_the_connection`, `databases_at_their_limits_leave_memory_to_others`,

@@ -8,7 +8,7 @@
 
 **Fix.** A first line is logged when the request arrives. It has other field names, so a filter for the earlier entries matches each request once.
 
-**Limit.** That line passes through the [log's queue](../docs/security.md#audit-log) like all others, and the request does not wait for it.
+**Limit.** That line passes through the [log's queue](../../docs/security.md#audit-log) like all others, and the request does not wait for it.
 
 **Twins.** All audited requests pass this one place.
 

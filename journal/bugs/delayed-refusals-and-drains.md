@@ -1,6 +1,6 @@
 # Delayed refusals stall shared pools, and drains fail WebSocket requests (open)
 
-**Found** in the list of known bugs, which a model compiled from [admission.md](admission.md) and the manual's caveats.
+**Found** in the list of known bugs, which a model compiled from [admission.md](../admission.md) and the manual's caveats.
 
 **Refusals.** A saturated node keeps the connection of a 429 for up to 5 s, and paces new connections. Light tenants that share a limited pool with a busy one then
 wait, and so do health checks. The node cannot tell whose requests wait in a client's pool or in the listen backlog. Without the delay, goodput fell from 6,529 to 530 commits a

@@ -4,7 +4,7 @@
 
 **How it showed.** `id = '5'` and joins with a `TEXT` column found no rows in such a table.
 
-**Cause.** [A correction](sqlite-wrong-answers.md) removed the column's type so that `UPDATE` would keep whole floats. That also removed its numeric affinity.
+**Cause.** [A correction](../sqlite-wrong-answers.md) removed the column's type so that `UPDATE` would keep whole floats. That also removed its numeric affinity.
 
 **Fix.** That part is undone, and the column is `NUM` as in 0.4.0.
 

@@ -45,7 +45,7 @@ A fifth tester found two spellings that were still ignored.
 The fifth tester also found this regression. A parent that was inserted after `ON`, for a child from under `OFF`, offset another row's deferred violation, since SQLite has one counter for the transaction.
 Its twin: a violation that was repaired under `OFF` still failed the `COMMIT`.
 
-**Tried, and undone.** The commit of such a script [counted the rows](foreign-key-default.md#deferred-keys). An independent model tester found that it then failed on an untouched key without a parent table or a unique index.
+**Tried, and undone.** The commit of such a script [counted the rows](../foreign-key-default.md#deferred-keys). An independent model tester found that it then failed on an untouched key without a parent table or a unique index.
 A second version omitted such keys, and the next tester committed a new orphan by dropping that index or table. Both were undone, since they only moved the bug.
 
 **Fix.** The `COMMIT` counts the rows if SQLite has counted a violation when or after the script first had keys off. SQLite's counter decides whether that count omits unresolved keys.

@@ -6,7 +6,7 @@
 
 | How it showed | Fix | Test, which failed before |
 |---|---|---|
-| A conversion cancelled another table's deferred violation, which committed. After the removal of a violated key, `COMMIT` failed | If the transaction has a violation at the alteration, its commit [counts the rows](foreign-key-default.md) | `alter_column_keeps_the_count_of_violations_exact` |
+| A conversion cancelled another table's deferred violation, which committed. After the removal of a violated key, `COMMIT` failed | If the transaction has a violation at the alteration, its commit [counts the rows](../foreign-key-default.md) | `alter_column_keeps_the_count_of_violations_exact` |
 | An older orphan failed the addition of `NOT NULL` | An `UPDATE` that can change neither a value nor its parent runs without keys | `older_orphan_fails_no_alteration_that_keeps_its_type_and_key` |
 | A twin: so it did on a stream with any temporary object | Only a temporary trigger on that table keeps the keys on | `older_orphan_fails_no_alteration_beside_temporary_objects` |
 | A twin: a parent's change from `NOCASE` to `RTRIM` repaired one orphan and created another, so the counts were equal | It compares hashes of [the violations' identities](deferred-key-identity.md), for 32 bytes of the memory limit per orphan | `alteration_that_repairs_an_orphan_creates_no_other` |

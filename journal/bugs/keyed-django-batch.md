@@ -4,7 +4,7 @@
 
 **How it showed.** The batch committed through a node of 0.3.0. Its repetition through a newer node got `IDEMPOTENCY_KEY_REUSED`.
 
-**Cause.** A receipt has the hash of the body that reaches the owner, to which the newer node [added conditions](stock-client-errors.md).
+**Cause.** A receipt has the hash of the body that reaches the owner, to which the newer node [added conditions](../stock-client-errors.md).
 
 **Fix.** A body with a key is not adapted to its client, since no stock client sends one. That includes [Go's scripts](hidden-rollback-in-scripts.md).
 

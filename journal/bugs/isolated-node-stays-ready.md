@@ -1,6 +1,6 @@
 # A Kubernetes Service kept sending requests to a node that was cut off
 
-**Found** in the list of known bugs, which a model compiled from [shared-faults.md](shared-faults.md).
+**Found** in the list of known bugs, which a model compiled from [shared-faults.md](../shared-faults.md).
 
 **How it showed.** A node without a network to the store and its peers answered `/health` with 200, and the requests that entered there timed out.
 

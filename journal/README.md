@@ -1,0 +1,79 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice.
+Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that needed more than its commit message.
+
+## The log and fencing
+
+- [Group commit](group-commit.md)
+- [Fencing and ownership](fencing.md)
+- [Exactly-once requests](exactly-once.md)
+- [Receipt files](receipt-files.md)
+- [The retry policy](retry-policy.md)
+- [Throttling: spacing in proportion to the refused share](throttling.md)
+- [Damaged objects](damaged-objects.md)
+- [An outdated manifest was refused by one node, but believed by others](outdated-manifest.md)
+
+## Pages and checkpoints
+
+- [Page capture](page-capture.md)
+- [Page cache](page-cache.md)
+- [Checkpoints](checkpoints.md)
+- [Compaction apart from snapshots](compaction.md)
+- [The write budget and the memory bound](write-budget.md)
+- [Pacing by demand](pacing.md)
+- [Congestion on the link to the store](congestion.md)
+- [The link scheduler](link-scheduler.md)
+
+## Ownership and failures
+
+- [Failure detection](failure-detection.md)
+- [Faults of the environment](shared-faults.md)
+- [Takeover](takeover.md)
+- [Hand-over without a checkpoint](hand-over.md)
+- [Cold databases after a takeover](standbys.md)
+- [Placement and slow nodes](placement.md)
+- [Balancing](balancing.md)
+- [Routing to the owner](owner-routing.md)
+
+## Requests and speed
+
+- [The request path: one pool for sockets and SQL](request-path.md)
+- [The commit path: roofline, profile and threads](commit-path.md)
+- [Threads, timers and connections on the commit path](threading.md)
+- [CPU per commit: a regression, and the compiler's share](cpu-per-commit.md)
+- [Admission: one policy for each queue](admission.md)
+- [Interference between databases, and overload](interference.md)
+- [A burst of queries took a node to 6.2 GB](slow-request-threads.md)
+- [Interactive transactions](interactive-transactions.md)
+- [The client port: tokens, buffers and WebSocket](client-port.md)
+- [Read access to the bucket signed tokens and joined the cluster](secret-in-the-bucket.md)
+
+## SQL and clients
+
+- [Our own build of SQLite](sqlite-build.md)
+- [Wrong answers of SQLite 3.55.0](sqlite-wrong-answers.md)
+- [Sharing connections by schema](schema-sharing.md)
+- [Tenant isolation](tenant-isolation.md)
+- [The default for foreign keys](foreign-key-default.md)
+- [libSQL's functions and vector indexes](libsql-functions.md)
+- [Import, export and fork](import-export.md)
+- [Migration files of other tools](migration-files.md)
+- [Wrong results through stock clients](stock-client-errors.md)
+
+## Tests and measurements
+
+- [Deterministic simulation](simulation.md)
+- [The test store: timing and distribution](test-store.md)
+- [The load generator](load-generator.md)
+- [The fleet](fleet.md)
+- [Figures of the released build](released-figures.md)
+- [What the fixes of 0.4.0 to 0.4.2 cost](cost-of-the-fixes.md)
+- [An independent check of the promises](independent-check.md)
+- [An independent check of dry runs, compaction, shared fetches and standbys](independent-check-of-recovery.md)
+- [Clients' records against the promises](histories-against-promises.md)
+- [Bugs found by simulation](bugs-found-by-simulation.md)
+- [Bugs found by the fault tests](bugs-found-by-fault-tests.md)
+- [Audit of changes to fault tests](test-audit.md)
+- [Refused requests in transactions, fuzzing, and a reading of the code](review.md)
+- [Open bugs and untried leads](known-issues.md)
