@@ -13,7 +13,7 @@ use flotilla_store::Store;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SHARD: ShardId = ShardId(0);
-const PACK: PackId = PackId { epoch: 1, id: 1 };
+const PACK: PackId = PackId { epoch: Epoch(1), id: 1 };
 
 /// A layer is its region, offset, length and page count. A page's diff is its number, whether it has
 /// a base, and a byte that fills it.
@@ -44,10 +44,14 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         let change = Change::Commit { transaction_id, page_count, diffs };
         let record =
             Record { name: name.clone(), database_id, unix_time_ms: 0, change, receipt: None };
-        LogEntry { shard: SHARD, sequence, payload: Payload::Inline(record.encode()) }
+        LogEntry {
+            shard: SHARD,
+            sequence: Sequence(sequence),
+            payload: Payload::Inline(record.encode()),
+        }
     });
     let entries: Vec<_> = entries.collect();
-    let (incarnation, last_sequence) = (IncarnationId(1), entries.len() as u64);
+    let (incarnation, last_sequence) = (IncarnationId(1), Sequence(entries.len() as u64));
     let (segment, index_length) = encode_segments(entries, usize::MAX).next().unwrap_or_default();
     let node_record = NodeRecord {
         version: 1,
@@ -56,8 +60,8 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         peer_address: String::new(),
         read_lease_ms: 0,
         slot_window: 1,
-        first_slot: 0,
-        segmented_lsn: last_sequence,
+        first_slot: Slot::ZERO,
+        segmented_lsn: Lsn(last_sequence.0),
         segments: vec![SegmentRef { id: 1, index_length }],
         damaged_slot: None,
     };

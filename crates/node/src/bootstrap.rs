@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_format::keys::{CLUSTER_KEY, HEARTBEAT_PREFIX, NODE_PREFIX, format_manifest_key};
 use flotilla_format::{
-    ClusterRecord, Heartbeat, Manifest, ShardId, StoredFormat, get_format_version,
+    ClusterRecord, Epoch, Heartbeat, Manifest, ShardId, StoredFormat, get_format_version,
 };
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, Store, StoreBackends, check_store, decode_object};
@@ -102,7 +102,7 @@ async fn read_or_initialize(store: &Store, shard_count: u32) -> Result<ClusterRe
             store.swap_value(&format_manifest_key(shard), None, Manifest::default()).await
         });
         let mut manifests = try_join_all(creations).await?.into_iter();
-        has_data = manifests.any(|outcome| outcome.into_current().value.epoch > 0);
+        has_data = manifests.any(|outcome| outcome.into_current().value.epoch > Epoch::ZERO);
     }
     let mut secret = [0; 32];
     for word in secret.as_chunks_mut().0 {

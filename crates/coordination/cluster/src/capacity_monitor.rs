@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_format::Lsn;
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::Store;
@@ -96,7 +97,7 @@ impl CapacityMonitor {
     /// Call it on `Pool::Foreground`, whose delay it measures.
     async fn sample_delays(self: Arc<Self>) {
         let (log, interval) = (&self.log, Resource::Processor.get_sample_interval());
-        let (mut wake_time, mut durable_lsn) = (self.runtime.get_monotonic_time(), 0);
+        let (mut wake_time, mut durable_lsn) = (self.runtime.get_monotonic_time(), Lsn::ZERO);
         loop {
             // A fixed interval could stay in phase with the period of a CPU quota.
             let thousandths = 500 + (self.runtime.generate_random_u64() % 1000) as u32;
@@ -119,7 +120,7 @@ impl CapacityMonitor {
             let delays = {
                 let mut controller = self.controller.lock();
                 controller.reference = reference;
-                controller.record_last_lsn(last_lsn);
+                controller.record_last_lsn(last_lsn.0);
                 controller.record_delay(Resource::Processor, now.saturating_sub(wake_time), now);
                 if let Some(latency) = log_latency.or(heartbeat_latency) {
                     controller.record_delay(Resource::Store, latency, now);

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_format::keys::{format_checkpoint_probe_keys, format_pack_key, format_segment_key};
-use flotilla_format::{PackId, ShardId};
+use flotilla_format::{Epoch, PackId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::MAX_SMALL_BYTES;
 use futures::future::{join_all, select};
@@ -86,7 +86,7 @@ impl CheckpointMonitor {
         // Sweeps, or the collection of the log, delete any that remains. No owner has epoch 0.
         let keys = [
             format_segment_key(incarnation, id),
-            format_pack_key(shard, PackId { epoch: 0, id }),
+            format_pack_key(shard, PackId { epoch: Epoch(0), id }),
             manifest_key,
             node_key,
         ];

@@ -128,7 +128,7 @@ impl Directory {
     /// Returns an epoch that `shard` is known to have reached.
     pub fn get_min_epoch(&self, shard: ShardId) -> Epoch {
         let reported_epoch = self.reported_epochs.lock().get(&shard).copied();
-        self.get_view().get_route(shard).epoch.max(reported_epoch.unwrap_or(0))
+        self.get_view().get_route(shard).epoch.max(reported_epoch.unwrap_or_default())
     }
 
     /// Returns whether an owner has announced `shard`. Any other epoch may come from an outdated manifest.

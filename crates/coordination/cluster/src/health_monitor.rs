@@ -64,7 +64,7 @@ impl HealthMonitor {
         loop {
             let now = self.runtime.get_monotonic_time();
             let activity = Activity {
-                durable_lsn: log.get_durable_lsn(),
+                durable_lsn: log.get_durable_lsn().0,
                 stalled_time: log.get_stalled_time(),
                 recent_latency: self.store.get_log_latencies().recent,
                 is_throttled: self.store.is_throttled(),

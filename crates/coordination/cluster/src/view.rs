@@ -422,7 +422,7 @@ mod tests {
             view.add_member(owner, "").unwrap().state.lock().phase = Phase::Accepting;
             view.record_route(
                 ShardId(shard),
-                Route { epoch: 1, owner: Some(owner) },
+                Route { epoch: Epoch(1), owner: Some(owner) },
                 Duration::ZERO,
             );
         }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{InheritedLog, Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_format::{InheritedLog, Manifest, NodeRecord, Sequence, ShardId, StoredFormat};
 use flotilla_testkit::{STORE_PREFIX, wait_until};
 use flotilla_teststore::{Fault, FaultEffect, RequestKind};
 use serde_json::json;
@@ -226,7 +226,7 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
     let keys = [format_manifest_key(ShardId(0))];
     let read_manifest = async || Manifest::decode(&fixture.read_object(&keys[0]).await).unwrap();
     let check_snapshot = || async {
-        ensure!(read_manifest().await.checkpoint >= 4, "a creation or a table is in no snapshot");
+        ensure!(read_manifest().await.checkpoint.0 >= 4, "a creation or a table is in no snapshot");
         Ok(())
     };
     wait_until("a snapshot has both tables", check_snapshot).await.unwrap();
@@ -236,7 +236,7 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
         let record = fixture.read_object(&fixture.list_keys("nodes").await[0]).await;
         let record = NodeRecord::decode(&record)?;
         // Three creations, three tables and the row.
-        ensure!(record.segmented_lsn == 7 && record.segments.is_empty(), "{record:?}");
+        ensure!(record.segmented_lsn.0 == 7 && record.segments.is_empty(), "{record:?}");
         Ok(())
     };
     wait_until("the log is trimmed", check_trimming).await.unwrap();
@@ -290,10 +290,10 @@ async fn check_manifest_of_earlier_owner(checkpoint: u64) {
     let mut outdated = read_manifest().await;
     let log = InheritedLog {
         incarnation: outdated.owner.take().unwrap(),
-        last_sequence: 4,
+        last_sequence: Sequence(4),
         parts: Vec::new(),
     };
-    (outdated.checkpoint, outdated.inherited) = (checkpoint, Vec::new());
+    (outdated.checkpoint, outdated.inherited) = (Sequence(checkpoint), Vec::new());
     outdated.inherit_log(log);
     fixture.damage_objects(&[], |_| {}).await;
     fixture.expect_row_counts(&[(VICTIM, 0)]).await;
@@ -304,9 +304,9 @@ async fn check_manifest_of_earlier_owner(checkpoint: u64) {
         };
         wait_until("a snapshot has all records", check_checkpoint).await.unwrap();
     };
-    wait_for_checkpoint(4).await;
+    wait_for_checkpoint(Sequence(4)).await;
     fixture.insert_row(VICTIM).await;
-    wait_for_checkpoint(5).await;
+    wait_for_checkpoint(Sequence(5)).await;
     fixture.kill_node().await;
     let segments = fixture.list_keys("segments").await;
     fixture.overwrite_objects(&segments, |bytes| bytes.fill(0)).await;

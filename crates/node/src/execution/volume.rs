@@ -14,7 +14,7 @@ use super::{Execution, Executor};
 use crate::Credential;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
-    VolumeId { database_id: database_id.0, epoch: shard.epoch }
+    VolumeId { database_id: database_id.0, epoch: shard.epoch.0 }
 }
 
 pub(super) struct ShardVolume {

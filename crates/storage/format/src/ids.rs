@@ -49,15 +49,6 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// The position of a record in an incarnation's log, counted from 1.
-pub type Lsn = u64;
-/// The position of a batch in an incarnation's log, counted from 0.
-pub type Slot = u64;
-/// The position of a record in a shard's history, counted from 1, across all owners.
-pub type Sequence = u64;
-/// The number of times that a shard has been claimed.
-pub type Epoch = u64;
-
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct DatabaseName(String);

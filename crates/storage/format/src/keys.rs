@@ -1,6 +1,6 @@
 //! Object keys, relative to the cluster's prefix.
 
-use crate::{BlobRef, IncarnationId, PackId, ShardId, Slot};
+use crate::{BlobRef, Epoch, IncarnationId, PackId, ShardId, Slot};
 
 pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
@@ -34,7 +34,7 @@ pub fn format_log_prefix(incarnation: IncarnationId) -> String {
 }
 
 pub fn format_slot_key(incarnation: IncarnationId, slot: Slot) -> String {
-    format!("{}{slot:016x}", format_log_prefix(incarnation))
+    format!("{}{:016x}", format_log_prefix(incarnation), slot.0)
 }
 
 pub fn format_segment_prefix(incarnation: IncarnationId) -> String {
@@ -69,5 +69,5 @@ pub fn parse_key_id(key: &str) -> Option<u64> {
 }
 
 pub fn parse_pack_key(key: &str) -> Option<PackId> {
-    Some(PackId { epoch: key.rsplit('/').nth(1)?.parse().ok()?, id: parse_key_id(key)? })
+    Some(PackId { epoch: Epoch(key.rsplit('/').nth(1)?.parse().ok()?), id: parse_key_id(key)? })
 }

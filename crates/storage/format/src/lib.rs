@@ -1,6 +1,7 @@
 //! The formats of all stored objects. `docs/storage-format.md` describes them.
 
 mod compression;
+mod counters;
 mod diff;
 mod envelope;
 mod ids;
@@ -14,6 +15,7 @@ mod segment;
 mod v1;
 mod validation;
 
+pub use counters::{Epoch, Lsn, Sequence, Slot};
 pub use diff::{PageDiff, hash_page};
 pub use envelope::{
     FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, decode_with_field,

@@ -115,7 +115,7 @@ impl BatchSummary {
     }
 
     pub fn find_entry(&self, lsn: Lsn) -> Option<(ShardId, Sequence)> {
-        self.entries.iter().nth_back(self.last_lsn.checked_sub(lsn)? as usize).copied()
+        self.entries.iter().nth_back(self.last_lsn.get_offset_from(lsn)? as usize).copied()
     }
 }
 

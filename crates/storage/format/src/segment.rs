@@ -100,7 +100,7 @@ pub fn encode_segments(
         entries.peek()?;
         let (mut index, mut sections, mut size) = (Vec::new(), Vec::new(), 0);
         while let Some(shard) = entries.peek().filter(|_| size < segment_bytes).map(|e| e.shard) {
-            let (mut section, mut last_sequence) = (Vec::new(), 0);
+            let (mut section, mut last_sequence) = (Vec::new(), Sequence::ZERO);
             while let Some(entry) = entries.next_if(|e| e.shard == shard && size < segment_bytes) {
                 size += entry.get_size();
                 last_sequence = entry.sequence;

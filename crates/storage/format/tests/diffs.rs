@@ -1,6 +1,6 @@
 //! Diffs that are combined, and stored in a layer.
 
-use flotilla_format::{LayerBuilder, PackId, PageDiff};
+use flotilla_format::{Epoch, LayerBuilder, PackId, PageDiff};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -26,7 +26,7 @@ proptest! {
 
         let (mut builder, mut pack) = (LayerBuilder::default(), Vec::new());
         builder.add_diff(&combined);
-        let layer = builder.finish(0, PackId { epoch: 1, id: 1 }, &mut pack);
+        let layer = builder.finish(0, PackId { epoch: Epoch(1), id: 1 }, &mut pack);
         let entry = layer.decode_index(&pack[..layer.index_length as usize])?.0[0];
         prop_assert!(entry.is_diff());
         let encoded = &mut pack[entry.get_range(&layer)];

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const INCARNATION: IncarnationId = IncarnationId(0x0123_4567_89ab_cdef);
 const DATABASE: DatabaseId = DatabaseId(0x0011_2233_4455_6677_8899_aabb_ccdd_eeff);
-const PACK: PackId = PackId { epoch: 3, id: 0xfeed };
+const PACK: PackId = PackId { epoch: Epoch(3), id: 0xfeed };
 const SETTINGS: DatabaseSettings = DatabaseSettings {
     max_size_bytes: 1 << 30,
     token_generation: 2,
@@ -95,7 +95,8 @@ fn create_records() -> Vec<Record> {
 fn create_entries() -> Vec<LogEntry> {
     let blob = BlobRef { incarnation: INCARNATION, id: 77, part_count: 3 };
     let payloads = [Payload::Inline(Bytes::from_static(b"record")), Payload::Blob(blob)];
-    let create_entry = |(shard, payload)| LogEntry { shard: ShardId(shard), sequence: 11, payload };
+    let create_entry =
+        |(shard, payload)| LogEntry { shard: ShardId(shard), sequence: Sequence(11), payload };
     (4..).zip(payloads).map(create_entry).collect()
 }
 
@@ -111,11 +112,11 @@ fn create_manifest() -> Manifest {
         version: 5,
         writer: Some(INCARNATION),
         owner: None,
-        epoch: 3,
-        checkpoint: 10,
+        epoch: Epoch(3),
+        checkpoint: Sequence(10),
         inherited: vec![InheritedLog {
             incarnation: INCARNATION,
-            last_sequence: 12,
+            last_sequence: Sequence(12),
             parts: Vec::new(),
         }],
         lost: LostRecords::default(),
@@ -141,8 +142,8 @@ fn create_node_record() -> NodeRecord {
         peer_address: "192.0.2.1:7000".to_owned(),
         read_lease_ms: 500,
         slot_window: 64,
-        first_slot: 300,
-        segmented_lsn: 4000,
+        first_slot: Slot(300),
+        segmented_lsn: Lsn(4000),
         segments: vec![SegmentRef { id: 8, index_length: 40 }],
         damaged_slot: None,
     }
@@ -187,10 +188,17 @@ fn check_golden_receipt_file(version: u16) -> ReceiptFileRef {
 fn check_golden_files(version: u16) {
     check_golden_file("heartbeat", version, Heartbeat(42));
     check_golden_file("node", version, create_node_record());
-    check_golden_file("batch", version, SlotContent::Batch((20..).zip(create_entries()).collect()));
+    check_golden_file(
+        "batch",
+        version,
+        SlotContent::Batch(Lsn(20).iterate_upward().zip(create_entries()).collect()),
+    );
     if version >= 2 {
-        let summary =
-            BatchSummary { durable_lsn: 19, last_lsn: 21, entries: vec![(ShardId(5), 11)] };
+        let summary = BatchSummary {
+            durable_lsn: Lsn(19),
+            last_lsn: Lsn(21),
+            entries: vec![(ShardId(5), Sequence(11))],
+        };
         check_golden_file("summary", version, summary);
     }
     check_golden_file("seal", version, SlotContent::Seal);
@@ -243,7 +251,10 @@ fn optional_trailing_fields_are_skipped_and_required_ones_are_refused() {
 
 #[test]
 fn keys_and_shards_are_stable() {
-    assert_eq!(keys::format_slot_key(INCARNATION, 255), "log/0123456789abcdef/00000000000000ff");
+    assert_eq!(
+        keys::format_slot_key(INCARNATION, Slot(255)),
+        "log/0123456789abcdef/00000000000000ff"
+    );
     assert_eq!(keys::format_pack_key(ShardId(9), PACK), "layers/9/3/000000000000feed");
     assert_eq!(keys::parse_pack_key("layers/9/3/000000000000feed"), Some(PACK));
     assert_eq!(keys::parse_key_id("blobs/0123456789abcdef/000000000000004d-2"), Some(77));
@@ -303,7 +314,7 @@ proptest! {
     fn damaged_objects_are_refused(position: usize, mask in 1..=255u8) {
         check_damage(create_manifest(), position, mask);
         check_damage(create_node_record(), position, mask);
-        check_damage(SlotContent::Batch((20..).zip(create_entries()).collect()), position, mask);
+        check_damage(SlotContent::Batch(Lsn(20).iterate_upward().zip(create_entries()).collect()), position, mask);
         check_damage(Section(create_entries()), position, mask);
     }
 
@@ -355,13 +366,13 @@ proptest! {
     fn batch_parts_have_the_entries_of_their_shards(entries in prop::collection::vec((0..5u32, 0..300usize), 1..30)) {
         let batch: Vec<_> = (100..).zip(entries).map(|(lsn, (shard, size))| {
             let payload = Payload::Inline(vec![1; size].into());
-            (lsn, LogEntry { shard: ShardId(shard), sequence: lsn, payload })
+            (Lsn(lsn), LogEntry { shard: ShardId(shard), sequence: Sequence(lsn), payload })
         }).collect();
-        let summary = BatchSummary { durable_lsn: 1, last_lsn: 2, entries: Vec::new() };
-        let (bytes, parts) = summary.encode_batch(7, batch.clone());
+        let summary = BatchSummary { durable_lsn: Lsn(1), last_lsn: Lsn(2), entries: Vec::new() };
+        let (bytes, parts) = summary.encode_batch(Slot(7), batch.clone());
         prop_assert_eq!(parts.len(), batch.len());
         for (lsn, part) in parts {
-            let shard = batch[lsn as usize - 100].1.shard;
+            let shard = batch[lsn.0 as usize - 100].1.shard;
             let expected = batch.iter().map(|(_, entry)| entry).filter(|entry| entry.shard == shard);
             let bytes = &bytes[part.get_range().start as usize..part.get_range().end as usize];
             prop_assert!(part.decode_entries(bytes)?.iter().eq(expected));
@@ -377,7 +388,7 @@ proptest! {
         let create_entry = |(sequence, (shard, size))| {
             LogEntry { shard: ShardId(shard), sequence, payload: Payload::Inline(vec![1; size].into()) }
         };
-        let mut entries: Vec<_> = (1..).zip(entries).map(create_entry).collect();
+        let mut entries: Vec<_> = Sequence(1).iterate_upward().zip(entries).map(create_entry).collect();
         let segments = encode_segments(entries.clone(), segment_bytes);
         let decoded: Vec<_> = segments.flat_map(|(bytes, length)| read_segment(&bytes, length)).collect();
         for (bytes, length) in encode_segments(entries.clone(), segment_bytes) {

@@ -1,5 +1,5 @@
 use flotilla_format::{
-    DatabaseId, PackId, Receipt, ReceiptBlock, ReceiptFileBuilder, ReceiptIndex, ReceiptKey,
+    DatabaseId, Epoch, PackId, Receipt, ReceiptBlock, ReceiptFileBuilder, ReceiptIndex, ReceiptKey,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -26,7 +26,7 @@ proptest! {
         for ((fingerprint, _), receipt) in entries.iter().zip(&receipts) {
             builder.add_receipt(fingerprint * 0x0100_00ff, receipt);
         }
-        let (bytes, index, file) = builder.finish(PackId { epoch: 1, id: 2 });
+        let (bytes, index, file) = builder.finish(PackId { epoch: Epoch(1), id: 2 });
         let mut index_bytes = bytes[file.index_offset as usize..file.length as usize].to_vec();
         prop_assert_eq!(&ReceiptIndex::decode_for_file(&index_bytes, &file).unwrap(), &index);
         for fingerprint in 0..21 {

@@ -95,12 +95,12 @@ impl Batcher {
             request_spacing: None,
             repeatable_bytes: MAX_REPEATABLE_BYTES,
             is_link_needed: false,
-            durable_lsn: 0,
+            durable_lsn: Lsn::ZERO,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
             unsent_bytes: 0,
-            next_slot: 0,
-            window_start: 0,
+            next_slot: Slot::ZERO,
+            window_start: Slot::ZERO,
             last_send_time: None,
             first_unsent_time: Duration::ZERO,
             delay: Duration::ZERO,
@@ -219,7 +219,7 @@ impl Batcher {
         self.adjust_delay(now);
         let mut entries = Vec::new();
         let mut size = 0;
-        for (lsn, index) in (self.durable_lsn + 1..).zip(0..self.sent.len()) {
+        for (lsn, index) in (self.durable_lsn + 1).iterate_upward().zip(0..self.sent.len()) {
             let pending = &self.sent[index];
             if pending.is_stored {
                 continue;
@@ -285,7 +285,7 @@ impl Batcher {
 
     /// Records that an upload of `lsns` has ended with an error.
     pub fn record_failure(&mut self, lsns: &[Lsn]) {
-        for index in lsns.iter().filter_map(|lsn| lsn.checked_sub(self.durable_lsn + 1)) {
+        for index in lsns.iter().filter_map(|lsn| lsn.get_offset_from(self.durable_lsn + 1)) {
             self.sent[index as usize].has_failed = true;
         }
     }
@@ -296,7 +296,7 @@ impl Batcher {
         assert!(slot < self.next_slot, "slot {slot} must be below next_slot {}", self.next_slot);
         self.window_start = self.window_start.max(slot + 1);
         for lsn in lsns {
-            if let Some(index) = lsn.checked_sub(self.durable_lsn + 1) {
+            if let Some(index) = lsn.get_offset_from(self.durable_lsn + 1) {
                 self.sent[index as usize].is_stored = true;
                 if is_mutated(Mutation::AcknowledgeOutOfOrder) {
                     self.sent.range_mut(..index as usize).for_each(|entry| entry.is_stored = true);

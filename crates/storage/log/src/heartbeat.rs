@@ -19,5 +19,5 @@ impl Log {
 pub(crate) async fn read_durable_lsn(store: &Store, incarnation: IncarnationId) -> Lsn {
     let object = store.get(&format_heartbeat_key(incarnation), None).await;
     let decode_lsn = |bytes| decode_with_field::<Heartbeat, Lsn>(bytes, DURABLE_LSN_TAG).ok()?.1;
-    object.as_ref().and_then(|object| decode_lsn(&object.bytes)).unwrap_or(0)
+    object.as_ref().and_then(|object| decode_lsn(&object.bytes)).unwrap_or_default()
 }

@@ -33,7 +33,7 @@ impl Locations {
 
     /// Call it once for each slot, in order. `last_lsn` is the highest in its batch.
     pub fn summarize_batch(&mut self, last_lsn: Lsn, durable_lsn: Lsn) -> BatchSummary {
-        let first_index = self.sent_lsns.0.saturating_sub(self.removed_lsn) as usize;
+        let first_index = self.sent_lsns.0.get_offset_from(self.removed_lsn).unwrap_or(0) as usize;
         if last_lsn > self.sent_lsns.1 {
             self.sent_lsns = (self.sent_lsns.1, last_lsn);
         }
@@ -45,7 +45,7 @@ impl Locations {
 
     pub fn record_upload(&mut self, parts: &[(Lsn, BatchPart)]) {
         for (lsn, part) in parts.iter().filter(|(lsn, _)| *lsn > self.removed_lsn) {
-            self.entries[(lsn - self.removed_lsn - 1) as usize].part.get_or_insert(*part);
+            self.entries[(*lsn - self.removed_lsn - 1) as usize].part.get_or_insert(*part);
         }
     }
 
@@ -61,7 +61,7 @@ impl Log {
     pub fn locate_records(&self, shard: ShardId, appended_sequence: Sequence) -> InheritedLog {
         let state = self.state.lock();
         let Locations { removed_lsn, entries, .. } = &state.locations;
-        let durable_count = (state.batcher.get_durable_lsn() - removed_lsn) as usize;
+        let durable_count = (state.batcher.get_durable_lsn() - *removed_lsn) as usize;
         let first_pending = entries.range(durable_count..).find(|entry| entry.shard == shard);
         let last_sequence = first_pending
             .map_or(appended_sequence, |entry| appended_sequence.min(entry.sequence - 1));

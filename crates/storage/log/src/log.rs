@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::keys::format_node_key;
-use flotilla_format::{IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus};
+use flotilla_format::{IncarnationId, LogEntry, Lsn, NodeRecord, NodeStatus, Slot};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, SwapOutcome, TrafficClass};
 use parking_lot::Mutex;
@@ -86,8 +86,8 @@ impl Log {
                 peer_address: config.peer_address.clone(),
                 read_lease_ms: config.read_lease.as_micros().div_ceil(1000) as u64,
                 slot_window: SLOT_WINDOW,
-                first_slot: 0,
-                segmented_lsn: 0,
+                first_slot: Slot::ZERO,
+                segmented_lsn: Lsn::ZERO,
                 segments: Vec::new(),
                 damaged_slot: None,
             };
@@ -158,7 +158,7 @@ impl Log {
     }
 
     pub fn get_durable_lsn(&self) -> Lsn {
-        self.durable_lsn.load(Ordering::Acquire)
+        Lsn(self.durable_lsn.load(Ordering::Acquire))
     }
 
     /// Waits until `lsn` and every earlier entry are in the store.
@@ -208,11 +208,11 @@ impl Log {
 
     /// Declares that snapshots cover all entries up to `lsn`, so that their segments may be deleted.
     pub fn set_checkpointed_lsn(&self, lsn: Lsn) {
-        self.checkpointed_lsn.fetch_max(lsn, Ordering::AcqRel);
+        self.checkpointed_lsn.fetch_max(lsn.0, Ordering::AcqRel);
     }
 
     pub fn get_checkpointed_lsn(&self) -> Lsn {
-        self.checkpointed_lsn.load(Ordering::Acquire)
+        Lsn(self.checkpointed_lsn.load(Ordering::Acquire))
     }
 
     pub(crate) fn get_early_segment_bytes(&self) -> u64 {

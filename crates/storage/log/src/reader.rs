@@ -220,7 +220,9 @@ impl LogReader {
                 }
             };
             match last_section {
-                Ok(section) => return Ok(section.map_or(0, |section| section.last_sequence)),
+                Ok(section) => {
+                    return Ok(section.map_or(Sequence::ZERO, |section| section.last_sequence));
+                }
                 // The segment may have been deleted, or the log repaired, since the record was read.
                 Err(error) => record = self.read_changed_record(&record).await?.ok_or(error)?,
             }
@@ -295,7 +297,7 @@ impl LogReader {
     }
 
     async fn collect_sections(&self, collector: &mut Collector<'_>, record: &NodeRecord) {
-        let (mut reads, mut previous_sequence) = (Vec::new(), 0);
+        let (mut reads, mut previous_sequence) = (Vec::new(), Sequence::ZERO);
         for section in self.list_sections(record, collector.shard).await {
             if previous_sequence >= collector.last_sequence {
                 break;

@@ -29,7 +29,11 @@ impl SlotObject {
     /// Returns the last entry that may have been durable when the batch was sent.
     fn get_max_durable_lsn(&self) -> Option<Lsn> {
         match self.is_summary_damaged {
-            true => self.get_batch()?.iter().map(|(lsn, _)| lsn.saturating_sub(1)).min(),
+            true => self
+                .get_batch()?
+                .iter()
+                .map(|(lsn, _)| lsn.get_previous().unwrap_or_default())
+                .min(),
             false => Some(self.summary.as_ref()?.durable_lsn),
         }
     }
@@ -60,9 +64,9 @@ pub(crate) fn select_needed_slots(
     let lsns: BTreeSet<_> = batches.flatten().map(|(lsn, _)| *lsn).collect();
     let get_summary = |slot: Option<Slot>| slots.get(&slot?)?.summary.as_ref();
     unread_slots.retain(|slot| {
-        match (get_summary(slot.checked_sub(1)), get_summary(Some(slot + 1))) {
-            (Some(previous), Some(next)) => (previous.durable_lsn.max(segmented_lsn) + 1
-                ..=next.last_lsn)
+        match (get_summary(slot.get_previous()), get_summary(Some(*slot + 1))) {
+            (Some(previous), Some(next)) => (previous.durable_lsn.max(segmented_lsn) + 1)
+                .iterate_until(next.last_lsn.saturating_add(1))
                 .any(|lsn| !lsns.contains(&lsn)),
             _ => true,
         }
@@ -100,7 +104,7 @@ pub(crate) fn recover_entries(
     };
     let find_first_possible_slot = |lsn: Lsn| {
         let earlier = summaries.iter().rfind(|(_, summary)| summary.last_lsn < lsn);
-        let mut slots = earlier.map_or(first_slot, |(slot, _)| slot + 1)..;
+        let mut slots = earlier.map_or(first_slot, |(slot, _)| *slot + 1).iterate_upward();
         slots.find(|slot| !intact_slots.contains(slot)).expect("`intact_slots` is finite")
     };
     let mut intact_entries = intact_entries.split_off(&(segmented_lsn + 1));
@@ -108,7 +112,7 @@ pub(crate) fn recover_entries(
     if is_mutated(Mutation::RecoverPastGap) {
         entries.extend(std::mem::take(&mut intact_entries).into_values());
     }
-    for lsn in segmented_lsn + 1.. {
+    for lsn in (segmented_lsn + 1).iterate_upward() {
         let entry = intact_entries.remove(&lsn).or_else(|| {
             let slot = find_first_possible_slot(lsn);
             let cause = find_damaged_slot(lsn).or((lsn <= durable_lsn).then_some(slot))?;
@@ -125,20 +129,20 @@ pub(crate) fn recover_entries(
 
 #[cfg(test)]
 mod tests {
-    use flotilla_format::{NodeStatus, ShardId};
+    use flotilla_format::{NodeStatus, Sequence, ShardId};
 
     use super::*;
 
     const INCARNATION: IncarnationId = IncarnationId(7);
 
-    fn create_entry(lsn: Lsn) -> LogEntry {
+    fn create_entry(lsn: u64) -> LogEntry {
         let payload = Payload::Inline(vec![lsn as u8; 100].into());
-        LogEntry { shard: ShardId(lsn as u32), sequence: 10 * lsn, payload }
+        LogEntry { shard: ShardId(lsn as u32), sequence: Sequence(10 * lsn), payload }
     }
 
-    fn create_lost_entry(lsn: Lsn, slot: Slot) -> LogEntry {
+    fn create_lost_entry(lsn: u64, slot: u64) -> LogEntry {
         LogEntry {
-            payload: Payload::Lost { incarnation: INCARNATION, slot, lsn },
+            payload: Payload::Lost { incarnation: INCARNATION, slot: Slot(slot), lsn: Lsn(lsn) },
             ..create_entry(lsn)
         }
     }
@@ -147,32 +151,32 @@ mod tests {
     /// was durable when the slot was sent.
     fn create_slots(
         has_repeats: bool,
-        damaged_slot: Slot,
+        damaged_slot: u64,
         damage: impl Fn(&mut Vec<u8>),
     ) -> BTreeMap<Slot, SlotObject> {
-        let create_slot = |slot: Slot| {
+        let create_slot = |slot: u64| {
             let (first_lsn, last_lsn) = (slot.max(1), slot + 1);
             let summary = BatchSummary {
-                durable_lsn: slot.saturating_sub(has_repeats.into()),
-                last_lsn,
+                durable_lsn: Lsn(slot.saturating_sub(has_repeats.into())),
+                last_lsn: Lsn(last_lsn),
                 entries: (first_lsn..=last_lsn)
-                    .map(|lsn| (ShardId(lsn as u32), 10 * lsn))
+                    .map(|lsn| (ShardId(lsn as u32), Sequence(10 * lsn)))
                     .collect(),
             };
             let lsns = if has_repeats { first_lsn } else { last_lsn }..=last_lsn;
             let mut bytes = summary
-                .encode_batch(slot, lsns.map(|lsn| (lsn, create_entry(lsn))).collect())
+                .encode_batch(Slot(slot), lsns.map(|lsn| (Lsn(lsn), create_entry(lsn))).collect())
                 .0
                 .to_vec();
             if slot == damaged_slot {
                 damage(&mut bytes);
             }
-            (slot, SlotObject::decode(&bytes))
+            (Slot(slot), SlotObject::decode(&bytes))
         };
         (0..3).map(create_slot).collect()
     }
 
-    fn recover(has_repeats: bool, damaged_slot: Slot, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
+    fn recover(has_repeats: bool, damaged_slot: u64, damage: impl Fn(&mut Vec<u8>)) -> Recovery {
         recover_slots(create_slots(has_repeats, damaged_slot, damage))
     }
 
@@ -184,36 +188,36 @@ mod tests {
             peer_address: String::new(),
             read_lease_ms: 0,
             slot_window: 64,
-            first_slot: 0,
-            segmented_lsn: 0,
+            first_slot: Slot::ZERO,
+            segmented_lsn: Lsn::ZERO,
             segments: Vec::new(),
             damaged_slot: None,
         };
-        recover_entries(INCARNATION, slots, &record, 0)
+        recover_entries(INCARNATION, slots, &record, Lsn::ZERO)
     }
 
     #[test]
     fn lost_entry_names_no_slot_after_one_that_may_hold_it() {
         let mut slots = create_slots(false, 1, Vec::clear);
-        slots.remove(&1);
-        let last_batch = slots.insert(2, SlotObject::SEAL).unwrap();
-        slots.insert(3, last_batch);
+        slots.remove(&Slot(1));
+        let last_batch = slots.insert(Slot(2), SlotObject::SEAL).unwrap();
+        slots.insert(Slot(3), last_batch);
         assert_eq!(recover_slots(slots).entries[1], create_lost_entry(2, 1));
     }
 
     #[test]
     fn slot_is_needed_unless_its_neighbours_have_all_its_entries() {
         for (has_repeats, damaged_slot, expected) in
-            [(true, 1, vec![]), (false, 1, vec![1]), (true, 2, vec![1])]
+            [(true, 1, vec![]), (false, 1, vec![Slot(1)]), (true, 2, vec![Slot(1)])]
         {
             let mut slots = create_slots(has_repeats, damaged_slot, Vec::clear);
-            slots.remove(&1);
-            assert_eq!(select_needed_slots(&slots, vec![1], 0), expected);
+            slots.remove(&Slot(1));
+            assert_eq!(select_needed_slots(&slots, vec![Slot(1)], Lsn::ZERO), expected);
         }
     }
 
-    fn expect_entries(entries: impl Into<Vec<LogEntry>>, damaged_slot: Option<Slot>) -> Recovery {
-        Recovery { entries: entries.into(), damaged_slot }
+    fn expect_entries(entries: impl Into<Vec<LogEntry>>, damaged_slot: Option<u64>) -> Recovery {
+        Recovery { entries: entries.into(), damaged_slot: damaged_slot.map(Slot) }
     }
 
     #[test]
@@ -248,7 +252,7 @@ mod tests {
     #[test]
     fn damaged_summary_does_not_hide_the_deletion_of_an_earlier_batch() {
         let mut slots = create_slots(false, 2, |bytes| bytes[11] ^= 1);
-        slots.insert(1, SlotObject::SEAL);
+        slots.insert(Slot(1), SlotObject::SEAL);
         assert_eq!(recover_slots(slots), expect_entries([create_entry(1)], Some(1)));
     }
 

@@ -33,7 +33,7 @@ pub async fn salvage_log(
     record: &NodeRecord,
 ) -> SalvagedLog {
     let (mut slots, mut parts) = (BTreeMap::new(), BTreeMap::new());
-    for (slot, bytes) in read_slots(store, incarnation, 0).await {
+    for (slot, bytes) in read_slots(store, incarnation, Slot::ZERO).await {
         let object = SlotObject::decode(&bytes);
         let batch = object.get_batch().unwrap_or_default();
         for ((lsn, part), (_, entry)) in
@@ -52,7 +52,7 @@ pub async fn salvage_log(
                 *slot != damaged_slot || object.content != Some(SlotContent::Seal)
             });
             let last_slot = slots.keys().fold(damaged_slot, |last, slot| last.max(*slot));
-            for slot in record.first_slot..=last_slot {
+            for slot in record.first_slot.iterate_until(last_slot + 1) {
                 slots.entry(slot).or_default();
             }
             recover_entries(incarnation, slots, record, read_durable_lsn(store, incarnation).await)
@@ -88,7 +88,7 @@ pub(crate) async fn find_restored_payload(
         {
             return Ok(entry.payload.clone());
         }
-        unreadable_slots.push(next_slot..slot + u64::from(batch.is_none()));
+        unreadable_slots.push(next_slot.iterate_until(slot + u64::from(batch.is_none())));
         next_slot = slot + 1;
         if object.summary.is_some_and(|summary| summary.durable_lsn >= lsn) {
             break;

@@ -35,7 +35,7 @@ pub async fn read_log_tail(
     let mut slots = read_slots(store, incarnation, record.first_slot).await;
     // A listing is no snapshot. What a batch shows to be durable was stored before it, in a lower slot.
     let last_batch = slots.iter().rfind(|(_, bytes)| is_batch_size(bytes.len() as u64));
-    let last_slot = last_batch.map_or(0, |(slot, _)| *slot);
+    let last_slot = last_batch.map_or(Slot::ZERO, |(slot, _)| *slot);
     let mut unread_slots = list_slots(store, incarnation, record.first_slot).await;
     unread_slots.retain(|slot, _| *slot < last_slot && !slots.contains_key(slot));
     slots.extend(read_listed_slots(store, unread_slots).await);
@@ -75,7 +75,7 @@ async fn read_listed_slots(
 ///
 /// Returns whether none was left. Otherwise their deletion is only queued.
 pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) -> bool {
-    let slots = list_slots(store, incarnation, 0).await.into_values();
+    let slots = list_slots(store, incarnation, Slot::ZERO).await.into_values();
     let mut keys: Vec<_> = slots
         .filter(|entry| is_batch_size(entry.size) || is_mutated(Mutation::DeleteSeals))
         .map(|entry| entry.key)
@@ -95,11 +95,11 @@ pub(crate) async fn list_slots(
     first_slot: Slot,
 ) -> BTreeMap<Slot, ObjectEntry> {
     let prefix = format_log_prefix(incarnation);
-    let entries = match first_slot.checked_sub(1) {
+    let entries = match first_slot.get_previous() {
         Some(slot) => store.list_after(&prefix, &format_slot_key(incarnation, slot)).await,
         None => store.list(&prefix).await,
     };
-    entries.into_iter().filter_map(|entry| Some((parse_key_id(&entry.key)?, entry))).collect()
+    entries.into_iter().filter_map(|entry| Some((Slot(parse_key_id(&entry.key)?), entry))).collect()
 }
 
 pub(crate) fn is_batch_size(slot_size: u64) -> bool {

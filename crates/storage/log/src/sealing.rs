@@ -74,7 +74,7 @@ pub async fn seal_log(
         store.get_runtime().run_with_timeout(HEARTBEAT_TIMEOUT, read_durable_lsn(store, target));
     let (slots, heartbeat_lsn) = join(resolve_slots(store, target, &record), heartbeat_lsn).await;
     let Recovery { entries, damaged_slot } =
-        recover_entries(target, slots?, &record, heartbeat_lsn.unwrap_or(0));
+        recover_entries(target, slots?, &record, heartbeat_lsn.unwrap_or_default());
     let segmented_lsn = record.segmented_lsn + entries.len() as u64;
     let segments =
         [record.segments, write_segments(store, target, entries, LAST_SEGMENT_BYTES, drop).await]
@@ -129,18 +129,21 @@ async fn resolve_slots(
     let is_listed_batch =
         |slot: Slot| listed_slots.get(&slot).is_some_and(|entry| is_batch_size(entry.size));
     let is_deferred = |slot: &Slot| {
-        *slot > record.first_slot && slot % 2 == 1 && (slot - 1..=slot + 1).all(is_listed_batch)
+        *slot > record.first_slot
+            && slot.0 % 2 == 1
+            && (*slot - 1).iterate_until(*slot + 2).all(is_listed_batch)
     };
     let (mut objects, mut deferred_slots, mut next_slot) =
         (BTreeMap::new(), Vec::new(), record.first_slot);
     loop {
-        let first_seal_slot = last_batch_slot.map_or(0, |slot| slot + 1).max(record.first_slot);
+        let first_seal_slot =
+            last_batch_slot.map_or(Slot::ZERO, |slot| slot + 1).max(record.first_slot);
         let seal_count = record.slot_window - u64::from(is_mutated(Mutation::ShortenSealWindow));
-        let slots = next_slot..first_seal_slot + seal_count;
-        if slots.is_empty() {
+        let end_slot = first_seal_slot + seal_count;
+        if end_slot <= next_slot {
             break;
         }
-        next_slot = slots.end;
+        let slots = std::mem::replace(&mut next_slot, end_slot).iterate_until(end_slot);
         deferred_slots.extend(slots.clone().filter(is_deferred));
         objects.extend(
             resolve_all(slots.filter(|slot| !is_deferred(slot)).collect(), first_seal_slot).await?,
@@ -150,7 +153,7 @@ async fn resolve_slots(
         last_batch_slot = last_batch_slot.max(last_batch.map(|(slot, _)| *slot));
     }
     let needed_slots = select_needed_slots(&objects, deferred_slots, record.segmented_lsn);
-    objects.extend(resolve_all(needed_slots, 0).await?);
+    objects.extend(resolve_all(needed_slots, Slot::ZERO).await?);
     for (slot, _) in objects.iter().filter(|(_, object)| object.content.is_none()) {
         tracing::error!("object {} is damaged", format_slot_key(target, *slot));
     }

@@ -98,7 +98,7 @@ impl Log {
     fn is_checkpointed(&self, lsns: &RangeInclusive<Lsn>) -> bool {
         let overlaps = |(first, last): &(Lsn, Lsn)| first <= lsns.end() && last >= lsns.start();
         // In this order, since a guard exists before `checkpointed_lsn` passes its range.
-        *lsns.end() <= self.checkpointed_lsn.load(Ordering::Acquire)
+        *lsns.end() <= self.get_checkpointed_lsn()
             && !self.retention.lock().guarded_ranges.iter().any(overlaps)
     }
 
@@ -148,7 +148,7 @@ impl Log {
         self.state.lock().locations.remove_entries(record.segmented_lsn);
         let first_slot =
             std::mem::replace(&mut self.retention.lock().first_slot, record.first_slot);
-        let slots = first_slot..record.first_slot;
+        let slots = first_slot.iterate_until(record.first_slot);
         store.enqueue_deletion(slots.map(|slot| format_slot_key(self.incarnation, slot)).collect());
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use flotilla_format::keys::{
     format_blob_prefix, format_node_key, format_segment_prefix, parse_key_id,
 };
-use flotilla_format::{NodeRecord, NodeStatus};
+use flotilla_format::{NodeRecord, NodeStatus, Slot};
 use flotilla_store::{ObjectEntry, TrafficClass};
 
 use crate::Log;
@@ -18,7 +18,7 @@ impl Log {
     pub(crate) async fn sweep_orphans(self: Arc<Self>) {
         let store = self.log_store.with_class(TrafficClass::Checkpoint);
         // In a versioned bucket, a listing from slot 0 would scan a marker for every deleted slot.
-        let (mut start_slot, mut previous_first_slot) = (0, 0);
+        let (mut start_slot, mut previous_first_slot) = (Slot::ZERO, Slot::ZERO);
         loop {
             self.runtime.sleep(self.config.segment_period * SEGMENT_PERIODS_PER_SWEEP).await;
             let mut slots = list_slots(&store, self.incarnation, start_slot).await;

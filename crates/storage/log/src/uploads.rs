@@ -118,7 +118,7 @@ impl Log {
             state.unsegmented.extend(durable_entries);
         }
         let durable_lsn = state.batcher.get_durable_lsn();
-        self.durable_lsn.store(durable_lsn, Ordering::Release);
+        self.durable_lsn.store(durable_lsn.0, Ordering::Release);
         let remaining_waiters = state.waiters.split_off(&(durable_lsn + 1));
         let ready_waiters = std::mem::replace(&mut state.waiters, remaining_waiters);
         let overdue_delay = state.batcher.get_overdue_delay();

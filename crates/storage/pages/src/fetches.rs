@@ -129,6 +129,8 @@ impl PageStore {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_format::Epoch;
+
     use flotilla_format::{LayerRef, PackId};
 
     use super::*;
@@ -138,7 +140,8 @@ mod tests {
     fn adjacent_blocks_of_a_pack_share_a_request_up_to_its_limit() {
         let layers =
             [(1, 0, 10), (1, 10, 300), (1, 311, 40), (2, 351, 1)].map(|(id, start, size)| {
-                let (pack, offset, length) = (PackId { epoch: 1, id }, start << 10, size << 10);
+                let (pack, offset, length) =
+                    (PackId { epoch: Epoch(1), id }, start << 10, size << 10);
                 let (region, index_length, index_hash, page_count) = Default::default();
                 Layer::open_detached(LayerRef {
                     region,

@@ -143,7 +143,7 @@ impl PackSet {
     /// The reference is counted under the lock of `remove_unused_packs`.
     pub fn open_pack(&self, id: PackId, size: u32) -> PackReference {
         let create_entry =
-            || PackEntry { pack: Pack::new(self.shard, id, size), min_checkpoint: 0 };
+            || PackEntry { pack: Pack::new(self.shard, id, size), min_checkpoint: Sequence::ZERO };
         PackReference::new(&self.entries.lock().entry(id).or_insert_with(create_entry).pack)
     }
 

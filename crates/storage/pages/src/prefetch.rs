@@ -144,6 +144,8 @@ impl PageStore {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_format::Epoch;
+
     use flotilla_format::PackId;
 
     use super::*;
@@ -152,7 +154,7 @@ mod tests {
     fn only_a_scan_reads_ahead_and_in_its_direction() {
         let list_ranges = |indexes: [usize; 4]| {
             let mut misses = Misses::default();
-            indexes.map(|index| misses.record_miss((PackId { epoch: 1, id: 1 }, 0), index))
+            indexes.map(|index| misses.record_miss((PackId { epoch: Epoch(1), id: 1 }, 0), index))
         };
         assert_eq!(list_ranges([0, 1, 5, 21]), [0..1, 1..5, 5..21, 21..85]);
         assert_eq!(list_ranges([30, 29, 25, 9]), [30..31, 26..30, 10..26, 0..10]);

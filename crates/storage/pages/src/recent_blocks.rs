@@ -53,11 +53,13 @@ impl RecentBlocks {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_format::Epoch;
+
     use flotilla_format::PackId;
 
     use super::*;
 
-    const PACK: PackId = PackId { epoch: 1, id: 1 };
+    const PACK: PackId = PackId { epoch: Epoch(1), id: 1 };
 
     #[test]
     fn evicts_the_oldest_block() {

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use flotilla_budget::{Demand, Kind};
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
+use flotilla_format::{
+    Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, Sequence, ShardId,
+};
 use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -220,7 +222,7 @@ async fn check_evidence(
     log_ends: Option<&LogEnds>,
 ) -> Result<(), ObjectError> {
     let (store, owner_sequence) =
-        (&context.log_readers.store, log.map_or(0, |log| log.last_sequence));
+        (&context.log_readers.store, log.map_or(Sequence::ZERO, |log| log.last_sequence));
     let evidence = match log_ends {
         Some(_) => Some(Evidence::list_packs(store, id, log_ends).await),
         // The replay finds any gap before these records.
@@ -301,6 +303,6 @@ fn start_shard(
 ) -> ClaimOutcome {
     let epoch = manifest.value.epoch;
     // An earlier owner may have left packs behind, so the first maintenance sweeps for them.
-    let stored = StoredSnapshot::new(manifest, if epoch > 1 { 0 } else { 2 });
+    let stored = StoredSnapshot::new(manifest, if epoch > Epoch(1) { 0 } else { 2 });
     ClaimOutcome::Claimed(Shard::new(context.clone(), id, epoch, packs, contents, stored))
 }

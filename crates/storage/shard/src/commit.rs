@@ -103,7 +103,7 @@ impl Shard {
     /// Waits until the commit is durable. After an error, the commit has had no effect.
     pub async fn wait_for_commit(&self, ticket: CommitTicket) -> Result<(), ShardError> {
         let lsn = ticket.0.await.map_err(|_| ShardError::Stopped)?;
-        let lsn = if is_mutated(Mutation::AcknowledgeBeforeUpload) { 0 } else { lsn };
+        let lsn = if is_mutated(Mutation::AcknowledgeBeforeUpload) { Lsn::ZERO } else { lsn };
         self.context.log.wait_until_durable(lsn).await;
         Ok(())
     }

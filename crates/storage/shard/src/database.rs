@@ -55,7 +55,7 @@ impl Database {
             durable: Arc::new(version),
             logged: VecDeque::new(),
             unlogged: VecDeque::new(),
-            metadata_lsn: 0,
+            metadata_lsn: Lsn::ZERO,
             account,
         }
     }
@@ -104,7 +104,7 @@ impl Database {
     pub fn find_lsn(&self, transaction_id: u64) -> Option<Lsn> {
         match transaction_id.checked_sub(self.durable.transaction_id + 1) {
             Some(index) => self.logged.get(index as usize).map(|(lsn, _)| *lsn),
-            None => Some(0),
+            None => Some(Lsn::ZERO),
         }
     }
 

@@ -44,7 +44,7 @@ pub(crate) fn compute_marker_id(
     index: u64,
 ) -> u64 {
     let offset = xxh3_64_with_seed(&shard.0.to_le_bytes(), xxh3_64(&owner.0.to_le_bytes()));
-    offset.wrapping_add(sequence.wrapping_mul(MARKERS_PER_RECORD)).wrapping_add(index)
+    offset.wrapping_add(sequence.0.wrapping_mul(MARKERS_PER_RECORD)).wrapping_add(index)
 }
 
 /// For each shard, its last record in any log that is not collected.
@@ -145,7 +145,7 @@ impl Evidence {
         let id = compute_marker_id(
             manifest.owner?,
             shard,
-            manifest.get_last_sequence().wrapping_add(1),
+            manifest.get_last_sequence().saturating_add(1),
             0,
         );
         let pack = PackId { epoch: manifest.epoch, id };
@@ -154,11 +154,11 @@ impl Evidence {
     }
 
     pub fn get_max_epoch(&self) -> Epoch {
-        self.packs.iter().map(|pack| pack.epoch).max().unwrap_or(0)
+        self.packs.iter().map(|pack| pack.epoch).max().unwrap_or_default()
     }
 
     pub fn get_last_sequence(&self) -> Sequence {
-        self.log_end.map_or(0, |(sequence, _)| sequence)
+        self.log_end.map_or(Sequence::ZERO, |(sequence, _)| sequence)
     }
 
     /// `manifest` has no owner, or a sealed one whose log ends with record `owner_sequence` of the shard.
@@ -176,7 +176,7 @@ impl Evidence {
         let is_later = |pack: &&PackId| {
             let has_marker = |owner: &IncarnationId| {
                 let first_id =
-                    compute_marker_id(*owner, self.shard, last_sequence.wrapping_add(1), 0);
+                    compute_marker_id(*owner, self.shard, last_sequence.saturating_add(1), 0);
                 pack.id.wrapping_sub(first_id) < MAX_MARKER_DISTANCE
             };
             pack.epoch > manifest.epoch && incarnations.keys().any(has_marker)

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
 use flotilla_format::{
-    ClusterRecord, DatabaseName, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord,
-    NodeStatus, Sequence, ShardId,
+    ClusterRecord, DatabaseName, Epoch, IncarnationId, InheritedLog, LogEntry, Manifest,
+    NodeRecord, NodeStatus, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
@@ -27,7 +27,7 @@ pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 #[derive(Clone)]
 pub struct ShardView {
     pub manifest_version: u64,
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub databases: Arc<BTreeMap<DatabaseName, DatabaseView>>,
     shard: ShardId,
     sequence: Sequence,
@@ -132,14 +132,14 @@ impl BucketReader {
         let manifest = self.store.read_value::<Manifest>(&key).await?.value;
         let check_manifest = async {
             let Some(owner) = manifest.owner else {
-                return evidence.check_manifest(&self.store, &manifest, 0).await;
+                return evidence.check_manifest(&self.store, &manifest, Sequence::ZERO).await;
             };
             let reader = self.readers.open_reader(owner);
             let record = reader.read_record().await?;
             if record.status != NodeStatus::Sealed {
                 // Its log may still grow, so only packs of later epochs count.
                 let released = Manifest { owner: None, ..manifest.clone() };
-                return evidence.check_manifest(&self.store, &released, 0).await;
+                return evidence.check_manifest(&self.store, &released, Sequence::ZERO).await;
             }
             let owner_sequence = reader.find_last_sequence(record, shard).await?;
             evidence.check_manifest(&self.store, &manifest, owner_sequence).await

@@ -99,7 +99,7 @@ impl Replica {
         let inherited = self.manifest.value.inherited.iter();
         let (mut entries, mut result, mut sequence) = (Vec::new(), Ok(()), self.contents.sequence);
         if is_mutated(Mutation::ReplayBeforeCheckpoint) {
-            sequence = sequence.saturating_sub(1);
+            sequence = sequence.get_previous().unwrap_or_default();
         }
         for log in inherited.chain(log) {
             let reader = self.reader.insert(readers.open_reader(log.incarnation));

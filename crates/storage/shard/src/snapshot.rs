@@ -9,8 +9,8 @@ use flotilla_format::keys::{
     format_manifest_key, format_node_key, format_pack_prefix, parse_pack_key,
 };
 use flotilla_format::{
-    DatabaseEntry, DatabaseMetadata, DatabaseName, FormatError, Lsn, Manifest, PackId, Sequence,
-    StoredFormat,
+    DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest, PackId,
+    Sequence, StoredFormat,
 };
 use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
@@ -49,7 +49,7 @@ impl StoredSnapshot {
             object_version: manifest.version.clone(),
             version: manifest.value.version,
             checkpoint: manifest.value.checkpoint,
-            marker_sequence: manifest.value.get_last_sequence().checked_add(1),
+            marker_sequence: Some(manifest.value.get_last_sequence().saturating_add(1)),
             packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
             snapshots_until_sweep,
             maintenance_count: 0,
@@ -110,7 +110,7 @@ impl Shard {
         self.context.store.enqueue_deletion(keys);
         // A paced upload of the previous owner can end after the claim's sweep, and the shard may stay idle.
         stored.maintenance_count = stored.maintenance_count.saturating_add(1);
-        if self.epoch > 1 && stored.maintenance_count == SNAPSHOTS_PER_SWEEP {
+        if self.epoch > Epoch(1) && stored.maintenance_count == SNAPSHOTS_PER_SWEEP {
             stored.snapshots_until_sweep = 0;
         }
         // A slow listing must not delay snapshots, so the sweep has its own task.

@@ -11,7 +11,7 @@ use flotilla_checker::{OperationKind, Outcome, check_history};
 use flotilla_format::keys::{
     format_log_prefix, format_manifest_key, format_node_key, format_pack_key,
 };
-use flotilla_format::{Manifest, NodeRecord, PackId, ShardId, StoredFormat};
+use flotilla_format::{Epoch, Manifest, NodeRecord, PackId, ShardId, StoredFormat};
 use flotilla_node::Operation;
 use flotilla_peer::{Message, MessageHandler};
 use flotilla_shard::collect_sealed_log;
@@ -382,7 +382,10 @@ pub async fn run_abandoned_object(object: AbandonedObject) -> Result<(), Failure
         machine.shut_down().await;
         match object {
             AbandonedObject::Pack => {
-                let key = format_pack_key(shard, PackId { epoch: 100, id: random::generate_u64() });
+                let key = format_pack_key(
+                    shard,
+                    PackId { epoch: Epoch(100), id: random::generate_u64() },
+                );
                 store.replace_object(&key, Some(vec![0; 100].into()));
             }
             AbandonedObject::Log => {

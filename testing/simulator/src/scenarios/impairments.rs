@@ -794,7 +794,7 @@ pub async fn run_shared_hanging_downloads() -> Result<(), Failure> {
         cluster.start_machines(3).await?;
         let _fault = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
             // Only a probe has epoch 0.
-            let is_held = |pack: PackId| pack.epoch > 0 || random::generate_bool(0.6);
+            let is_held = |pack: PackId| pack.epoch.0 > 0 || random::generate_bool(0.6);
             request.is_request_for(Method::Get, "layers/")
                 && parse_pack_key(&request.key).is_some_and(is_held)
         });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_format::keys::format_segment_prefix;
-use flotilla_format::{LogEntry, Payload, ShardId};
+use flotilla_format::{LogEntry, Payload, Sequence, ShardId};
 use flotilla_log::{Log, LogConfig};
 
 use crate::cluster::{Cluster, ClusterConfig};
@@ -31,7 +31,8 @@ pub async fn run_dropped_retention_guard() -> Result<(), Failure> {
         };
         let append_guarded_entry = |shard| {
             let payload = Payload::Inline("record".into());
-            let lsn = log.append(LogEntry { shard: ShardId(shard), sequence: 1, payload });
+            let lsn =
+                log.append(LogEntry { shard: ShardId(shard), sequence: Sequence(1), payload });
             log.retain_entries(lsn, lsn)
         };
         let guard = append_guarded_entry(0);

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use flotilla_format::{Payload, ShardId};
+use flotilla_format::{Payload, Sequence, ShardId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -23,15 +23,22 @@ fn create_batcher(interval: Duration, eager_repeat_count: u32) -> Batcher {
 
 fn append_entry(batcher: &mut Batcher, size: usize, now_ms: u64) {
     let payload = Payload::Inline(Bytes::from(vec![0; size]));
-    let entry = LogEntry { shard: ShardId(0), sequence: batcher.get_last_lsn() + 1, payload };
+    let entry =
+        LogEntry { shard: ShardId(0), sequence: Sequence(batcher.get_last_lsn().0 + 1), payload };
     batcher.append(entry, Duration::from_millis(now_ms));
 }
 
-fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(Slot, Vec<Lsn>)> {
+fn take_batch(batcher: &mut Batcher, now_ms: u64) -> Option<(u64, Vec<u64>)> {
     match batcher.take_step(Duration::from_millis(now_ms)) {
-        Step::Send(batch) => Some((batch.slot, batch.entries.iter().map(|pair| pair.0).collect())),
+        Step::Send(batch) => {
+            Some((batch.slot.0, batch.entries.iter().map(|pair| pair.0.0).collect()))
+        }
         _ => None,
     }
+}
+
+fn record_upload(batcher: &mut Batcher, slot: u64, lsns: &[u64]) -> Vec<LogEntry> {
+    batcher.record_upload(Slot(slot), &Vec::from_iter(lsns.iter().copied().map(Lsn)))
 }
 
 #[test]
@@ -42,8 +49,8 @@ fn next_batch_makes_a_stalled_batch_durable() {
     append_entry(&mut batcher, 100, 0);
     assert_eq!(take_batch(&mut batcher, 1), None);
     assert_eq!(take_batch(&mut batcher, 3), Some((1, vec![1, 2])));
-    assert_eq!(batcher.record_upload(1, &[1, 2]).len(), 2);
-    assert!(batcher.record_upload(0, &[1]).is_empty());
+    assert_eq!(record_upload(&mut batcher, 1, &[1, 2]).len(), 2);
+    assert!(record_upload(&mut batcher, 0, &[1]).is_empty());
 }
 
 #[test]
@@ -52,7 +59,7 @@ fn throttling_delays_a_full_batch_which_then_repeats_the_refused_entries() {
     batcher.set_request_spacing(Some(Duration::from_millis(5)));
     append_entry(&mut batcher, 100, 0);
     assert_eq!(take_batch(&mut batcher, 0), Some((0, vec![1])));
-    batcher.record_failure(&[1]);
+    batcher.record_failure(&[Lsn(1)]);
     append_entry(&mut batcher, FULL_BATCH_BYTES, 1);
     assert_eq!(take_batch(&mut batcher, 4), None);
     assert_eq!(take_batch(&mut batcher, 5), Some((1, vec![1, 2])));
@@ -67,11 +74,11 @@ fn entry_behind_a_gap_is_durable_only_after_the_overdue_repeat() {
         append_entry(&mut batcher, 100, now_ms);
         assert_eq!(take_batch(&mut batcher, now_ms), Some((slot, vec![slot + 1])));
     }
-    assert!(batcher.record_upload(1, &[2]).is_empty());
+    assert!(record_upload(&mut batcher, 1, &[2]).is_empty());
     assert_eq!(take_batch(&mut batcher, 10), None);
     assert_eq!(take_batch(&mut batcher, 11), Some((2, vec![1])));
-    assert_eq!(batcher.get_first_pending_slot(), 0);
-    assert_eq!(batcher.record_upload(2, &[1]).len(), 2);
+    assert_eq!(batcher.get_first_pending_slot(), Slot(0));
+    assert_eq!(record_upload(&mut batcher, 2, &[1]).len(), 2);
 }
 
 #[test]
@@ -103,10 +110,10 @@ fn queue_on_the_link_causes_a_bounded_share_of_repeats() {
         if uploads.len() > 100
             && let Some(Some((slot, lsns))) = uploads.pop_front()
         {
-            batcher.record_upload(slot, &lsns);
+            record_upload(&mut batcher, slot, &lsns);
         }
     }
-    assert!(batcher.get_durable_lsn() > 8800);
+    assert!(batcher.get_durable_lsn() > Lsn(8800));
     assert!(sent_count <= 13_500 + MAX_REPEATABLE_BYTES / 10_000, "{sent_count} entries were sent");
 }
 
@@ -119,7 +126,7 @@ fn measure_steady_load(gap_ms: u64) -> (u64, u64) {
             append_entry(&mut batcher, 100, now_ms);
         }
         let Some((slot, lsns)) = take_batch(&mut batcher, now_ms) else { continue };
-        batcher.record_upload(slot, &lsns);
+        record_upload(&mut batcher, slot, &lsns);
         if now_ms >= 3000 {
             batch_count += 1;
             max_wait_ms = max_wait_ms.max(now_ms - (lsns[0] - 1) * gap_ms);
@@ -154,12 +161,12 @@ proptest! {
                 _ => {
                     let (slot, lsns) = uploads.swap_remove(number % uploads.len());
                     prop_assert!(!lsns.is_empty());
-                    batcher.record_upload(slot, &lsns);
+                    record_upload(&mut batcher, slot, &lsns);
                     stored_lsns.extend(lsns);
                 }
             }
             let prefix_length = (1..).take_while(|lsn| stored_lsns.contains(lsn)).count();
-            prop_assert_eq!(batcher.get_durable_lsn(), prefix_length as u64);
+            prop_assert_eq!(batcher.get_durable_lsn(), Lsn(prefix_length as u64));
         }
     }
 }

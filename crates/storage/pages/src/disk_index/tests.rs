@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::pin::Pin;
 
 use bytes::Bytes;
-use flotilla_format::{LayerRef, PackId, ShardId};
+use flotilla_format::{Epoch, LayerRef, PackId, ShardId};
 use flotilla_runtime::{Platform, Runtime};
 use flotilla_store::{
     ObjectEntry, ObjectVersion, PutCondition, Store, StoreBackend, StoreBackends, StoreError,
@@ -71,7 +71,7 @@ fn open_page_store(file: &Arc<File>, disk_bytes: u64) -> Arc<PageStore> {
 }
 
 fn create_position(pack: u8, offset: u32) -> PackPosition {
-    (PackId { epoch: 1, id: pack.into() }, offset)
+    (PackId { epoch: Epoch(1), id: pack.into() }, offset)
 }
 
 /// Each write is a pack, which is also the value of the block's bytes, and a length. Many overfill the cache.

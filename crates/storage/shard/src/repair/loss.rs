@@ -37,7 +37,7 @@ pub(super) fn find_lost_records(
 }
 
 pub(super) fn count_lost_records(lost: &LostRecords) -> u64 {
-    lost.ranges.iter().map(|(first, last)| last - first + 1).sum()
+    lost.ranges.iter().map(|(first, last)| *last - *first + 1).sum()
 }
 
 /// Replays `entries`, which are all records that the manifest of `replica` does not list as lost.
@@ -48,7 +48,8 @@ pub(super) async fn describe_loss(
     lost_record_count: Option<u64>,
 ) -> Result<ShardLoss, PageError> {
     // A database whose commits continue after the last lost record has lost none.
-    let last_lost_sequence = replica.manifest.value.lost.ranges.last().map_or(0, |range| range.1);
+    let last_lost_sequence =
+        replica.manifest.value.lost.ranges.last().map_or(Sequence::ZERO, |range| range.1);
     let later_entries = entries.split_off(&last_lost_sequence);
     replica.replay_entries(entries.into_values().collect()).await?;
     let transaction_ids = list_transaction_ids(&replica);

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use flotilla_budget::WriteBudget;
 use flotilla_format::keys::{format_manifest_key, format_slot_key};
 use flotilla_format::{
-    FormatError, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord, NodeStatus, Payload,
-    Sequence, ShardId, StoredFormat,
+    Epoch, FormatError, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord, NodeStatus,
+    Payload, Sequence, ShardId, StoredFormat,
 };
 use flotilla_log::{LogReaders, SalvagedLog, read_record_bytes, salvage_log, seal_all_logs};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore};
@@ -121,8 +121,12 @@ impl Repairer {
         };
         // Above all earlier epochs and sequence numbers, so that no route and no record of them counts.
         let epoch = self.store.get_runtime().get_unix_time().as_millis() as u64;
-        let manifest =
-            Manifest { version: epoch, epoch, checkpoint: epoch << 16, ..Manifest::default() };
+        let manifest = Manifest {
+            version: epoch,
+            epoch: Epoch(epoch),
+            checkpoint: Sequence(epoch << 16),
+            ..Manifest::default()
+        };
         Some(ShardRepair {
             shard,
             loss: None,
@@ -192,7 +196,7 @@ impl Repairer {
         }
         // Nodes would refuse the repaired manifest too.
         let evidence = Evidence::list_packs(&self.store, shard, None).await;
-        evidence.check_manifest(&self.store, &manifest.value, 0).await?;
+        evidence.check_manifest(&self.store, &manifest.value, Sequence::ZERO).await?;
         let outdated_error = read_error.filter(|error| {
             matches!(error, PageError::Object(ObjectError::Unreadable(key, _)) if *key == format_manifest_key(shard))
         });
