@@ -26,8 +26,13 @@ A statement that ends the transaction itself needs none: the first version confi
 
 **Cost.** An error appears 100 ms later.
 
-## A slow paste (open)
+## A slow paste
 
 A third tester found that the discarding is a regression for a paste without brackets whose lines arrive over 100 ms apart. After an error, its `BEGIN` was discarded, and its later `DELETE` autocommitted, in 7 of 7 runs. 0.4.1 kept the rows.
-The fix stays, since the old bug needed neither an error nor a slow terminal. Refusing statements until `ROLLBACK` after any discarded input was not tried.
-`rest_of_a_slow_paste_does_not_run_without_its_begin` is expected to fail.
+The discarding also dropped the `.quit` of its own test, which then hung for ever.
+
+**Fix.** An error discards nothing, so no result depends on a pause. Ctrl-C still discards, and the terminal does that by itself, so the shell cannot know
+whether a `BEGIN` was lost. It then requires a `ROLLBACK`, and says that no transaction was open, so that a `COMMIT` with an unknown outcome does not seem undone.
+
+**A loss that this would have reopened.** A pasted `BEGIN; INSERT INTO new SELECT misspelled FROM old; DROP TABLE old; COMMIT;` commits in `sqlite3`.
+Aborting at each error, as `psql` does, would cost a typed transaction for each typing error. So only a `COMMIT` of the same line or bracketed paste is refused, which needs no clock.

@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use flotilla_testkit::{ADMIN_TOKEN, Cluster, ClusterConfig, STORE_PREFIX};
 use rusqlite::Connection;
@@ -8,6 +9,8 @@ use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 
+/// Above the longest time for which a command repeats a request.
+pub const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 pub const BINARY: &str = env!("CARGO_BIN_EXE_flotilla");
 /// The access key id by which the test store knows the command line.
 pub const STORE_CALLER: &str = "command-line";
@@ -27,7 +30,8 @@ pub struct Outcome {
 
 impl Outcome {
     pub async fn wait_for_process(process: Child) -> Self {
-        let output = process.wait_with_output().await.unwrap();
+        let wait = tokio::time::timeout(HANG_TIMEOUT, process.wait_with_output());
+        let output = wait.await.expect("the command does not exit").unwrap();
         let [stdout, stderr] =
             [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         Self { exit_code: output.status.code(), stdout, stderr }

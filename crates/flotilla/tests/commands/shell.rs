@@ -3,15 +3,17 @@ use flotilla_teststore::{Fault, FaultEffect};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
+use tokio::time::timeout;
 
-use crate::harness::{Harness, Outcome};
+use crate::harness::{HANG_TIMEOUT, Harness, Outcome};
 
 /// Types `input`, and returns the output up to the next prompt.
 async fn send_input(shell: &mut Child, input: &str) -> String {
     shell.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
     let mut output = Vec::new();
     while !output.ends_with(b"app> ") && !output.ends_with(b"app*> ") {
-        output.push(shell.stdout.as_mut().unwrap().read_u8().await.unwrap());
+        let read = timeout(HANG_TIMEOUT, shell.stdout.as_mut().unwrap().read_u8());
+        output.push(read.await.expect("the shell prints no prompt").unwrap());
     }
     String::from_utf8(output).unwrap()
 }
@@ -131,6 +133,7 @@ async fn pragmas_outlast_a_refusal_and_an_interruption() {
     wait_until("the query runs", check_query).await.unwrap();
     let interruption = send_input(&mut shell, "\x03").await;
     assert!(interruption.contains("last_insert_rowid()"), "{interruption}");
+    send_input(&mut shell, "ROLLBACK;\n").await;
     check_replacement(&mut shell).await;
 }
 
@@ -155,7 +158,7 @@ async fn long_statement_with_mixed_line_ends_is_read_in_linear_time() {
     harness.run_command("db create app").await.expect_success();
     let script = format!("SELECT\nlength('{}') AS length;\n", "a\r\n".repeat(2_000_000));
     let run = harness.run_with_input("shell app", script);
-    let outcome = tokio::time::timeout(std::time::Duration::from_secs(60), run).await.unwrap();
+    let outcome = timeout(std::time::Duration::from_secs(60), run).await.unwrap();
     assert!(outcome.expect_success().contains("6000000"));
 }
 
@@ -178,7 +181,7 @@ async fn nothing_runs_after_a_pasted_quit_or_the_error_comment_of_a_dump() {
     outcome.expect_failure(1, "line 3: the dump has an ERROR comment");
 }
 
-const ERROR_END: &str = "Any further input was discarded.";
+const INTERRUPTION_END: &str = "Enter ROLLBACK to continue.";
 
 async fn wait_for_output(shell: &mut Child, text: &str) {
     let mut output = Vec::new();
@@ -186,7 +189,7 @@ async fn wait_for_output(shell: &mut Child, text: &str) {
         output.drain(..output.len().saturating_sub(text.len()));
         output.reserve(1 << 16);
         let read = shell.stdout.as_mut().unwrap().read_buf(&mut output);
-        let length = tokio::time::timeout(std::time::Duration::from_secs(60), read).await;
+        let length = timeout(HANG_TIMEOUT, read).await;
         assert_ne!(length.expect(text).unwrap(), 0, "{text}");
     }
 }
@@ -203,11 +206,10 @@ async fn type_inputs(inputs: &[&str]) -> Vec<Vec<serde_json::Value>> {
     let (last_input, failing_inputs) = inputs.split_last().unwrap();
     for input in failing_inputs {
         shell.stdin.as_mut().unwrap().write_all(format!("{input}\r").as_bytes()).await.unwrap();
-        wait_for_output(&mut shell, ERROR_END).await;
+        wait_for_output(&mut shell, "error: ").await;
     }
     let text = format!("{last_input}\r.quit\r");
     shell.stdin.as_mut().unwrap().write_all(text.as_bytes()).await.unwrap();
-    // This closes the input, so a shell that has dropped `.quit` ends too.
     Outcome::wait_for_process(shell).await;
     client.execute_sql("app", &["SELECT '' || a FROM t ORDER BY a"]).await.unwrap()
 }
@@ -219,19 +221,25 @@ async fn lines_that_are_typed_ahead_all_run() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn error_discards_the_lines_that_are_typed_ahead() {
+async fn input_after_an_error_keeps_its_comment_and_its_transaction() {
     let comment = "DROP TABLE missing; /* not yet:\rDELETE FROM t;\r*/";
     // This exceeds the buffer of the editor.
     let long_input = format!("DROP TABLE missing; BEGIN;{}", "\rDELETE FROM t;".repeat(100));
-    let inputs = [comment, &long_input, "INSERT INTO t VALUES (3);"];
+    let inputs = [comment, &long_input, "ROLLBACK; INSERT INTO t VALUES (3);"];
     assert_eq!(type_inputs(&inputs).await, [["1"], ["2"], ["3"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the rest of a slow paste autocommits")]
 async fn rest_of_a_slow_paste_does_not_run_without_its_begin() {
     let rows = type_inputs(&["DROP TABLE missing;\rBEGIN;", "DELETE FROM t;\rROLLBACK;"]).await;
-    assert_eq!(rows, [["1"], ["2"]], "known issue: the rest of a slow paste autocommits");
+    assert_eq!(rows, [["1"], ["2"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_is_pasted_with_a_failed_statement_waits_for_a_decision() {
+    let paste = "\x1b[200~BEGIN;\nSELECT missing;\nDELETE FROM t WHERE a = 1;\nCOMMIT;\x1b[201~";
+    assert_eq!(type_inputs(&[paste, "ROLLBACK;"]).await, [["1"], ["2"]]);
+    assert_eq!(type_inputs(&[paste, "COMMIT;"]).await, [["2"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -267,8 +275,11 @@ async fn interruption_of_the_output_stops_the_next_statement() {
     let children = std::fs::read_to_string(format!("/proc/{parent_id}/task/{parent_id}/children"));
     let pid = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
     kill_process(pid, Signal::INT).unwrap();
-    wait_for_output(&mut shell, ERROR_END).await;
-    input.write_all(b"INSERT INTO t VALUES (1);\r.quit\r").await.unwrap();
+    wait_for_output(&mut shell, INTERRUPTION_END).await;
+    input
+        .write_all(b"DELETE FROM t;\rROLLBACK;\rINSERT INTO t VALUES (1);\r.quit\r")
+        .await
+        .unwrap();
     Outcome::wait_for_process(shell).await;
     assert_eq!(client.query_integer("app", "SELECT count(*) FROM t").await.unwrap(), 2);
 }
@@ -291,9 +302,10 @@ async fn interruption_discards_typed_lines_and_denies_no_commit() {
     };
     wait_until("the commit waits for the store", check_commit).await.unwrap();
     input.write_all(b"\x03").await.unwrap();
-    wait_for_output(&mut shell, ERROR_END).await;
+    wait_for_output(&mut shell, INTERRUPTION_END).await;
     store.remove_fault(fault_id).await.unwrap();
-    input.write_all(b"INSERT INTO t VALUES (2);\r.quit\r").await.unwrap();
-    Outcome::wait_for_process(shell).await;
+    input.write_all(b"ROLLBACK;\rINSERT INTO t VALUES (2);\r.quit\r").await.unwrap();
+    let output = Outcome::wait_for_process(shell).await.stdout;
+    assert!(output.contains("No transaction was open."), "{output}");
     assert_eq!(client.query_integer("app", "SELECT sum(a) FROM t").await.unwrap(), 3);
 }

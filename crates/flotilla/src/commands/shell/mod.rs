@@ -5,7 +5,6 @@ mod session;
 mod stream_state;
 
 use std::io::{self, BufRead, IsTerminal};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
@@ -19,11 +18,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
 use super::output::print_line;
-use session::Session;
+use session::{Session, is_commit};
 
 const DUMP_FIRST_STATEMENT: &str = "PRAGMA foreign_keys=OFF;";
-/// A paste that exceeds the terminal's buffer has ended after a pause of this length.
-const PASTE_PAUSE: Duration = Duration::from_millis(100);
 
 const HELP: &str = "\
 End a statement with a semicolon. Ctrl-C discards the input, and Ctrl-D exits.
@@ -64,6 +61,8 @@ struct Shell {
     /// Whether the input has had the first statement of a dump.
     is_dump: bool,
     has_quit: bool,
+    /// Whether a statement of the current interactive entry has failed in the open transaction.
+    has_failure_in_transaction: bool,
     /// Each Ctrl-C since the start of the current interactive entry.
     interruptions: Option<Signal>,
 }
@@ -76,6 +75,7 @@ pub async fn run_shell(ShellArguments { name, sql, api }: ShellArguments) -> Res
         is_interactive: sql.is_none() && io::stdin().is_terminal(),
         is_dump: false,
         has_quit: false,
+        has_failure_in_transaction: false,
         interruptions: None,
     };
     let result = match sql {
@@ -103,16 +103,6 @@ fn has_carriage_return_in_comment(pending: Option<Statement>, line: &str) -> boo
         rest = &rest[length..];
     }
     false
-}
-
-async fn discard_terminal_input() -> io::Result<()> {
-    loop {
-        tcflush(io::stdin(), QueueSelector::IFlush)?;
-        tokio::time::sleep(PASTE_PAUSE).await;
-        if rustix::io::ioctl_fionread(io::stdin())? == 0 {
-            return Ok(());
-        }
-    }
 }
 
 impl Shell {
@@ -190,10 +180,14 @@ impl Shell {
                 }
             };
             if let Err(error) = result {
-                // The input that follows was written for a success, and the editor has read some of it.
+                // The editor has read some of the input that follows.
                 (editor, self.splitter) = (create_editor()?, Splitter::default());
-                discard_terminal_input().await?;
-                eprintln!("error: {error:#}\nAny further input was discarded.");
+                tcflush(io::stdin(), QueueSelector::IFlush)?;
+                // The discarded input may have had a `BEGIN`, whose statements are still arriving.
+                self.session.require_rollback();
+                eprintln!(
+                    "error: {error:#}\nAny further input was discarded. Enter ROLLBACK to continue."
+                );
             }
             entry.extend([&line, "\n"]);
             if self.splitter.get_pending_statement().is_none() {
@@ -216,8 +210,9 @@ impl Shell {
         }
     }
 
-    /// Runs what was typed or pasted, until its first error.
+    /// Runs what was typed or pasted. The error of a statement or a command does not end it.
     async fn run_entry(&mut self, text: &str) -> Result<()> {
+        self.has_failure_in_transaction = false;
         for line in text.split('\n') {
             self.run_line(line).await?;
             if self.has_quit {
@@ -232,7 +227,7 @@ impl Shell {
             self.splitter.get_pending_statement().is_none() && line.trim_start().starts_with('.');
         if is_command {
             let result = self.run_command(line).await;
-            self.add_line_context(result, self.splitter.get_line_number())?;
+            self.handle_result(result, self.splitter.get_line_number())?;
             self.check_interruption().await?;
         }
         // The splitter counts the lines of commands too.
@@ -242,7 +237,7 @@ impl Shell {
             let sql = str::from_utf8(sql)?.to_owned();
             self.is_dump |= sql == DUMP_FIRST_STATEMENT;
             let result = self.run_statement(&sql).await;
-            self.add_line_context(result, line_number)?;
+            self.handle_result(result, line_number)?;
             self.check_interruption().await?;
         }
         self.splitter.check_dump_comments()?;
@@ -259,14 +254,24 @@ impl Shell {
         }
     }
 
-    fn add_line_context(&self, result: Result<()>, line_number: u64) -> Result<()> {
-        match self.is_interactive {
-            true => result,
-            false => result.with_context(|| format!("line {line_number}")),
+    /// An error ends a script. At the prompt, all later input still runs, so that no `BEGIN` is lost.
+    fn handle_result(&mut self, result: Result<()>, line_number: u64) -> Result<()> {
+        if !self.is_interactive {
+            return result.with_context(|| format!("line {line_number}"));
         }
+        self.has_failure_in_transaction |= result.is_err();
+        self.has_failure_in_transaction &= self.session.is_in_transaction();
+        if let Err(error) = result {
+            eprintln!("error: {error:#}");
+        }
+        Ok(())
     }
 
     async fn run_statement(&mut self, sql: &str) -> Result<()> {
+        ensure!(
+            !(self.has_failure_in_transaction && is_commit(sql)),
+            "the COMMIT was not run, since it was entered together with a statement that failed; enter COMMIT or ROLLBACK"
+        );
         let result = self.session.execute_statement(sql, None).await?;
         if result.cols.is_empty() {
             if self.is_interactive && result.affected_row_count > 0 {

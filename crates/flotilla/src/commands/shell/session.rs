@@ -66,6 +66,10 @@ fn begins_transaction(sql: &str) -> bool {
     Lexer::new(sql).accept(&["BEGIN", "SAVEPOINT"])
 }
 
+pub fn is_commit(sql: &str) -> bool {
+    Lexer::new(sql).accept(&["COMMIT", "END"])
+}
+
 fn is_rollback(sql: &str) -> bool {
     let mut lexer = Lexer::new(sql);
     lexer.accept(&["ROLLBACK"]) && !lexer.any(|token| token.is("TO"))
@@ -93,6 +97,11 @@ impl Session {
         self.needs_rollback
     }
 
+    /// Refuses all statements until a `ROLLBACK`.
+    pub fn require_rollback(&mut self) {
+        self.needs_rollback = true;
+    }
+
     pub async fn execute_statement(
         &mut self,
         sql: &str,
@@ -101,13 +110,17 @@ impl Session {
         if self.needs_rollback {
             ensure!(
                 is_rollback(sql),
-                "the statement was not run, since an earlier error has ended the transaction; enter ROLLBACK to continue"
+                "the statement was not run, since an earlier error may have ended or prevented its transaction; enter ROLLBACK to continue"
             );
             self.needs_rollback = false;
-            return Ok(StatementResult::default());
+            if !self.is_in_transaction {
+                // A `COMMIT` with an unknown outcome must not seem to be undone.
+                eprintln!("No transaction was open.");
+                return Ok(StatementResult::default());
+            }
         }
         // It is set first, since Ctrl-C drops this future.
-        let ends_transaction = is_rollback(sql) || Lexer::new(sql).accept(&["COMMIT", "END"]);
+        let ends_transaction = is_rollback(sql) || is_commit(sql);
         self.needs_rollback =
             self.is_in_transaction && !ends_transaction || begins_transaction(sql);
         let result = self.send_with_pragmas(sql, argument).await;
