@@ -59,6 +59,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [libSQL's functions and vector indexes](libsql-functions.md)
 - [Import, export and fork](import-export.md)
 - [Migration files of other tools](migration-files.md)
+- [The first migration of a database that another tool has migrated](migration-baseline.md)
 - [Wrong results through stock clients](stock-client-errors.md)
 
 ## Tests and measurements

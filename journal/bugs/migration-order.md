@@ -29,3 +29,9 @@ is comparable with others. The message names a way out that needs no new version
 `2012311200` beside `2101011200` was refused. Two names with dates must now also agree with the order of their digits, and a `T` counts as a hyphen. Distinct numbers of one width are ordered without any guess.
 The next tester found that this refused `20250903_a` before a time of that day, and months without a leading zero. Only digits are compared now, after the date is padded.
 Another found `205_a` before a time, and `2024-9-30` before `2024-10-1`, refused. Both run now. `20240101_2024_tax` beside `20240101-1_b` stays refused, since its 2024 may be a time.
+
+## Guessing removed
+
+`2024-9-1-9-46_a` still ran after `20240901_1243_b`. Each correction above had added a guess at a time, so the guesses are gone: two names of one day are ordered only if both
+have seconds, or the same widths of all their numbers. A Unix time beside a date is refused too, since `1800000000` would precede 2024. All pairs are checked, not only neighbours.
+Refusing every directory with two patterns would be simpler, but Prisma's `0_init` and Diesel's two formats are common. The seeded test now has nine formats, and requires the right order or a refusal.

@@ -8,6 +8,7 @@ mod damage_fixture;
 mod fixture;
 mod harness;
 mod migrate;
+mod migration_baseline;
 mod migration_formats;
 mod pipelines;
 mod proxy;

@@ -156,6 +156,54 @@ async fn down_section_under_an_unknown_heading_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn scratch_table_that_asserts_a_precondition_is_no_down_section() {
+    let build_script = |definition: &str, query: &str| {
+        format!("{definition};\n-- Check\nINSERT INTO t {query};\n-- Clean\nDROP TABLE t;\n$UP")
+    };
+    let check = "CREATE TABLE t (is_met CHECK (is_met))";
+    let trigger = "CREATE TABLE t (id); CREATE TRIGGER deny BEFORE INSERT ON t BEGIN SELECT RAISE(ABORT, 'no'); END";
+    check_scripts(&[
+        (&build_script(check, "SELECT count(*) = 2 FROM child"), Ok(&[1, 2, 2])),
+        (&build_script(check, "VALUES ((SELECT count(*) = 3 FROM child))"), Err("CHECK")),
+        (&build_script("CREATE TABLE t (id UNIQUE)", "SELECT id FROM child"), Ok(&[1, 2, 2])),
+        (&build_script(trigger, "SELECT id FROM child WHERE id > 2"), Ok(&[1, 2, 2])),
+        (&build_script("CREATE TABLE t (id)", "SELECT id FROM child"), Err("follows a comment")),
+        (&build_script(check, "VALUES (1)"), Err("follows a comment")),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_with_one_number_run_by_name_unless_one_may_copy_or_revert_the_other() {
+    let refusal = Err("have the same version");
+    check_cases(&[
+        (&[("0002_b.sql", UP), ("0002_a.sql", DOWN)], Ok(&[2])),
+        (&[("0002_a.sql", UP), ("0002_a copy.sql", UP)], refusal),
+        (&[("0002_a.sql", UP), ("0002_a.postgres.sql", DOWN)], refusal),
+        (&[("0002_a.sql", UP), ("0002_undo_a.sql", DOWN)], refusal),
+        (&[("1.2_a.sql", DOWN), ("1.10_b.sql", UP)], refusal),
+        (&[("V2__a.sql", DOWN), ("V2__b.sql", UP)], refusal),
+    ])
+    .await;
+
+    // The second file arrives with a merge, and the first is then renamed.
+    let harness = Harness::start(1).await;
+    let name = create_database(&harness).await;
+    let check_run = async |files: Files<'_>, expected: &[i64]| {
+        let (outcome, ids) = migrate_database(&harness, &name, files).await;
+        assert_eq!(ids, json!(expected));
+        outcome
+    };
+    let addition = "INSERT INTO child VALUES (1)";
+    check_run(&[("2_b.sql", UP)], &[1, 2, 2]).await.expect_success();
+    check_run(&[("2_a.sql", addition)], &[1, 2, 2, 1]).await.expect_success();
+    fs::remove_file(harness.get_path(&name).join("2_b.sql")).unwrap();
+    check_run(&[("2_c.up.sql", UP)], &[1, 2, 2, 1]).await.expect_success();
+    let outcome = check_run(&[("2_a.sql", DOWN)], &[1, 2, 2, 1]).await;
+    assert!(outcome.expect_failure(1, "failed").contains("2_a.sql has changed"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn ordinary_comments_are_not_taken_for_down_headings() {
     check_scripts(&[
         ("SELECT 1;\n-- Back-fill the column\n$UP;", Ok(&[1, 2, 2])),
@@ -195,15 +243,23 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
             [202509011200000000, 202509011200000001, 20250902120000],
         ),
         (["0_init", "20231231120000_b", "20240101_c"], [0, 20231231120000, 20240101]),
-        (["202401011_a", "202401019_b", "2024010112_c"], [202401011, 202401019, 2024010112]),
+        (["202401011_a", "202401019_b", "2024010212_c"], [202401011, 202401019, 2024010212]),
         (["0002-50-50-a", "99999999_b", "100000000_c"], [25050, 99999999, 100000000]),
         (
             ["20231230_a", "20231231120000_b", "2024010112_c"],
             [20231230, 20231231120000, 2024010112],
         ),
         (
-            ["1700000000_a", "2024-01-01-090000_b", "2024-01-01-12-30-00_c"],
-            [1700000000, 20240101090000, 20240101123000],
+            ["00000000000000_a", "2024-01-01-090000_b", "2024-01-01-12-30-00_c"],
+            [0, 20240101090000, 20240101123000],
+        ),
+        (
+            ["2023-12-31-090000", "2024-01-01init", "2024-01-02"],
+            [20231231090000, 20240101, 20240102],
+        ),
+        (
+            ["20240101090000_a", "20240101_120000_b", "20240101130000_c"],
+            [20240101090000, 20240101, 20240101130000],
         ),
         (["20250903_a", "20250903120000_b", "20250904_c"], [20250903, 20250903120000, 20250904]),
         (
@@ -233,10 +289,12 @@ async fn subdirectories_run_in_order_and_keep_their_recorded_versions() {
     check_cases(&[
         (&[("0002-2fa/up.sql", UP), ("0002-b/up.sql", UP)], Err("is ambiguous")),
         (&[("20240102-2024-a/up.sql", UP), ("20240102120000_b/up.sql", UP)], Err("is ambiguous")),
-        (&[("20240101090000_a/up.sql", UP), ("20240101_120000_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("2024-9-1-9-46_a/up.sql", UP), ("20240901_1243_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("2024010113_a/up.sql", UP), ("202401011243_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("1800000000_a/up.sql", UP), ("2024-01-01_b/up.sql", UP)], Err("is ambiguous")),
+        (&[("20230101_a.sql", UP), ("2024-01-01_b.sql", DOWN)], Err("is ambiguous")),
         (&[("20240101090000_a/up.sql", UP), ("2024010112_b/up.sql", UP)], Err("is ambiguous")),
         (&[("2024-01-01-090000/up.sql", UP), ("2024-01-01-12-30/up.sql", UP)], Err("is ambiguous")),
-        (&[("2023-12-31-090000/up.sql", UP), ("2024-01-01init/up.sql", UP)], Err("is ambiguous")),
         (&[("2024101109_a/up.sql", UP), ("20241011_123000_b/up.sql", UP)], Err("is ambiguous")),
         (&[("240101120000_a/up.sql", UP), ("24-01-02-120000_b/up.sql", UP)], Err("is ambiguous")),
         (

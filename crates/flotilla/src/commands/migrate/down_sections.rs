@@ -77,7 +77,7 @@ pub fn starts_with_down_word(comment: &str) -> bool {
 pub fn find_reverting_statement<'a>(sql: &str, statements: &[&'a str]) -> Option<(usize, &'a str)> {
     // The unused additions, each with the number of commented statements up to its own.
     let (mut additions, mut comment_count, mut previous_end) = (BTreeMap::new(), 0, 0);
-    let mut inserted_values = BTreeSet::new();
+    let (mut inserted_values, mut checking_tables) = (BTreeSet::new(), BTreeSet::new());
     for statement in statements {
         let start = statement.as_ptr().addr() - sql.as_ptr().addr();
         comment_count += usize::from(sql[previous_end..start].contains(['-', '/']));
@@ -101,7 +101,16 @@ pub fn find_reverting_statement<'a>(sql: &str, statements: &[&'a str]) -> Option
                 }
             });
         }
+        checking_tables.extend(parse_checking_table(lexer.clone()));
         if let Some(addition) = parse_addition(lexer.clone()) {
+            // A scratch table can assert something of the selected rows, which uses it without a read.
+            if let Addition::Rows(table) = &addition
+                && checking_tables.contains(table)
+                && lexer.clone().any(|token| token.is("SELECT"))
+            {
+                additions.remove(&Addition::Relation(table.clone()));
+                continue;
+            }
             inserted_values.extend(list_literals(lexer));
             additions.entry(addition).or_insert(comment_count);
         }
@@ -135,6 +144,18 @@ fn parse_object(mut lexer: Lexer) -> Option<Addition> {
         return parse_name(&mut lexer).map(Addition::Relation);
     }
     lexer.accept(&["INDEX", "TRIGGER"]).then(|| parse_name(&mut lexer))?.map(Addition::Dependent)
+}
+
+/// Returns the table to which the statement gives a constraint or a trigger that can refuse a row.
+fn parse_checking_table(mut lexer: Lexer) -> Option<String> {
+    lexer.accept(&["CREATE"]).then_some(())?;
+    if lexer.accept(&["TABLE"]) {
+        let name = parse_name(&mut lexer)?;
+        return lexer.any(|token| token.is_any(&["CHECK", "UNIQUE"])).then_some(name);
+    }
+    lexer.accept(&["TRIGGER", "UNIQUE"]).then_some(())?;
+    lexer.find(|token| token.is("ON"))?;
+    parse_name(&mut lexer)
 }
 
 /// Parses `ALTER TABLE table action name`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use flotilla_transfer::read_text;
 use serde::Deserialize;
 use walkdir::WalkDir;
@@ -12,8 +12,9 @@ use walkdir::WalkDir;
 use super::checksum::compute_checksums;
 use super::directives::extract_up_statements;
 use super::down_sections::DOWN_WORDS;
+use super::order::{have_equal_widths, sort_migrations};
 use super::steps::{Step, build_steps};
-use super::versions::{has_certain_order, has_uniform_numbers, parse_order_key, parse_version};
+use super::versions::parse_version;
 
 const DRIZZLE_JOURNAL_PATH: &str = "meta/_journal.json";
 /// Notes, metadata and editors' backups. Any other file with a version may be a program that migrates.
@@ -38,7 +39,7 @@ enum FileKind {
 
 /// Returns the migrations in the order in which they run.
 pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
-    let (mut migrations, mut companions) = (BTreeMap::new(), Vec::new());
+    let (mut migrations, mut companions) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let journal_path = directory.join(DRIZZLE_JOURNAL_PATH);
     let has_journal = journal_path.exists();
     let entries = WalkDir::new(directory).min_depth(1).follow_links(true).sort_by_file_name();
@@ -56,12 +57,16 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
             FileKind::Up(version) => {
                 let migration = read_migration(directory, &path, version, has_journal)
                     .with_context(describe_file)?;
-                if let Some(other) = migrations.insert(version, migration) {
+                let siblings = migrations.entry(version).or_default();
+                if let Some(other) =
+                    siblings.iter().find(|other| !may_share_version(other, &migration))
+                {
                     bail!(
                         "{} and {path} have the same version, {version}; renumber the one that no database has",
                         other.path
                     );
                 }
+                siblings.push(migration);
             }
             FileKind::Companion(version) => companions.push((version, path)),
             FileKind::Unrelated => {}
@@ -74,11 +79,8 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
         );
     }
     ensure!(!migrations.is_empty(), "{} is not a directory with a .sql file", directory.display());
-    let mut migrations: Vec<_> = migrations.into_values().collect();
-    let paths = migrations.iter().map(|migration| &*migration.path);
-    if paths.clone().any(|path| path.contains('/')) && !has_uniform_numbers(paths) {
-        sort_subdirectories(&mut migrations);
-    }
+    let mut migrations: Vec<_> = migrations.into_values().flatten().collect();
+    sort_migrations(&mut migrations);
     if has_journal {
         check_journal(&journal_path, &migrations)
             .with_context(|| format!("cannot use {}", journal_path.display()))?;
@@ -86,21 +88,21 @@ pub fn read_migrations(directory: &Path) -> Result<Vec<Migration>> {
     Ok(migrations)
 }
 
-fn sort_subdirectories(migrations: &mut [Migration]) {
-    migrations.sort_by_cached_key(|migration| parse_order_key(&migration.path));
-    for index in 1..migrations.len() {
-        let [first, second] = [&migrations[index - 1], &migrations[index]];
-        if !has_certain_order((&first.path, first.version), (&second.path, second.version)) {
-            let message = format!(
-                "the order of {} and {} is ambiguous; renumber the one that no database has, or move all \
-                 migrations to files such as {}_name.up.sql, which run in the order of their versions",
-                first.path, second.path, first.version
-            );
-            for migration in &mut migrations[index - 1..=index] {
-                migration.steps = Err(anyhow!(message.clone()));
-            }
-        }
-    }
+/// Wrangler identifies a file by its name, so two branches can use one number. But a copy, a variant for
+/// another dialect, or a file that reverts the other must not run beside it.
+fn may_share_version(first: &Migration, second: &Migration) -> bool {
+    let may_be_sibling = |path: &str| {
+        let mut words = path.split(|character: char| !character.is_alphanumeric());
+        path.ends_with(".up.sql") || !words.any(|word| DOWN_WORDS.contains(&word))
+    };
+    let paths = [first, second].map(|migration| migration.path.to_ascii_lowercase());
+    let [first_stem, second_stem] = paths.each_ref().map(|path| {
+        path.trim_start_matches(|character: char| !character.is_alphabetic()).split('.').next()
+    });
+    paths.iter().all(|path| !path.contains('/') && !path.starts_with('v') && may_be_sibling(path))
+        && first_stem != second_stem
+        && first.checksums[0] != second.checksums[0]
+        && have_equal_widths(&first.path, &second.path)
 }
 
 fn classify_file(path: &str) -> Result<FileKind> {

@@ -1,38 +1,60 @@
 //! `db migrate`: applies SQL files to many databases.
 //!
-//! Each database records its versions in the transaction that applies them. Their primary key makes a
-//! repeated or concurrent attempt fail, and an assertion one that would skip a file, so the command has no state
-//! of its own.
+//! Each database records its versions in the transaction that applies them. That transaction fails if the records
+//! have changed since they were read, so an attempt can be repeated, and the command has no state of its own.
 
+mod baseline;
 mod checksum;
 mod directives;
 mod down_sections;
 mod files;
 mod history;
+mod order;
+mod report;
 mod steps;
 mod versions;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::DatabaseName;
-use serde::Serialize;
 use serde_json::json;
 
+use self::baseline::count_baseline_migrations;
 use self::files::{Migration, read_migrations};
-use self::history::{History, TABLE_DEFINITION, build_insertion};
+use self::history::{History, build_insertion};
+use self::report::{Plan, Report};
 use self::steps::{ASSERTION_ERROR_PREFIX, Step};
 use super::api::ApiClient;
 use super::exit::Failure;
-use super::fleet::{Failures, FleetArguments, PermanentError, execute_batch, is_refusal};
-use super::output::{format_database_line, print_result};
+use super::fleet::{FleetArguments, PermanentError, execute_batch, is_refusal};
+use super::output::print_result;
+
+/// `VERIFY` fails if a `COMMIT` would, on a deferred key. `RELEASE` first makes the node correct its count of violations.
+const DRY_RUN_ENDING: [&str; 4] = [
+    "SAVEPOINT flotilla_dry_run",
+    "RELEASE flotilla_dry_run",
+    "PRAGMA foreign_keys = VERIFY",
+    "ROLLBACK",
+];
 
 #[derive(clap::Args)]
 pub struct MigrateArguments {
     /// Has files whose names start with their version, such as 0001_users.sql
     directory: PathBuf,
+    /// The last migration, by version or name, of the databases that have tables but that this command has never
+    /// migrated, or `none`. The files up to it are recorded there, and do not run
+    #[arg(long, value_name = "VERSION")]
+    baseline: Option<String>,
+    /// Only list the migrations that each database lacks
+    #[arg(long, conflicts_with_all = ["dry_run", "trial", "trial_only"])]
+    status: bool,
+    /// List and run the migrations, but roll them back
+    #[arg(long)]
+    dry_run: bool,
     /// Migrate this many databases first, and stop if one of them fails
     #[arg(long, value_name = "COUNT", default_value_t = 3)]
     trial: usize,
@@ -43,18 +65,13 @@ pub struct MigrateArguments {
     fleet: FleetArguments,
 }
 
-#[derive(Default, Serialize)]
-struct Report {
-    migrated_count: usize,
-    up_to_date_count: usize,
-    /// The databases that were not tried, because the command stopped after the trial.
-    pending_count: usize,
-    failures: Failures,
-}
-
 struct Migrator<'a> {
     client: &'a ApiClient,
     migrations: Vec<Migration>,
+    baseline_count: Option<usize>,
+    is_dry_run: bool,
+    /// Each distinct value once, since there can be millions of databases.
+    histories: RefCell<BTreeSet<Rc<History>>>,
     /// The databases in which an attempt may have committed.
     unconfirmed_names: RefCell<BTreeSet<DatabaseName>>,
 }
@@ -64,10 +81,17 @@ pub async fn migrate_databases(
     arguments: MigrateArguments,
     is_json: bool,
 ) -> Result<()> {
-    let MigrateArguments { directory, trial, trial_only, fleet } = arguments;
+    let MigrateArguments { directory, baseline, status, dry_run, trial, trial_only, fleet } =
+        arguments;
+    let migrations = read_migrations(&directory)?;
+    let baseline_count =
+        baseline.map(|baseline| count_baseline_migrations(&baseline, &migrations)).transpose()?;
     let migrator = Migrator {
         client,
-        migrations: read_migrations(&directory)?,
+        migrations,
+        baseline_count,
+        is_dry_run: dry_run,
+        histories: RefCell::default(),
         unconfirmed_names: RefCell::default(),
     };
     let names = fleet.select_databases(client).await?;
@@ -80,16 +104,26 @@ pub async fn migrate_databases(
         .try_for_each(|migration| get_steps(migration).map(drop))?;
 
     let names: Vec<_> = histories.keys().cloned().collect();
-    let (trial_names, other_names) = names.split_at(trial.min(names.len()));
+    let (trial_names, other_names) =
+        names.split_at(if status { 0 } else { trial.min(names.len()) });
     let migrate =
         async |name: &DatabaseName| migrator.migrate_database(name, histories[name].clone()).await;
-    report.migrated_count =
+    let mut success_count =
         fleet.run_on_all("trial", trial_names, &mut report.failures, migrate).await.len();
-    if trial_only || report.migrated_count < trial_names.len() {
+    if status || trial_only || success_count < trial_names.len() {
         report.pending_count = other_names.len();
     } else {
-        report.migrated_count +=
+        success_count +=
             fleet.run_on_all("migrating", other_names, &mut report.failures, migrate).await.len();
+    }
+    match dry_run {
+        true => report.dry_run_count = Some(success_count),
+        false => report.migrated_count = success_count,
+    }
+    if status || dry_run {
+        let create_plan =
+            |(name, history): (_, Rc<History>)| (name, Plan::new(&history, &migrator.migrations));
+        report.plans = Some(histories.into_iter().map(create_plan).collect());
     }
     let mut has_unknown_outcome = false;
     for name in migrator.unconfirmed_names.take() {
@@ -98,21 +132,10 @@ pub async fn migrate_databases(
             has_unknown_outcome = true;
         }
     }
-    print_result(is_json, &report, format_report)?;
+    print_result(is_json, &report, Report::format_text)?;
     ensure!(!has_unknown_outcome, Failure::OutcomeUnknown);
     ensure!(report.failures.is_empty(), "{} of the databases failed", report.failures.len());
     Ok(())
-}
-
-fn format_report(report: &Report) -> String {
-    let Report { migrated_count, up_to_date_count, pending_count, failures } = report;
-    let lines: String =
-        failures.iter().map(|(name, cause)| format_database_line(name, cause)).collect();
-    format!(
-        "{lines}Migrated: {migrated_count}. Up to date: {up_to_date_count}. Failed: {}. Not tried \
-         after the trial: {pending_count}.",
-        failures.len()
-    )
 }
 
 fn get_steps(migration: &Migration) -> Result<&[Step], PermanentError> {
@@ -121,11 +144,17 @@ fn get_steps(migration: &Migration) -> Result<&[Step], PermanentError> {
 }
 
 impl Migrator<'_> {
-    async fn read_history(&self, name: &DatabaseName) -> Result<History> {
-        History::read_from_database(self.client, name, &self.migrations).await
+    async fn read_history(&self, name: &DatabaseName) -> Result<Rc<History>> {
+        let history =
+            History::read_from_database(self.client, name, &self.migrations, self.baseline_count)
+                .await?;
+        let mut histories = self.histories.borrow_mut();
+        let history = histories.get(&history).cloned().unwrap_or_else(|| Rc::new(history));
+        histories.insert(history.clone());
+        Ok(history)
     }
 
-    async fn migrate_database(&self, name: &DatabaseName, mut history: History) -> Result<()> {
+    async fn migrate_database(&self, name: &DatabaseName, mut history: Rc<History>) -> Result<()> {
         while !history.is_complete() {
             let Err(error) = self.apply_migrations(name, &history).await? else { break };
             // An attempt with an unknown outcome, another process or a restore may have changed it.
@@ -140,9 +169,9 @@ impl Migrator<'_> {
 
     /// Applies all pending migrations of `history` or none. The inner error is that of a statement.
     async fn apply_migrations(&self, name: &DatabaseName, history: &History) -> Result<Result<()>> {
-        let mut steps =
-            Vec::from(["BEGIN IMMEDIATE", TABLE_DEFINITION].map(|sql| (None, json!({"sql": sql}))));
-        steps.push((None, history.build_precondition(&self.migrations)));
+        let mut steps = vec![(None, json!({"sql": "BEGIN IMMEDIATE"}))];
+        let preparation = history.build_preparation(&self.migrations);
+        steps.extend(preparation.into_iter().map(|statement| (None, statement)));
         for migration in history.list_pending(&self.migrations) {
             let path = &migration.path;
             steps.push((None, build_insertion(migration)));
@@ -150,9 +179,11 @@ impl Migrator<'_> {
                 steps.push((Some((path, number)), json!({"sql": sql, "want_rows": false})));
             }
         }
-        steps.push((None, json!({"sql": "COMMIT"})));
+        let ending = if self.is_dry_run { &DRY_RUN_ENDING[..] } else { &["COMMIT"] };
+        steps.extend(ending.iter().map(|sql| (None, json!({"sql": sql}))));
         let (sources, statements): (Vec<_>, _) = steps.into_iter().unzip();
-        let was_confirmed = self.unconfirmed_names.borrow_mut().insert(name.clone());
+        let was_confirmed =
+            !self.is_dry_run && self.unconfirmed_names.borrow_mut().insert(name.clone());
         let result = execute_batch(self.client, name, statements).await;
         if was_confirmed && result.as_ref().is_err_and(is_refusal) {
             self.unconfirmed_names.borrow_mut().remove(name);

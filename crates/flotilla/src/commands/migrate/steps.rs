@@ -187,9 +187,7 @@ fn translate_statement(statement: &str, state: &mut FileState) -> Result<Option<
         ("foreign_keys", Some("off" | "0" | "false" | "no")) => {
             state.has_enabled_foreign_keys = false;
             state.final_statements.insert(RESUME_FOREIGN_KEYS.to_owned());
-            let check = "SELECT 'PRAGMA foreign_keys = OFF needs nodes of version 0.3.0 or later' \
-                         FROM pragma_foreign_keys WHERE foreign_keys";
-            vec!["PRAGMA foreign_keys = SUSPEND".to_owned(), build_assertion(check)]
+            vec!["PRAGMA foreign_keys = SUSPEND".to_owned()]
         }
         ("defer_foreign_keys", Some("on" | "1" | "true" | "yes")) => {
             state.is_deferring = true;
