@@ -64,6 +64,7 @@ fn build_objects(input: &[u8]) -> Option<Vec<(String, Bytes)>> {
         segmented_lsn: Lsn(last_sequence.0),
         segments: vec![SegmentRef { id: 1, index_length }],
         damaged_slot: None,
+        log_buckets: Vec::new(),
     };
     let metadata = DatabaseMetadata {
         id: database_id,

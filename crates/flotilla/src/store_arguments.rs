@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 
 use anyhow::{Context, Result};
-use flotilla_store::{S3Credentials, S3Settings, StoreBackends, create_s3_backends};
+use flotilla_store::{S3Credentials, S3Settings, StoreBackends, StoreUrl, create_s3_backends};
 
 /// Returns the value of an environment variable. An empty value counts as unset.
 pub fn read_variable(name: &str) -> Option<String> {
@@ -51,7 +51,8 @@ pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result
 
 /// Names the store in an error message.
 pub fn describe_store(store_url: &str) -> String {
-    let endpoint = read_endpoint();
+    let Ok(url) = store_url.parse::<StoreUrl>() else { return "an invalid URL".to_owned() };
+    let (store_url, endpoint) = (url.get_name(), url.endpoint.or_else(read_endpoint));
     // The part before an `@` could be a password.
     match endpoint.as_deref().and_then(|endpoint| endpoint.rsplit('@').next()) {
         Some(endpoint) => format!("{store_url} at the endpoint {endpoint}"),

@@ -8,7 +8,9 @@ use std::time::Duration;
 use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use aws_lc_rs::{pbkdf2, rand};
 use flotilla_format::keys::CLUSTER_KEY;
-use flotilla_format::{ClusterRecord, decode_with_field, encode_with_field, get_format_version};
+use flotilla_format::{
+    ClusterRecord, StoredFormat, decode_with_field, encode_with_field, get_format_version,
+};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, StoreBackends};
 use serde::{Deserialize, Serialize};
@@ -122,7 +124,8 @@ async fn try_unlock_cluster(
         peer_key,
         upgrade_unix_time,
     };
-    if old_keys.as_ref() == Some(&new_keys) {
+    let is_current_version = get_format_version(&object.bytes) == Some(ClusterRecord::VERSION);
+    if is_current_version && old_keys.as_ref() == Some(&new_keys) {
         return Ok(Some(cluster));
     }
     // Nodes with different peer keys would fence each other.
@@ -137,10 +140,8 @@ async fn try_unlock_cluster(
     let bytes = encode_with_field(&record, KEYS_TAG, &new_keys);
     let outcome = store.put_if(CLUSTER_KEY, bytes, PutCondition::Matches(object.version)).await;
     let is_stored = matches!(outcome, PutOutcome::Stored(_));
-    if is_stored && plain_secret.is_some() {
-        tracing::info!(
-            "encrypted the cluster's secret, and raised its format version to {ENCRYPTED_VERSION}"
-        );
+    if is_stored && !is_current_version {
+        tracing::info!("raised the cluster's format version to {}", ClusterRecord::VERSION);
     }
     Ok(is_stored.then_some(cluster))
 }

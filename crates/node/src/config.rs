@@ -9,6 +9,8 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The URL at which clients and load balancers reach this node, without a final slash.
     pub client_url: String,
+    /// The failure domain of this node, if its operator has named one.
+    pub zone: Option<String>,
     /// The mean time between log uploads under load, unless batches are full.
     pub batch_interval: Duration,
     /// How many later batches repeat every record. 1 lets a stalled upload cost one interval instead of three,
@@ -46,6 +48,7 @@ impl NodeConfig {
         Self {
             peer_address,
             client_url: String::new(),
+            zone: None,
             batch_interval: Duration::from_millis(3),
             eager_repeat_count: 0,
             has_standbys: true,

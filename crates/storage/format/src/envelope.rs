@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The highest version of any kind.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 
 const INFALLIBLE: &str = "stored types contain only sequences of known length";
 const MAGIC: [u8; 4] = *b"FLOT";
@@ -32,11 +32,16 @@ pub(crate) fn create_corruption_error(cause: impl ToString) -> FormatError {
 /// A value that is stored in an envelope, with its fields in Postcard encoding.
 pub trait StoredFormat: Serialize + DeserializeOwned {
     const KIND: [u8; 4];
-    /// The version that is written. Nodes of two releases can run together if they need only kinds that both read.
+    /// The version that is written: the last one that changed the kind, or that earlier releases must refuse.
     const VERSION: u16 = 2;
 
     /// Decodes a payload of format version 1. A kind whose fields have changed overrides it.
     fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible(payload)
+    }
+
+    /// The same for versions 2 and 3, which have the same layouts.
+    fn decode_v2(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible(payload)
     }
 
@@ -108,7 +113,8 @@ pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, Format
     }
     let decode_payload = match get_format_version(content).unwrap_or_default() {
         1 => T::decode_v1,
-        2..=FORMAT_VERSION => decode_extensible,
+        2 | 3 => T::decode_v2,
+        FORMAT_VERSION => decode_extensible,
         version => return Err(FormatError::UnsupportedVersion(version)),
     };
     if !has_kind::<T>(content) {

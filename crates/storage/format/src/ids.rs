@@ -12,6 +12,10 @@ pub struct IncarnationId(#[serde(with = "postcard::fixint::le")] pub u64);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DatabaseId(#[serde(with = "postcard::fixint::le")] pub u128);
 
+/// Identifies a log bucket for as long as it keeps its objects. Random, and never reused.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogBucketId(#[serde(with = "postcard::fixint::le")] pub u64);
+
 macro_rules! implement_hexadecimal_text {
     ($name:ident, $integer:ty) => {
         impl fmt::Display for $name {
@@ -38,6 +42,7 @@ macro_rules! implement_hexadecimal_text {
 
 implement_hexadecimal_text!(IncarnationId, u64);
 implement_hexadecimal_text!(DatabaseId, u128);
+implement_hexadecimal_text!(LogBucketId, u64);
 
 /// The unit of ownership: the databases whose names hash to the same number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

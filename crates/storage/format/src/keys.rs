@@ -4,6 +4,9 @@ use crate::{BlobRef, Epoch, IncarnationId, PackId, ShardId, Slot};
 
 pub const CLUSTER_KEY: &str = "cluster";
 pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
+/// In each log bucket.
+pub const IDENTITY_KEY: &str = "identity";
+pub const LOG_BUCKETS_KEY: &str = "log-buckets";
 pub const LOG_PREFIX: &str = "log/";
 /// It sorts after the log of every incarnation.
 pub const LOG_PROBE_PREFIX: &str = "log/probe-";
@@ -35,6 +38,11 @@ pub fn format_log_prefix(incarnation: IncarnationId) -> String {
 
 pub fn format_slot_key(incarnation: IncarnationId, slot: Slot) -> String {
     format!("{}{:016x}", format_log_prefix(incarnation), slot.0)
+}
+
+/// In a log bucket. `parse_key_id` refuses it, so it is never taken for a slot.
+pub fn format_fence_key(incarnation: IncarnationId) -> String {
+    format!("{}fence", format_log_prefix(incarnation))
 }
 
 pub fn format_segment_prefix(incarnation: IncarnationId) -> String {

@@ -8,11 +8,13 @@ mod ids;
 pub mod keys;
 mod layer;
 mod log;
+mod log_buckets;
 mod metadata;
 mod receipt_file;
 mod record;
 mod segment;
 mod v1;
+mod v2;
 mod validation;
 
 pub use counters::{Epoch, Lsn, Sequence, Slot};
@@ -24,6 +26,7 @@ pub use envelope::{
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
 pub use log::{BatchPart, BatchSummary, BlobPart, BlobRef, LogEntry, Payload, SlotContent};
+pub use log_buckets::{LogBucketEntry, LogBucketRegistry};
 pub use metadata::*;
 pub use receipt_file::{ReceiptBlock, ReceiptFileBuilder, ReceiptFileRef, ReceiptIndex};
 pub use record::{Change, Receipt, ReceiptKey, Record};

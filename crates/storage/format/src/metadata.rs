@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
-    BatchPart, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, Lsn, PackId,
-    Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat, decode_extensible, v1,
+    BatchPart, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, LogBucketId,
+    Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat,
+    decode_extensible, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -23,7 +24,7 @@ pub struct ClusterRecord {
 
 impl StoredFormat for ClusterRecord {
     const KIND: [u8; 4] = *b"CLUS";
-    const VERSION: u16 = 3;
+    const VERSION: u16 = 4;
 }
 
 /// A counter that advances while an incarnation works. It affects liveness only, never safety.
@@ -32,6 +33,8 @@ pub struct Heartbeat(pub u64);
 
 impl StoredFormat for Heartbeat {
     const KIND: [u8; 4] = *b"BEAT";
+    /// It shows a starting node whether the running ones read version 4.
+    const VERSION: u16 = 4;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,8 @@ pub struct NodeRecord {
     pub segments: Vec<SegmentRef>,
     /// A slot that the sealer could not read, and that may have held further records of any shard.
     pub damaged_slot: Option<Slot>,
+    /// The buckets that hold the slots, of which a majority is a quorum. None means the main bucket.
+    pub log_buckets: Vec<LogBucketId>,
 }
 
 impl NodeRecord {
@@ -68,9 +73,14 @@ impl NodeRecord {
 
 impl StoredFormat for NodeRecord {
     const KIND: [u8; 4] = *b"NODE";
+    const VERSION: u16 = 4;
 
     fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible::<v1::NodeRecord>(payload).map(Self::from)
+    }
+
+    fn decode_v2(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible::<v2::NodeRecord>(payload).map(Self::from)
     }
 }
 

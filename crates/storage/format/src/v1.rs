@@ -152,6 +152,7 @@ impl From<NodeRecord> for crate::NodeRecord {
             segmented_lsn: record.segmented_lsn,
             segments: record.segments,
             damaged_slot: None,
+            log_buckets: Vec::new(),
         }
     }
 }

@@ -146,6 +146,7 @@ fn create_node_record() -> NodeRecord {
         segmented_lsn: Lsn(4000),
         segments: vec![SegmentRef { id: 8, index_length: 40 }],
         damaged_slot: None,
+        log_buckets: Vec::new(),
     }
 }
 
@@ -229,7 +230,14 @@ fn check_golden_files(version: u16) {
 
 #[test]
 fn golden_files_of_every_version_decode_to_the_same_values() {
-    (1..=Heartbeat::VERSION).for_each(check_golden_files);
+    (1..=2).for_each(check_golden_files);
+    check_golden_file("heartbeat", 4, Heartbeat(42));
+    let ids = [1, 2, u64::MAX].map(LogBucketId);
+    check_golden_file("node", 4, NodeRecord { log_buckets: ids.into(), ..create_node_record() });
+    check_golden_file("identity", 4, ids[2]);
+    let [current, retired] =
+        [0, 1].map(|index| vec![LogBucketEntry { id: ids[index], url: format!("s3://{index}") }]);
+    check_golden_file("log-buckets", 4, LogBucketRegistry { version: 3, current, retired });
     for version in 1..=ClusterRecord::VERSION {
         check_golden_file("cluster", version, ClusterRecord { shard_count: 1024, secret: [7; 32] });
     }

@@ -90,6 +90,7 @@ impl Log {
                 segmented_lsn: Lsn::ZERO,
                 segments: Vec::new(),
                 damaged_slot: None,
+                log_buckets: Vec::new(),
             };
             let outcome = log_store.swap_value(&format_node_key(incarnation), None, record).await;
             if let Ok(SwapOutcome::Stored(record)) = outcome {

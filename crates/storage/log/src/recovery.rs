@@ -192,6 +192,7 @@ mod tests {
             segmented_lsn: Lsn::ZERO,
             segments: Vec::new(),
             damaged_slot: None,
+            log_buckets: Vec::new(),
         };
         recover_entries(INCARNATION, slots, &record, Lsn::ZERO)
     }

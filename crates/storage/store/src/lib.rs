@@ -8,6 +8,7 @@ mod link;
 mod objects;
 mod probe;
 mod s3;
+mod store_url;
 mod traffic;
 
 pub use backend::{
@@ -20,4 +21,5 @@ pub use link::Backlog;
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
+pub use store_url::{StoreUrl, StoreUrlError, is_identifier};
 pub use traffic::TrafficClass;

@@ -229,7 +229,7 @@ fn invalid_settings_are_rejected() {
     for (store_url, endpoint, expected_cause) in [
         ("bucket/prefix", valid_endpoint, "scheme"),
         ("s3:///prefix", valid_endpoint, "BUCKET must"),
-        ("s3://a?b/prefix", valid_endpoint, "BUCKET must"),
+        ("s3://a#b/prefix", valid_endpoint, "BUCKET must"),
         ("s3://bucket/a/../b", valid_endpoint, "\"..\""),
         ("s3://a--use1-az4--x-s3", "https://s3.us-east-1.amazonaws.com", "unset AWS_ENDPOINT_URL"),
         ("s3://bucket", "localhost:1", "endpoint"),

@@ -7,13 +7,13 @@ use object_store::aws::{
 };
 use object_store::path::Path;
 use object_store::{RetryConfig, StaticCredentialProvider};
-use url::Url;
 
 use super::S3Backend;
 use super::dns::CachingResolver;
 use super::http::{SharedConnector, create_client_options, create_http_client};
 use super::renewal::{ClientFactory, RenewingClient};
-use crate::{StoreBackend, StoreBackends};
+use crate::store_url::parse_endpoint;
+use crate::{StoreBackend, StoreBackends, StoreUrl, is_identifier};
 
 /// Of a directory bucket, and of an access point for one.
 const EXPRESS_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
@@ -76,37 +76,23 @@ fn convert_error(error: impl ToString) -> S3SettingsError {
     S3SettingsError(error.to_string())
 }
 
-/// Creates the clients for `store_url`, of the form `s3://BUCKET/PREFIX`. Sends no request.
+/// Creates the clients for `store_url`, whose parameters override `settings`. Sends no request.
 pub fn create_s3_backends(
     store_url: &str,
     settings: &S3Settings,
 ) -> Result<StoreBackends, S3SettingsError> {
-    let (bucket, prefix) = parse_store_url(store_url)?;
+    let StoreUrl { bucket, prefix, endpoint, region, .. } =
+        store_url.parse().map_err(convert_error)?;
+    let settings = &S3Settings {
+        endpoint: endpoint.or(settings.endpoint.clone()),
+        region: region.or(settings.region.clone()),
+        ..settings.clone()
+    };
     let create_backend = || -> Result<Arc<dyn StoreBackend>, S3SettingsError> {
-        let client = RenewingClient::new(create_client_factory(bucket, &prefix, settings)?);
+        let client = RenewingClient::new(create_client_factory(&bucket, &prefix, settings)?);
         Ok(Arc::new(S3Backend { client, prefix: prefix.clone() }))
     };
     Ok(StoreBackends { log: create_backend()?, background: create_backend()? })
-}
-
-/// Returns the bucket, and the prefix, which is empty or ends in `/`.
-fn parse_store_url(store_url: &str) -> Result<(&str, String), S3SettingsError> {
-    let create_error = |cause: &str| {
-        S3SettingsError(format!("the store URL must have the form s3://BUCKET/PREFIX: {cause}"))
-    };
-    let location =
-        store_url.strip_prefix("s3://").ok_or_else(|| create_error("the scheme is not s3"))?;
-    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    if !is_identifier(bucket) {
-        return Err(create_error("BUCKET must consist of letters, digits, '.', '-' and '_'"));
-    }
-    let prefix = Path::parse(prefix).map_err(|error| create_error(&error.to_string()))?;
-    Ok((bucket, if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") }))
-}
-
-fn is_identifier(text: &str) -> bool {
-    text.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
 }
 
 fn create_client_factory(
@@ -125,7 +111,10 @@ fn create_client_factory(
     let is_express = EXPRESS_SUFFIXES.iter().any(|suffix| bucket.ends_with(suffix));
     let (mut uses_tls, mut session_path) = (true, None);
     if let Some(endpoint) = &settings.endpoint {
-        let mut endpoint = parse_endpoint(endpoint)?;
+        let mut endpoint = parse_endpoint(endpoint).ok_or_else(|| {
+            // The text is not repeated in the error, since it may contain a password.
+            convert_error("the store endpoint must have the form http[s]://HOST[:PORT]")
+        })?;
         // With an endpoint the bucket goes in the path, but S3 Express accepts it only in the host.
         if is_express && endpoint.domain().is_some_and(|host| host.ends_with(".amazonaws.com")) {
             return Err(S3SettingsError(format!(
@@ -198,16 +187,4 @@ fn create_credential_provider(
         secret_key: secret_access_key.clone(),
         token: session_token.clone(),
     })))
-}
-
-fn parse_endpoint(endpoint: &str) -> Result<Url, S3SettingsError> {
-    let is_valid = |url: &Url| {
-        ["http", "https"].contains(&url.scheme())
-            && (url.username(), url.password(), url.query(), url.fragment())
-                == ("", None, None, None)
-    };
-    // The text is not repeated in the error, since it may contain a password.
-    Url::parse(endpoint).ok().filter(is_valid).ok_or_else(|| {
-        S3SettingsError("the store endpoint must have the form http[s]://HOST[:PORT]".into())
-    })
 }
