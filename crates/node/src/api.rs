@@ -67,9 +67,6 @@ pub enum TokenScope {
     IssuedAt { unix_time_ms: u64 },
 }
 
-/// A body and not an operation, so that an owner of release 0.3.0 ignores it.
-pub const SNAPSHOT_BODY: &[u8] = b"snapshot";
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     /// The body and the reply are those of Hrana's pipeline endpoint.
@@ -81,8 +78,10 @@ pub enum Operation {
         max_size_bytes: Option<u64>,
     },
     Delete,
-    /// Replies with `Info`. With the admin's credential and `SNAPSHOT_BODY`, the shard first stores a snapshot.
+    /// Replies with `Info`.
     Describe,
+    /// Like `Describe`, once the database's shard has stored a snapshot.
+    WriteSnapshot,
     /// Changes the given settings and replies with `Info`.
     Configure {
         max_size_bytes: Option<u64>,

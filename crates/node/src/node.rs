@@ -143,10 +143,10 @@ impl Node {
             && self.ownership.has_known_all_owners()
     }
 
-    /// Returns whether the node is ready, reaches the store and its peers, and forwards requests as fast
-    /// as they do. It can be false on all nodes at once, so a load balancer must fall back to `is_ready`.
+    /// Returns whether the node is ready, can load shards, reaches the store and its peers, and forwards requests
+    /// as fast as they do. It can be false on all nodes at once, so a load balancer must fall back to `is_ready`.
     pub fn is_preferred(&self) -> bool {
-        self.is_ready() && self.cluster.is_healthy()
+        self.is_ready() && self.cluster.is_healthy() && !self.has_only_unloadable_shards()
     }
 
     /// Moves all shards to other nodes. The node still forwards requests afterwards.

@@ -111,7 +111,7 @@ async fn dispatch_request(
             encode_reply(&(), Bytes::new())
         }
         PeerRequest::PrepareShard(preparation) => {
-            encode_reply(&node.prepare_replica(preparation, body).await, Bytes::new())
+            encode_reply(&node.prepare_replica(preparation).await, Bytes::new())
         }
         PeerRequest::WarmCache(warming) => {
             let reply = node.runtime.run_on(Pool::Background, node.clone().warm_cache(warming));
@@ -120,10 +120,7 @@ async fn dispatch_request(
         PeerRequest::MeasureActivity => {
             encode_reply(&node.measure_own_activity().await, Bytes::new())
         }
-        PeerRequest::CheckReadiness => {
-            let (is_ready, warnings) = node.report_health();
-            encode_reply(&is_ready, warnings)
-        }
+        PeerRequest::CheckReadiness => encode_reply(&node.report_health(), Bytes::new()),
         PeerRequest::RequestShards(request) => {
             encode_reply(&node.balancer.give_shards(node, request).await, Bytes::new())
         }

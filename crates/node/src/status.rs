@@ -71,28 +71,29 @@ impl Node {
         members: &[MemberStatus],
     ) -> Vec<(MemberHealth, Vec<String>)> {
         let checks = members.iter().map(async |member| {
-            let Some((is_ready, warnings)) = self.fetch_health(member.incarnation).await else {
-                return (MemberHealth::Unreachable, Vec::new());
-            };
-            let health = if is_ready { MemberHealth::Ready } else { MemberHealth::NotReady };
-            (health, String::from_utf8_lossy(&warnings).lines().map(String::from).collect())
+            let report = self.fetch_health(member.incarnation).await;
+            report.unwrap_or((MemberHealth::Unreachable, Vec::new()))
         });
         join_all(checks).await
     }
 
-    /// Returns `is_ready`, and a line for each warning. Those are the reply's body, which 0.2.0
-    /// ignores and leaves empty.
-    pub(crate) fn report_health(&self) -> (bool, Bytes) {
-        (self.is_ready(), self.get_warnings().join("\n").into())
+    /// Returns this node's health and warnings.
+    pub(crate) fn report_health(&self) -> (MemberHealth, Vec<String>) {
+        let is_ready = self.is_ready() && !self.has_only_unloadable_shards();
+        let health = if is_ready { MemberHealth::Ready } else { MemberHealth::NotReady };
+        (health, self.get_warnings().into_iter().map(String::from).collect())
     }
 
-    async fn fetch_health(&self, incarnation: IncarnationId) -> Option<(bool, Bytes)> {
+    async fn fetch_health(
+        &self,
+        incarnation: IncarnationId,
+    ) -> Option<(MemberHealth, Vec<String>)> {
         if incarnation == self.incarnation {
             return Some(self.report_health());
         }
         let member = self.cluster.get_view().get_member(incarnation).cloned()?;
         let call = self.cluster.call(&member, &PeerRequest::CheckReadiness, Bytes::new());
-        self.runtime.run_with_timeout(HEALTH_TIMEOUT, call).await?.ok()
+        Some(self.runtime.run_with_timeout(HEALTH_TIMEOUT, call).await?.ok()?.0)
     }
 
     /// Returns the client URL of the member that this node believes to own `database`.

@@ -42,6 +42,7 @@ impl Node {
         let previous_causes = std::mem::take(&mut monitor.causes);
         for (cause, is_active) in [
             ("requests_stalled", self.cluster.is_impaired()),
+            ("unloadable_shards", self.has_unloadable_shard()),
             ("store_throttling", self.context.store.is_throttled()),
             ("slow_node", self.cluster.own.get_capacity().is_limited()),
             ("checkpoints_behind", is_overdue(monitor.checkpoint_target.1)),

@@ -95,7 +95,7 @@ impl Cluster {
     pub async fn start_machines(&self, machine_count: usize) -> Result<(), Failure> {
         let machines = &self.machines[..machine_count];
         machines.iter().for_each(Machine::start);
-        let is_ready = wait_until(START_TIMEOUT, || machines.iter().all(|m| m.is_ready())).await;
+        let is_ready = wait_until(START_TIMEOUT, || machines.iter().all(|m| m.has_started())).await;
         require(is_ready, || format!("some nodes are not ready after {START_TIMEOUT:?}"))
     }
 

@@ -82,6 +82,12 @@ impl Machine {
         self.get_node().is_some_and(|node| node.is_preferred())
     }
 
+    /// Returns whether the node is ready, or would be if it could load a shard.
+    pub fn has_started(&self) -> bool {
+        let has_damage = |node: Arc<Node>| node.is_ready() && node.has_only_unloadable_shards();
+        self.is_ready() || self.get_node().is_some_and(has_damage)
+    }
+
     /// Starts a process, unless one is running.
     pub fn start(self: &Rc<Self>) {
         if self.get_process().is_some() {

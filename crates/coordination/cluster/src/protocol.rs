@@ -75,7 +75,6 @@ pub(crate) enum ReplyHeader<T> {
     Accepted(T),
     TargetIsGone,
     SenderIsSealed,
-    Malformed,
     /// The target's store has no record of the sender.
     SenderIsUnknown,
 }

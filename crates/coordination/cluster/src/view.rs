@@ -7,7 +7,7 @@ use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::{Epoch, Heartbeat, IncarnationId, ShardId};
+use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_runtime::CancellationToken;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -79,13 +79,9 @@ pub struct Member {
     pub(crate) state: Mutex<MemberState>,
     pub(crate) contact_times: Mutex<ContactTimes>,
     pub(crate) link: Mutex<Link>,
-    /// During a rolling upgrade, an older member refuses every request of a new kind.
-    pub(crate) version_warning: Once,
     /// False until it is known that this node's store is the member's, and not a copy of that.
     pub(crate) has_same_store: AtomicBool,
-    pub(crate) store_warning: Once,
-    /// The first that this node has read. Locked while a task waits for it to change.
-    pub(crate) first_heartbeat: tokio::sync::Mutex<Option<Heartbeat>>,
+    pub(crate) refusal_warning: Once,
     pub(crate) sealed: CancellationToken,
 }
 
@@ -336,10 +332,8 @@ impl View {
             state: Mutex::default(),
             contact_times: Mutex::default(),
             link: Mutex::default(),
-            version_warning: Once::new(),
             has_same_store: AtomicBool::new(false),
-            store_warning: Once::new(),
-            first_heartbeat: None.into(),
+            refusal_warning: Once::new(),
             sealed: CancellationToken::new(),
         };
         (!self.is_sealed(incarnation)).then(|| {

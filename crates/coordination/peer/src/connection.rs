@@ -34,8 +34,8 @@ pub enum ConnectionKind {
 impl ConnectionKind {
     pub const ALL: [Self; 3] = [Self::Control, Self::Data, Self::Bulk];
 
-    /// Returns the bytes that precede the TLS handshake: a magic number, the protocol version and
-    /// the kind, by which the server selects the pool.
+    /// Returns the bytes that precede the TLS handshake: a magic number, and the kind, by which
+    /// the server selects the pool.
     pub fn get_preamble(self) -> [u8; 6] {
         [b'F', b'L', b'P', b'R', 2, self as u8]
     }

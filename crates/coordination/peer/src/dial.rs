@@ -11,7 +11,7 @@ use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{ConnectionKind, Stream, prepare_socket};
-use crate::key::SERVER_NAME;
+use crate::key::{SERVER_NAME, is_version_mismatch, require_version};
 use crate::{PeerKey, TransportError};
 
 /// Attempts overlap: a later one succeeds soon after a partition heals, while an earlier one gives
@@ -44,6 +44,7 @@ impl Dialer {
             Err(_) => Err(ErrorKind::TimedOut.into()),
         };
         result.map_err(|error| match error.kind() {
+            _ if is_version_mismatch(&error) => TransportError::VersionMismatch,
             // A process that is exiting, or a proxy in front of a dead one, accepts and then closes.
             ErrorKind::ConnectionRefused
             | ErrorKind::ConnectionReset
@@ -60,7 +61,9 @@ impl Dialer {
         let mut socket = prepare_socket(self.connect_to_host(address).await?)?;
         socket.write_all(&kind.get_preamble()).await?;
         let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-        Ok(self.key.connector.connect(server_name, socket).await?.into())
+        let stream = self.key.connector.connect(server_name, socket).await?;
+        require_version(stream.get_ref().1)?;
+        Ok(stream.into())
     }
 
     async fn connect_to_host(&self, address: &str) -> io::Result<TcpStream> {

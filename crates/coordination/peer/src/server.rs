@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::connection::{ConnectionKind, FrameReader, prepare_socket, run_connection};
 use crate::frame::{Frame, FrameKind, MAX_MESSAGE_BYTES, check_length, get_message_length};
+use crate::key::require_version;
 use crate::{Message, MessageHandler, PeerKey};
 
 /// Three connections from each of 1,000 nodes, with room for their replacements.
@@ -86,7 +87,7 @@ impl Server {
         let mut preamble = [0; 6];
         timeout(HANDSHAKE_TIMEOUT, socket.read_exact(&mut preamble)).await??;
         let kind = (ConnectionKind::ALL.into_iter().find(|kind| kind.get_preamble() == preamble))
-            .ok_or_else(|| io::Error::other("unknown protocol or protocol version"))?;
+            .ok_or_else(|| io::Error::other("unknown protocol"))?;
         let socket = socket.into_std()?;
         self.runtime.run_on(kind.get_pool(), self.clone().serve_connection(socket, kind)).await
     }
@@ -98,6 +99,7 @@ impl Server {
     ) -> io::Result<Infallible> {
         let socket = prepare_socket(TcpStream::from_std(socket)?)?;
         let stream = timeout(HANDSHAKE_TIMEOUT, self.key.acceptor.accept(socket)).await??;
+        require_version(stream.get_ref().1)?;
         let (send_queue, mut queued_frames) = kind.create_send_queue();
         let receive_frames = |reader| self.receive_requests(reader, kind, send_queue);
         Err(run_connection(stream.into(), kind, &mut queued_frames, receive_frames).await)

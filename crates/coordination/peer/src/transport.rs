@@ -1,6 +1,8 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::key::PROTOCOL_VERSION;
+
 /// A request or a reply. `header` is small; `body` is passed on without a copy and may have tens of MB.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Message {
@@ -21,6 +23,11 @@ pub enum TransportError {
     /// No process listens at the address. The request was not delivered.
     #[error("the peer refused the connection")]
     Refused,
+    /// The request was not delivered.
+    #[error(
+        "the peer does not speak protocol version {PROTOCOL_VERSION}: run the same release on all nodes"
+    )]
+    VersionMismatch,
     /// The request may have been delivered, or may be delivered later.
     #[error("the connection to the peer failed: {0}")]
     Failed(String),

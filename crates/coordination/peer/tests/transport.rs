@@ -210,6 +210,28 @@ fn node_of_another_cluster_is_rejected() {
 }
 
 #[test]
+fn peer_with_another_protocol_version_or_none_is_rejected() {
+    run_test(async |mut fixture| {
+        for versions in [&["flotilla/0"][..], &[]] {
+            let other_key = PeerKey::derive_with_versions(&SECRET, versions);
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            serve_peers(&fixture.runtime, listener, &other_key, fixture.handler.clone()).unwrap();
+            let transport =
+                TcpTransport::new(fixture.runtime.clone(), &PeerKey::derive(&SECRET), CLIENT_IP);
+            fixture.transport = TcpTransport::new(fixture.runtime.clone(), &other_key, CLIENT_IP);
+            for result in [
+                transport.call(&address, Lane::Data, Message::default()).await.map(drop),
+                fixture.call("echo", "x").await.map(drop),
+            ] {
+                assert!(matches!(result, Err(TransportError::VersionMismatch)), "{result:?}");
+            }
+        }
+        assert_eq!(fixture.handler.request_count.load(SeqCst), 0);
+    });
+}
+
+#[test]
 fn malformed_connections_are_closed() {
     run_test(async |fixture| {
         for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"FLPR\x01\x01not a TLS record", b"FL"] {

@@ -96,6 +96,18 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
         insert_items(&node.client, "undamaged", 1).await?;
         let row_count = &read_fingerprint(&node.client, "undamaged").await?[0][0];
         assert_eq!(*row_count, 101, "the row count of the undamaged database after {context}");
+    } else {
+        ensure!(node.client.check_health().await.is_err(), "healthy after {context}");
+        let check_status = || async {
+            let status = node.client.get_status().await?;
+            let mut members = status["members"].as_array().into_iter().flatten();
+            let member =
+                members.find(|member| member["incarnation"] == status["incarnation"]).unwrap();
+            ensure!(member["health"] == "not_ready", "{member}");
+            ensure!(member["warnings"][0] == "unloadable_shards", "{member}");
+            Ok(())
+        };
+        wait_until("the status reports the damage", check_status).await?;
     }
     node.check_process()
 }

@@ -7,8 +7,7 @@ use flotilla_shard::{DatabaseView, NewDatabase, ShardError};
 use super::{Execution, create_volume_id};
 use crate::errors::{Failure, report_bad_request, report_unknown_outcome};
 use crate::{
-    Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply,
-    RestrictionChanges, SNAPSHOT_BODY,
+    DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, MAX_SIZE_BYTES_RANGE, Reply, RestrictionChanges,
 };
 
 pub(crate) fn describe_database(
@@ -138,16 +137,16 @@ impl Execution {
         Ok(Reply::Done)
     }
 
+    pub(super) async fn write_snapshot(&self) -> Result<Reply, Failure> {
+        // It ends early only if the shard stops, which `describe` then reports.
+        let shard = self.shard.clone();
+        let snapshot = async move { shard.write_requested_snapshot().await };
+        self.wait_unless_abandoned(self.executor.runtime.run_on(Pool::Background, snapshot))
+            .await?;
+        self.describe().await
+    }
+
     pub(super) async fn describe(&self) -> Result<Reply, Failure> {
-        if matches!(self.request.credential, Credential::Admin)
-            && self.request.body == SNAPSHOT_BODY
-        {
-            // It ends early only if the shard stops, which `open_database` then reports.
-            let shard = self.shard.clone();
-            let snapshot = async move { shard.write_requested_snapshot().await };
-            self.wait_unless_abandoned(self.executor.runtime.run_on(Pool::Background, snapshot))
-                .await?;
-        }
         let database = self.open_database().await?;
         self.wait_until_shard_is_visible().await?;
         Ok(self.create_info_reply(&database))

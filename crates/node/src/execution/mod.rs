@@ -209,6 +209,7 @@ impl Execution {
             }
             Operation::Delete => self.delete_database().await,
             Operation::Describe => self.describe().await,
+            Operation::WriteSnapshot => self.write_snapshot().await,
             Operation::Configure { max_size_bytes, restrictions, revokes_tokens } => {
                 let reply =
                     self.configure_database(max_size_bytes, restrictions, revokes_tokens).await?;

@@ -88,6 +88,17 @@ impl ShardMover for Arc<Node> {
 }
 
 impl Node {
+    /// Returns whether this node has failed to load a shard that still has no owner.
+    pub(crate) fn has_unloadable_shard(&self) -> bool {
+        let view = self.cluster.get_view();
+        self.ownership.failures.lock().keys().any(|shard| view.get_orphans().contains_key(shard))
+    }
+
+    /// Returns whether this node owns no shard, because those that it has claimed cannot be loaded.
+    pub fn has_only_unloadable_shards(&self) -> bool {
+        self.shards.get_count() == 0 && self.has_unloadable_shard()
+    }
+
     pub(crate) fn get_serving_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
         self.shards.get(id).filter(|shard| shard.is_serving())
     }

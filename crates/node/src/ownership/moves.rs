@@ -15,7 +15,7 @@ use flotilla_shard::{Grant, Shard};
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 
-use super::replicas::{PREPARATION_TIMEOUT, Preparation, SHEDDING_BODY};
+use super::replicas::{PREPARATION_TIMEOUT, Preparation};
 use crate::Node;
 use crate::execution::create_volume_id;
 use crate::protocol::PeerRequest;
@@ -79,8 +79,8 @@ impl Node {
                         let warming = node.warm_target(&shard, target);
                         let timeout = deadline.saturating_sub(node.runtime.get_monotonic_time());
                         let result = node.runtime.run_with_timeout(timeout, warming).await;
-                        // A refusal does not end the move: an older release does not know the request.
-                        (result.is_some() || reason != MoveReason::Balance).then_some(())?;
+                        (result.flatten().is_some() || reason != MoveReason::Balance)
+                            .then_some(())?;
                     }
                     if !node.ownership.transitions.lock().insert(id) {
                         return None;
@@ -187,10 +187,9 @@ impl Node {
         // The target waits for its turn, and then replays.
         let timeout = 2 * PREPARATION_TIMEOUT;
         let log = shard.locate_records();
-        let request =
-            PeerRequest::PrepareShard(Preparation { shard: shard.id, log, reserved: None });
-        let body = if reason == MoveReason::Shed { SHEDDING_BODY } else { Bytes::new() };
-        let call = self.cluster.call::<Option<()>>(target, &request, body);
+        let is_shedding = reason == MoveReason::Shed;
+        let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, is_shedding });
+        let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
         let get_weight = || target.get_capacity().get_weight();
         let (initial_weight, call) = (get_weight(), self.runtime.run_with_timeout(timeout, call));

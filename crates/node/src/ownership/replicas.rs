@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_format::{IncarnationId, InheritedLog, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::{Replica, prepare_orphan, prepare_shard};
@@ -20,19 +19,13 @@ pub(super) const PREPARATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// More moves at once would fill the link with their records, and delay the commits of this node.
 pub(super) const MAX_CONCURRENT_PREPARATIONS: usize = 8;
 
-/// The body of a `Preparation` from a node that sheds its shards, whose weight the receiver may not know yet.
-/// Older releases ignore it.
-pub(super) const SHEDDING_BODY: Bytes = Bytes::from_static(b"shed");
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Preparation {
     pub shard: ShardId,
     pub log: InheritedLog,
-    pub reserved: Option<ReservedField>,
+    /// The sender sheds its shards, and the receiver may not know its weight yet.
+    pub is_shedding: bool,
 }
-
-/// Only release 0.2.0 sends one, and it is ignored.
-type ReservedField = (Vec<(u64, Vec<u32>)>, Duration);
 
 /// Locked while a task replays.
 type SharedReplica = Arc<tokio::sync::Mutex<Option<Replica>>>;
@@ -58,18 +51,14 @@ impl Replicas {
 
 impl Node {
     /// The receiving side of `prepare_target`. `None` is a refusal.
-    pub(crate) async fn prepare_replica(
-        self: &Arc<Self>,
-        preparation: Preparation,
-        body: Bytes,
-    ) -> Option<()> {
-        let Preparation { shard: id, log, .. } = preparation;
+    pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
+        let Preparation { shard: id, log, is_shedding } = preparation;
         if id.0 >= self.shard_count || !self.cluster.is_receiving() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
         let mut stored = shared.try_lock_owned().ok()?;
-        if body == SHEDDING_BODY && stored.is_none() && !self.cluster.has_fast_link().await {
+        if is_shedding && stored.is_none() && !self.cluster.has_fast_link().await {
             return None;
         }
         let _permit = match *stored {

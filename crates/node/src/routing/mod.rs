@@ -225,7 +225,7 @@ impl Router {
             Decision::Attempt => {}
             Decision::ProbeFirst => {
                 let probe =
-                    self.cluster.call::<bool>(member, &PeerRequest::CheckReadiness, Bytes::new());
+                    self.cluster.call::<()>(member, &PeerRequest::CheckReadiness, Bytes::new());
                 Box::pin(probe).await.ok()?;
             }
             Decision::GiveUp => return Some(Err(delivery.give_up())),

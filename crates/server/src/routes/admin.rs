@@ -9,12 +9,10 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bytes::Bytes;
 use bytesize::ByteSize;
 use flotilla_format::{DatabaseName, Restrictions};
 use flotilla_node::{
-    ClusterActivity, Credential, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, Request,
-    RestrictionChanges, SNAPSHOT_BODY,
+    ClusterActivity, DatabaseInfo, ErrorCode, ListQuery, Operation, Reply, RestrictionChanges,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -189,15 +187,7 @@ async fn revoke_tokens(
             info = fetch_info(&state, database.clone(), operation).await?;
         }
         // `repair` can give up any record that is only in a log.
-        let (credential, body) = (Credential::Admin, Bytes::from_static(SNAPSHOT_BODY));
-        let request = Request {
-            database,
-            credential,
-            idempotency_key: None,
-            operation: Operation::Describe,
-            body,
-        };
-        Ok::<_, ApiError>(state.node.execute(request).await?)
+        fetch_info(&state, database, Operation::WriteSnapshot).await
     };
     complete_revocation.await.map_err(|ApiError(error)| {
         let message = format!(

@@ -25,7 +25,6 @@ fn is_ready(state: &ServerState) -> bool {
     !state.config.drain_request.is_cancelled() && state.node.is_ready()
 }
 
-/// `strict` is a parameter and not a path, because 0.2.0 ignores it and always checks strictly.
 async fn check_health(
     State(state): State<Arc<ServerState>>,
     RawQuery(query): RawQuery,
@@ -35,7 +34,7 @@ async fn check_health(
     } else if state.node.is_isolated() {
         "the node reaches neither the store nor its peers"
     } else if query.as_deref() == Some("strict") && !state.node.is_preferred() {
-        "the node does not reach the store or its peers, or has a slower processor or network than they do"
+        "the node does not reach the store or its peers, can load no shard, or has a slower processor or network than they do"
     } else {
         return Ok("ok\n");
     };

@@ -1,11 +1,9 @@
 //! Copies of a bucket beside the original, and outdated copies of a manifest in place of the current one.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, Outcome, check_history};
 use flotilla_format::keys::{
@@ -13,17 +11,15 @@ use flotilla_format::keys::{
 };
 use flotilla_format::{Epoch, Manifest, NodeRecord, PackId, ShardId, StoredFormat};
 use flotilla_node::Operation;
-use flotilla_peer::{Message, MessageHandler};
 use flotilla_shard::collect_sealed_log;
 use flotilla_shard::inspect::find_outdated_manifests;
 use flotilla_shard::repair::Repairer;
-use parking_lot::Mutex;
 
 use super::script::{require_success, run_script, wait_for_condition, wait_for_match};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, Store};
-use crate::executor::{ProcessId, random, sleep};
+use crate::executor::{random, sleep};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
 
@@ -70,36 +66,6 @@ pub async fn run_copied_bucket() -> Result<(), Failure> {
         copy.shut_down().await;
         let is_unchanged = cluster.list_incarnations() == incarnations;
         result.and(require(is_unchanged, || "a node of the original was fenced".to_owned()))
-    })
-    .await
-}
-
-/// Records each request, and answers as release 0.3.0 answers one of an unknown kind.
-#[derive(Default)]
-struct OlderPeer(Mutex<BTreeSet<Bytes>>);
-
-#[async_trait]
-impl MessageHandler for OlderPeer {
-    async fn handle_message(&self, message: Message) -> Message {
-        const MALFORMED_REPLY: &[u8] = &[3];
-        self.0.lock().insert(message.header);
-        Message { header: Bytes::from_static(MALFORMED_REPLY), body: Bytes::new() }
-    }
-}
-
-/// An original of an older release accepts any sender, so the node on the copy may send it nothing but
-/// the one request that it does not know.
-pub async fn run_copy_beside_older_release() -> Result<(), Failure> {
-    run_script(ClusterConfig::new(1, 4, 4), async |cluster| {
-        cluster.write_all_databases(Target::Any).await?;
-        cluster.machines[0].kill();
-        let peer = Arc::new(OlderPeer::default());
-        cluster.network.set_listener(0, Some((ProcessId::ENVIRONMENT, peer.clone())));
-        let copy = start_machine_on_copy(cluster).await?;
-        let result = create_databases(&copy).await;
-        copy.shut_down().await;
-        let requests = peer.0.lock().clone();
-        result.and(require(requests.len() == 1, || format!("the original got {requests:?}")))
     })
     .await
 }

@@ -313,8 +313,6 @@ pub enum Scenario {
     DamagedManifestOfLiveOwner,
     /// A node starts on a copy of the bucket, beside the original cluster.
     CopiedBucket,
-    /// The same, beside a node that accepts any sender.
-    CopyBesideOlderRelease,
     /// A manifest is replaced by its copy from before a release.
     UndoneRelease,
     /// A manifest is replaced by its copy from before a move.
@@ -572,7 +570,6 @@ impl Scenario {
                 write_budget::run_damaged_manifest_of_live_owner().await
             }
             Self::CopiedBucket => copied_objects::run_copied_bucket().await,
-            Self::CopyBesideOlderRelease => copied_objects::run_copy_beside_older_release().await,
             Self::UndoneRelease => copied_objects::run_undone_release().await,
             Self::UndoneMove => copied_objects::run_undone_move(Restart::None).await,
             Self::UndoneMoveAndRestart => copied_objects::run_undone_move(Restart::Receiver).await,

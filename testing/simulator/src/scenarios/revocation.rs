@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::{Action, OperationKind, get_database_name};
-use flotilla_node::{Operation, SNAPSHOT_BODY};
+use flotilla_node::Operation;
 use futures::future::try_join_all;
 
 use super::script::{require_success, run_script};
@@ -59,8 +59,8 @@ pub async fn run_overlapping_snapshot_requests() -> Result<(), Failure> {
         let request_snapshots = async |_| {
             for _ in 0..100 {
                 cluster.write_all_databases(Target::Any).await?;
-                let (name, body) = (get_database_name(0), Bytes::from_static(SNAPSHOT_BODY));
-                let request = create_request(&name, Operation::Describe, body);
+                let name = get_database_name(0);
+                let request = create_request(&name, Operation::WriteSnapshot, Bytes::new());
                 cluster
                     .send_request(Target::Any, 0, request)
                     .await

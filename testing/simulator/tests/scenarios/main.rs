@@ -485,11 +485,6 @@ fn claim_of_an_own_manifest_replays_the_own_log() {
 }
 
 #[test]
-fn node_on_a_copied_bucket_sends_no_request_to_an_older_release() {
-    assert_seeds_pass(Scenario::CopyBesideOlderRelease, 3);
-}
-
-#[test]
 fn node_on_a_copied_bucket_forms_its_own_cluster() {
     assert_seeds_pass(Scenario::CopiedBucket, 3);
 }

@@ -43,8 +43,6 @@ pub struct Capacity {
     level: u8,
     /// The node also delays the requests that it only forwards.
     pub is_slow_entry: bool,
-    /// Always false. Peers of release 0.2.0 expect a flag here.
-    _reserved: bool,
     relapse_count: u8,
     /// The level at which the node was last slow.
     slow_level: u8,
@@ -52,13 +50,7 @@ pub struct Capacity {
 
 impl Default for Capacity {
     fn default() -> Self {
-        Self {
-            level: FULL_LEVEL,
-            is_slow_entry: false,
-            _reserved: false,
-            relapse_count: 0,
-            slow_level: FULL_LEVEL,
-        }
+        Self { level: FULL_LEVEL, is_slow_entry: false, relapse_count: 0, slow_level: FULL_LEVEL }
     }
 }
 

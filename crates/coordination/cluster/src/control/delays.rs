@@ -34,23 +34,7 @@ impl Resource {
 
 /// One value for each `Resource`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "EncodedDelays", into = "EncodedDelays")]
 pub(crate) struct Delays(pub [Duration; 3]);
-
-/// The layout in peer messages. Only release 0.2.0 uses the second delay.
-type EncodedDelays = [Duration; 4];
-
-impl From<EncodedDelays> for Delays {
-    fn from([store, _, processor, network]: EncodedDelays) -> Self {
-        Self([store, processor, network])
-    }
-}
-
-impl From<Delays> for EncodedDelays {
-    fn from(Delays([store, processor, network]): Delays) -> Self {
-        [store, Duration::ZERO, processor, network]
-    }
-}
 
 impl Delays {
     pub fn from_fn(get_delay: impl FnMut(Resource) -> Duration) -> Self {

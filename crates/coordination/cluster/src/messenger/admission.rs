@@ -11,7 +11,7 @@ use flotilla_peer::{Lane, Message};
 
 use super::{CallError, Messenger};
 use crate::Member;
-use crate::control::{MAX_TIMEOUT, PING_INTERVAL};
+use crate::control::MAX_TIMEOUT;
 use crate::protocol::{AnyRequest, ControlRequest, ReplyHeader, encode_refusal};
 
 impl Messenger {
@@ -44,30 +44,13 @@ impl Messenger {
         relay: Option<IncarnationId>,
     ) -> Result<(), CallError> {
         let request = AnyRequest::<()>::Control(ControlRequest::CheckSender.into());
-        match self.send_unchecked::<()>(target, relay, Lane::Control, request, Bytes::new()).await {
-            Ok(_) => {}
-            // Releases up to 0.3.0 accept every sender.
-            Err(CallError::Malformed) => {
-                let heartbeat = target.sealed.run_until_cancelled(self.wait_for_heartbeat(target));
-                heartbeat.await.ok_or(CallError::Undelivered)?;
-            }
+        let result =
+            self.send_unchecked::<()>(target, relay, Lane::Control, request, Bytes::new()).await;
+        match result {
+            Ok(_) => target.has_same_store.store(true, Relaxed),
             Err(CallError::Unknown) => return Err(CallError::Undelivered),
             Err(error) => return Err(error),
         }
-        target.has_same_store.store(true, Relaxed);
         Ok(())
-    }
-
-    /// Waits until the heartbeat of `target` has changed in this node's store.
-    async fn wait_for_heartbeat(&self, target: &Member) {
-        let mut first_heartbeat = target.first_heartbeat.lock().await;
-        while !target.has_same_store.load(Relaxed) {
-            if let Some(heartbeat) = self.directory.read_heartbeat(target.incarnation).await
-                && *first_heartbeat.get_or_insert_with(|| heartbeat.clone()) != heartbeat
-            {
-                return;
-            }
-            self.runtime.sleep(PING_INTERVAL).await;
-        }
     }
 }

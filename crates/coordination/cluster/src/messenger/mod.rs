@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::{IncarnationId, decode_extensible};
+use flotilla_format::IncarnationId;
 use flotilla_peer::{Lane, Message, Transport, TransportError};
 use flotilla_runtime::Runtime;
 use serde::Serialize;
@@ -28,10 +28,8 @@ pub enum CallError {
     TargetIsGone,
     /// No process listens at the address. The request was not executed.
     Refused,
-    /// The target is not known to use this node's store. The request was not executed.
+    /// The target is not known to use this node's store and protocol version. The request was not executed.
     Undelivered,
-    /// The target does not know this kind of request. The request was not executed.
-    Malformed,
     /// The request may have been executed, or may be executed later.
     Unknown,
 }
@@ -84,11 +82,7 @@ impl Messenger {
             // Boxed, so that it does not enlarge the future of each request.
             Box::pin(self.check_target(target, relay)).await?;
         }
-        let result = self.send_unchecked(target, relay, lane, request, body).await;
-        if let Err(CallError::Malformed) = result {
-            warn_of_version(target);
-        }
-        result
+        self.send_unchecked(target, relay, lane, request, body).await
     }
 
     async fn send_unchecked<R: DeserializeOwned>(
@@ -113,9 +107,14 @@ impl Messenger {
         let reply = match target.sealed.run_until_cancelled(call).await.flatten() {
             Some(Ok(reply)) if !reply.header.is_empty() => reply,
             Some(Err(TransportError::Refused)) => return Err(CallError::Refused),
+            Some(Err(error @ TransportError::VersionMismatch)) => {
+                let address = &next_hop.address;
+                next_hop.refusal_warning.call_once(|| tracing::error!(address, "{error}"));
+                return Err(CallError::Undelivered);
+            }
             _ => return Err(CallError::Unknown),
         };
-        match decode_extensible(&reply.header) {
+        match postcard::from_bytes(&reply.header) {
             Ok(ReplyHeader::Accepted(header)) => {
                 next_hop.contact_times.lock().last_reply = self.runtime.get_monotonic_time();
                 Ok((header, reply.body))
@@ -127,16 +126,12 @@ impl Messenger {
             }
             Ok(ReplyHeader::SenderIsUnknown) => {
                 let address = &target.address;
-                target.store_warning.call_once(|| {
+                target.refusal_warning.call_once(|| {
                     tracing::warn!(address, "a peer's store has no record of this node");
                 });
                 Err(CallError::Undelivered)
             }
-            Ok(ReplyHeader::Malformed) => Err(CallError::Malformed),
-            Err(_) => {
-                warn_of_version(target);
-                Err(CallError::Unknown)
-            }
+            Err(_) => Err(CallError::Unknown),
         }
     }
 
@@ -158,19 +153,15 @@ impl Messenger {
         &self,
         message: &Message,
     ) -> Result<(AnyRequest<T>, IncarnationId), Message> {
-        let RequestHeader { sender, target, request } = decode_extensible(&message.header)
-            .map_err(|_| encode_refusal(ReplyHeader::Malformed))?;
+        let RequestHeader { sender, target, request } = postcard::from_bytes(&message.header)
+            .map_err(|error| {
+                tracing::error!(%error, "cannot decode the request of a peer");
+                Message::default()
+            })?;
         if target != self.directory.own.incarnation || self.runtime.is_cancelled() {
             return Err(encode_refusal(ReplyHeader::TargetIsGone));
         }
         self.admit_sender(sender).await?;
         Ok((request, sender))
     }
-}
-
-fn warn_of_version(member: &Member) {
-    let address = &member.address;
-    member.version_warning.call_once(|| {
-        tracing::warn!(address, "a peer speaks another protocol version");
-    });
 }
