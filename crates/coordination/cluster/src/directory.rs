@@ -1,6 +1,6 @@
 //! Keeps this node's `View` up to date with what it hears from peers and reads in the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,7 +35,6 @@ pub struct Directory {
     takeover_time: Mutex<Option<Duration>>,
     /// What peers knew of the shards whose owner did not answer when this node joined.
     reported_epochs: Mutex<BTreeMap<ShardId, Epoch>>,
-    announced_shards: Mutex<BTreeSet<ShardId>>,
     change_signal: Notify,
     pub(crate) is_suspended: AtomicBool,
 }
@@ -64,7 +63,6 @@ impl Directory {
             uncollected,
             takeover_time,
             reported_epochs: Mutex::default(),
-            announced_shards: Mutex::default(),
             change_signal,
             is_suspended: AtomicBool::new(false),
         }
@@ -129,11 +127,6 @@ impl Directory {
     pub fn get_min_epoch(&self, shard: ShardId) -> Epoch {
         let reported_epoch = self.reported_epochs.lock().get(&shard).copied();
         self.get_view().get_route(shard).epoch.max(reported_epoch.unwrap_or_default())
-    }
-
-    /// Returns whether an owner has announced `shard`. Any other epoch may come from an outdated manifest.
-    pub fn is_announced(&self, shard: ShardId) -> bool {
-        self.announced_shards.lock().contains(&shard)
     }
 
     pub(crate) fn record_epoch(&self, shard: ShardId, epoch: Epoch) {
@@ -201,7 +194,6 @@ impl Directory {
 
     pub(crate) fn record_announcement(&self, sender: IncarnationId, announcement: Announcement) {
         let now = self.runtime.get_monotonic_time();
-        self.announced_shards.lock().extend(announcement.shards.iter().map(|(shard, _)| shard));
         let mut view = self.view.write();
         let mut is_new = false;
         if let Some(member) = view.add_member(sender, &announcement.address) {

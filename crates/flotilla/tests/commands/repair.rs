@@ -272,12 +272,28 @@ async fn check_outdated_manifest(restores_latest: bool, has_inherited_log: bool)
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repair_fails_while_a_pack_is_missing() {
+    let fixture = Fixture::start_with_snapshots("100ms", "1s").await;
+    let check_snapshot = || async {
+        let bytes = fixture.read_object(&format_manifest_key(ShardId(0))).await;
+        ensure!(Manifest::decode(&bytes)?.checkpoint >= Sequence(4), "a table is in no snapshot");
+        Ok(())
+    };
+    wait_until("a snapshot has both tables", check_snapshot).await.unwrap();
+    fixture.harness.run_command("repair --store STORE --yes").await.expect_success();
+    fixture.kill_node().await;
+    fixture.delete_objects(&fixture.list_keys("layers").await).await;
+    let outcome = fixture.harness.run_command("repair --store STORE --yes").await;
+    let report = outcome.expect_failure(4, "is damaged");
+    assert!(report.contains("not repairable: shard 0: object layers/0/"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn manifest_that_omits_a_later_owner_is_never_repaired() {
     check_manifest_of_earlier_owner(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: repair succeeds on a refused manifest")]
 async fn outdated_manifest_without_unreadable_records_is_reported() {
     check_manifest_of_earlier_owner(4).await;
 }
@@ -312,8 +328,7 @@ async fn check_manifest_of_earlier_owner(checkpoint: u64) {
     fixture.overwrite_objects(&segments, |bytes| bytes.fill(0)).await;
     fixture.overwrite_objects(&keys, |bytes| *bytes = outdated.encode().into()).await;
     let refusal = fixture.harness.run_command("repair --store STORE --yes --reset-shard 0").await;
-    assert_ne!(refusal.exit_code, Some(0), "known issue: repair succeeds on a refused manifest");
     let report = refusal.expect_failure(4, "is damaged");
-    assert!(report.contains("outdated copy without layers/0/"), "{report}");
+    assert!(report.contains("outdated copy with version"), "{report}");
     assert_eq!(read_manifest().await, outdated);
 }

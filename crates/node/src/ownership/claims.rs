@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::{Member, Route};
-use flotilla_format::{NodeRecord, ShardId};
+use flotilla_format::ShardId;
 use flotilla_runtime::Pool;
-use flotilla_shard::{ClaimOutcome, Grant, LogEnds, claim_shard};
-use flotilla_store::TrafficClass;
+use flotilla_shard::{ClaimOutcome, Grant, claim_shard};
 
 use crate::errors::report_storage_failure;
 use crate::protocol::PeerRequest;
@@ -216,27 +215,10 @@ impl Node {
         self.shards.get(id).is_none() && transitions.insert(id)
     }
 
-    /// A member that has answered announces its shards, so its log is not read.
-    async fn load_log_ends(&self) -> Option<&LogEnds> {
-        let has_answered =
-            |id| self.cluster.get_member(id).is_some_and(|member| member.get_profile().is_some());
-        let store = self.context.store.with_class(TrafficClass::Recovery);
-        let read_logs = || {
-            let orphan_count = self.cluster.get_view().get_orphans().len();
-            let is_cold_start = 2 * orphan_count > self.shard_count as usize;
-            LogEnds::read_logs(&store, NodeRecord::FIRST_VERSION, is_cold_start, has_answered)
-        };
-        self.ownership.log_ends.get_or_init(read_logs).await.as_ref()
-    }
-
     async fn acquire_shard(self: Arc<Self>, id: ShardId, grant: Option<Grant>) {
         let replica = self.ownership.replicas.take_replica(id).await;
-        let log_ends = match grant.is_some() || self.cluster.is_announced(id) {
-            true => None,
-            false => self.load_log_ends().await,
-        };
         let min_epoch = self.cluster.get_min_epoch(id);
-        let mut outcome = claim_shard(&self.context, id, min_epoch, log_ends, replica, grant).await;
+        let mut outcome = claim_shard(&self.context, id, min_epoch, replica, grant).await;
         if let Ok(ClaimOutcome::Owned { owner, .. }) = outcome
             && let Err(error) = self.cluster.complete_seal(owner).await
         {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use flotilla_cluster::Member;
 use flotilla_format::ShardId;
-use flotilla_shard::{LogEnds, Shard};
+use flotilla_shard::Shard;
 use parking_lot::Mutex;
 
 pub(crate) use self::balancing::Balancer;
@@ -40,8 +40,6 @@ pub(crate) struct Ownership {
     transitions: Mutex<BTreeSet<ShardId>>,
     /// The shards whose last claim failed, when, and why.
     failures: Mutex<BTreeMap<ShardId, (Duration, NodeError)>>,
-    /// Read for the first claim of a shard that no owner has announced.
-    log_ends: tokio::sync::OnceCell<Option<LogEnds>>,
     replicas: Replicas,
     stop_permits: Permits<{ moves::MAX_CONCURRENT_STOPS }>,
     preparation_permits: Permits<{ replicas::MAX_CONCURRENT_PREPARATIONS }>,

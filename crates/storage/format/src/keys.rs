@@ -27,6 +27,11 @@ pub fn format_manifest_key(shard: ShardId) -> String {
     format!("{MANIFEST_PREFIX}{shard}")
 }
 
+/// It sorts before the manifest, so a copy of the bucket in key order has no watermark above its manifest.
+pub fn format_watermark_key(shard: ShardId) -> String {
+    format!("manifest-watermarks/{shard}")
+}
+
 /// Each incarnation has its own, since some stores allow a key one write a second. `parse_key_id` refuses them.
 pub fn format_checkpoint_probe_keys(incarnation: IncarnationId) -> [String; 2] {
     [MANIFEST_PREFIX, NODE_PREFIX].map(|prefix| format!("{prefix}probe-{incarnation}"))

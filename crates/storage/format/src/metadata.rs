@@ -66,11 +66,6 @@ pub struct NodeRecord {
     pub log_buckets: Vec<LogBucketId>,
 }
 
-impl NodeRecord {
-    /// The `version` of a new record. A lower one identifies an incarnation of release 0.4.0 or earlier.
-    pub const FIRST_VERSION: u64 = 1 << 40;
-}
-
 impl StoredFormat for NodeRecord {
     const KIND: [u8; 4] = *b"NODE";
     const VERSION: u16 = 4;
@@ -213,4 +208,24 @@ impl StoredFormat for Manifest {
     fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible::<v1::Manifest>(payload).map(Self::from)
     }
+}
+
+/// Describes the latest manifest of a shard on which an owner has relied. An earlier one is an outdated copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestWatermark {
+    pub version: u64,
+    pub epoch: Epoch,
+    pub last_sequence: Sequence,
+}
+
+impl From<&Manifest> for ManifestWatermark {
+    fn from(manifest: &Manifest) -> Self {
+        let Manifest { version, epoch, .. } = *manifest;
+        Self { version, epoch, last_sequence: manifest.get_last_sequence() }
+    }
+}
+
+impl StoredFormat for ManifestWatermark {
+    const KIND: [u8; 4] = *b"MARK";
+    const VERSION: u16 = 4;
 }

@@ -80,7 +80,7 @@ impl Log {
         let (incarnation, record) = loop {
             let incarnation = IncarnationId(runtime.generate_random_u64());
             let record = NodeRecord {
-                version: NodeRecord::FIRST_VERSION,
+                version: 0,
                 writer: incarnation,
                 status: NodeStatus::Live,
                 peer_address: config.peer_address.clone(),

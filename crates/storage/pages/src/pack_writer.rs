@@ -29,7 +29,6 @@ struct OpenPack {
 pub struct PackWriter<'a> {
     packs: &'a PackSet,
     epoch: Epoch,
-    first_id: Option<u64>,
     store: Store,
     open_pack: Option<OpenPack>,
     uploads: VecDeque<BoxFuture<'static, ()>>,
@@ -41,17 +40,11 @@ impl<'a> PackWriter<'a> {
         Self {
             packs,
             epoch,
-            first_id: None,
             store: store.clone(),
             open_pack: None,
             uploads: VecDeque::new(),
             written_bytes: 0,
         }
-    }
-
-    /// Gives the first pack `first_id` instead of a random id. No other writer of the epoch may have had it.
-    pub fn with_first_id(self, first_id: Option<u64>) -> Self {
-        Self { first_id, ..self }
     }
 
     pub(crate) fn get_page_store(&self) -> &'a Arc<PageStore> {
@@ -82,9 +75,8 @@ impl<'a> PackWriter<'a> {
         permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Layer> {
         let open_pack = self.open_pack.get_or_insert_with(|| {
-            let generate_id = || self.store.get_runtime().generate_random_u64();
             let id =
-                PackId { epoch: self.epoch, id: self.first_id.take().unwrap_or_else(generate_id) };
+                PackId { epoch: self.epoch, id: self.store.get_runtime().generate_random_u64() };
             OpenPack {
                 id,
                 pack: self.packs.open_pack(id, 0),

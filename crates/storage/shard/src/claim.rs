@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use flotilla_budget::{Demand, Kind};
 use flotilla_format::keys::format_manifest_key;
-use flotilla_format::{
-    Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, Sequence, ShardId,
-};
+use flotilla_format::{Epoch, IncarnationId, InheritedLog, Manifest, NodeStatus, ShardId};
 use flotilla_log::{LogReader, LogReaders};
 use flotilla_pages::PageError;
+use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
+use futures::FutureExt;
 use futures::future::{Either, join, select, try_join};
 
-use crate::evidence::{Evidence, LogEnds};
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
 use crate::snapshot::StoredSnapshot;
+use crate::watermark::{StoredWatermark, check_version};
 use crate::{Grant, Replica, Shard, ShardContext};
 
 /// How long a replay waits for the write budget while it may keep another node from claiming the shard.
@@ -94,18 +94,19 @@ pub async fn prepare_orphan(
 }
 
 /// Claims and loads a shard that this incarnation is neither serving, claiming nor releasing. `min_epoch`
-/// is one that the shard is known to have reached. Pass `log_ends` if no owner has announced the shard to this
-/// incarnation, so that only the store shows its epoch. Call it on `Pool::Background`.
+/// is one that the shard is known to have reached. Call it on `Pool::Background`.
 pub async fn claim_shard(
     context: &Arc<ShardContext>,
     id: ShardId,
     min_epoch: Epoch,
-    log_ends: Option<&LogEnds>,
     replica: Option<Replica>,
     grant: Option<Grant>,
 ) -> Result<ClaimOutcome, PageError> {
     let (runtime, store, key) = (&context.runtime, &context.store, format_manifest_key(id));
     let start_time = runtime.get_monotonic_time();
+    let watermark_store = context.log_readers.store.clone();
+    let read_watermark = async move { StoredWatermark::read_object(&watermark_store, id).await };
+    let watermark = runtime.run_on(Pool::Background, read_watermark).shared();
     let find_grant =
         |manifest: &Manifest| grant.as_ref().filter(|grant| grant.is_valid_for(manifest));
     let mut replica = replica.filter(|replica| replica.manifest.value.epoch >= min_epoch);
@@ -134,11 +135,13 @@ pub async fn claim_shard(
                 log => log,
             },
         };
-        if find_grant(&current.value).is_none()
-            && current.value.owner != Some(context.incarnation)
+        // A grant spares a move the wait for the watermark.
+        let min_version = match find_grant(&current.value) {
+            Some(grant) => grant.manifest_version,
+            None => watermark.clone().await.value.version,
+        };
+        if let Err(error) = check_version(id, &current.value, min_version)
             && !is_mutated(Mutation::IgnoreManifestEpoch)
-            && let Err(error) =
-                check_evidence(context, id, &current.value, log.as_ref(), log_ends).await
         {
             let previous = std::mem::replace(&mut current, store.read_value(&key).await?);
             if previous.value == current.value {
@@ -156,7 +159,14 @@ pub async fn claim_shard(
         manifest.epoch += 1;
         manifest.owner = Some(context.incarnation);
         manifest.writer = manifest.owner;
-        let swap = store.swap_value(&key, Some(&current.version), manifest);
+        let swap = async {
+            let outcome = store.swap_value(&key, Some(&current.version), manifest).await?;
+            let mut watermark = watermark.clone().await;
+            if let SwapOutcome::Stored(manifest) = &outcome {
+                watermark.raise_to(context, id, &manifest.value).await;
+            }
+            Ok::<_, ObjectError>((outcome, watermark))
+        };
         let load = load_replica(
             context,
             &context.log_readers,
@@ -184,7 +194,8 @@ pub async fn claim_shard(
                 loaded => (swap.await, loaded),
             }
         };
-        match (outcome?, loaded) {
+        let (outcome, watermark) = outcome?;
+        match (outcome, loaded) {
             (SwapOutcome::Stored(Versioned { value, version }), loaded @ (Err(_) | Ok(None))) => {
                 let released = Manifest { version: value.version + 1, owner: None, ..value };
                 current = store.swap_value(&key, Some(&version), released).await?.into_current();
@@ -204,33 +215,13 @@ pub async fn claim_shard(
                             .set(time);
                     }
                 }
-                return Ok(start_shard(context, &manifest, replica));
+                return Ok(start_shard(context, &manifest, watermark, replica));
             }
             (SwapOutcome::Superseded(manifest), loaded) => {
                 (current, replica) = (manifest, loaded.ok().flatten())
             }
         }
     }
-}
-
-/// Fails if the store has an object that `manifest` omits. `log` is that of its sealed owner.
-async fn check_evidence(
-    context: &ShardContext,
-    id: ShardId,
-    manifest: &Manifest,
-    log: Option<&InheritedLog>,
-    log_ends: Option<&LogEnds>,
-) -> Result<(), ObjectError> {
-    let (store, owner_sequence) =
-        (&context.log_readers.store, log.map_or(Sequence::ZERO, |log| log.last_sequence));
-    let evidence = match log_ends {
-        Some(_) => Some(Evidence::list_packs(store, id, log_ends).await),
-        // The replay finds any gap before these records.
-        None if owner_sequence > manifest.get_last_sequence() => None,
-        None => Evidence::find_next_pack(store, id, manifest).await,
-    };
-    let Some(evidence) = evidence else { return Ok(()) };
-    evidence.check_manifest(store, manifest, owner_sequence).await
 }
 
 /// Returns `None` if the log is not sealed.
@@ -299,10 +290,11 @@ async fn load_replica(
 fn start_shard(
     context: &Arc<ShardContext>,
     manifest: &Versioned<Manifest>,
+    watermark: StoredWatermark,
     Replica { id, packs, contents, .. }: Replica,
 ) -> ClaimOutcome {
     let epoch = manifest.value.epoch;
     // An earlier owner may have left packs behind, so the first maintenance sweeps for them.
-    let stored = StoredSnapshot::new(manifest, if epoch > Epoch(1) { 0 } else { 2 });
+    let stored = StoredSnapshot::new(manifest, watermark, if epoch > Epoch(1) { 0 } else { 2 });
     ClaimOutcome::Claimed(Shard::new(context.clone(), id, epoch, packs, contents, stored))
 }

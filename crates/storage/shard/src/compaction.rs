@@ -5,13 +5,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flotilla_format::{DatabaseId, IncarnationId, PackId, Sequence, ShardId};
+use flotilla_format::{DatabaseId, PackId};
 use flotilla_pages::{Merge, PackWriter, PageError, Replacement, Version};
 use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
 
 use crate::Shard;
-use crate::evidence::{MARKERS_PER_RECORD, compute_marker_id};
 
 /// Merges that are not required write one part in this many of the bytes that snapshots have written.
 const ALLOWANCE_DIVISOR: u64 = 5;
@@ -31,24 +30,6 @@ pub(crate) struct Compaction {
     needs_repetition: bool,
     /// Stored, but in no manifest yet.
     pub replacements: Replacements,
-    /// That of this owner's last snapshot, and the last of its markers that a compaction has taken.
-    checkpoint: Sequence,
-    marker_index: u64,
-}
-
-impl Compaction {
-    pub fn set_checkpoint(&mut self, checkpoint: Sequence) {
-        if checkpoint > self.checkpoint {
-            (self.checkpoint, self.marker_index) = (checkpoint, 0);
-        }
-    }
-
-    /// A compaction may replace the only pack that has a snapshot's marker.
-    fn take_marker_id(&mut self, owner: IncarnationId, shard: ShardId) -> Option<u64> {
-        self.marker_index += 1;
-        (self.marker_index < MARKERS_PER_RECORD)
-            .then(|| compute_marker_id(owner, shard, self.checkpoint, self.marker_index))
-    }
 }
 
 impl Shard {
@@ -85,8 +66,7 @@ impl Shard {
         let versions = self.run_in_foreground(list_versions).await;
         let merges = plan_merges(&versions, &mut self.compaction.lock().allowance_bytes);
         let store = self.context.store.with_class(TrafficClass::Deferrable);
-        let marker_id = self.compaction.lock().take_marker_id(self.context.incarnation, self.id);
-        let mut writer = PackWriter::new(&self.packs, self.epoch, &store).with_first_id(marker_id);
+        let mut writer = PackWriter::new(&self.packs, self.epoch, &store);
         let mut replacements = Replacements::new();
         for (version, merge) in merges {
             let result = merge.write(version, &mut writer).await;

@@ -1,14 +1,16 @@
 //! Reads a cluster's data from the bucket alone, without a node and without writing.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use flotilla_budget::WriteBudget;
-use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key};
+use flotilla_format::keys::{
+    CLUSTER_KEY, format_manifest_key, format_pack_key, format_pack_prefix,
+};
 use flotilla_format::{
     ClusterRecord, DatabaseName, Epoch, IncarnationId, InheritedLog, LogEntry, Manifest,
-    NodeRecord, NodeStatus, Sequence, ShardId,
+    NodeRecord, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
@@ -18,8 +20,8 @@ use tokio::sync::Mutex;
 use crate::Replica;
 pub use crate::collection::find_outdated_manifests;
 use crate::collection::has_manifest;
-use crate::evidence::Evidence;
 pub use crate::receipts::verify_receipt_files;
+use crate::watermark::{StoredWatermark, check_version};
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
@@ -125,29 +127,26 @@ impl BucketReader {
         }
     }
 
-    /// Fails if a pack shows that the manifest of `shard` is an outdated copy.
-    pub async fn check_later_packs(&self, shard: ShardId) -> Result<(), ObjectError> {
-        let evidence = Evidence::list_packs(&self.store, shard, None).await;
+    /// Fails if the manifest of `shard` is an outdated copy, which nodes refuse.
+    pub async fn check_watermark(&self, shard: ShardId) -> Result<(), ObjectError> {
+        let watermark = StoredWatermark::read_object(&self.store, shard).await;
+        let manifest = self.store.read_value::<Manifest>(&format_manifest_key(shard)).await?;
+        check_version(shard, &manifest.value, watermark.value.version)
+    }
+
+    /// Returns the keys of the packs that the manifest of `shard` needs and the store lacks. It reads no pack.
+    pub async fn list_missing_packs(&self, shard: ShardId) -> Result<Vec<String>, ObjectError> {
         let key = format_manifest_key(shard);
-        let manifest = self.store.read_value::<Manifest>(&key).await?.value;
-        let check_manifest = async {
-            let Some(owner) = manifest.owner else {
-                return evidence.check_manifest(&self.store, &manifest, Sequence::ZERO).await;
-            };
-            let reader = self.readers.open_reader(owner);
-            let record = reader.read_record().await?;
-            if record.status != NodeStatus::Sealed {
-                // Its log may still grow, so only packs of later epochs count.
-                let released = Manifest { owner: None, ..manifest.clone() };
-                return evidence.check_manifest(&self.store, &released, Sequence::ZERO).await;
-            }
-            let owner_sequence = reader.find_last_sequence(record, shard).await?;
-            evidence.check_manifest(&self.store, &manifest, owner_sequence).await
-        };
-        match check_manifest.await {
-            Err(_) if self.store.read_value::<Manifest>(&key).await?.value != manifest => Ok(()),
-            result => result,
+        let mut pack_sizes = self.store.read_value::<Manifest>(&key).await?.value.pack_sizes;
+        let entries = self.store.list(&format_pack_prefix(shard)).await;
+        let stored_keys: BTreeSet<_> = entries.into_iter().map(|entry| entry.key).collect();
+        pack_sizes.retain(|(id, _)| !stored_keys.contains(&format_pack_key(shard, *id)));
+        if !pack_sizes.is_empty() {
+            // An owner deletes a pack after it has stored a manifest without it.
+            let latest = self.store.read_value::<Manifest>(&key).await?.value;
+            pack_sizes.retain(|(id, _)| latest.has_pack(*id));
         }
+        Ok(pack_sizes.into_iter().map(|(id, _)| format_pack_key(shard, id)).collect())
     }
 
     /// Returns one region of the database file, and checks every page of its layers.

@@ -2,6 +2,7 @@
 //! owners replay them. `journal/hand-over.md` has the reasons.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, FormatError, IncarnationId, InheritedLog, Manifest, ShardId};
@@ -10,6 +11,7 @@ use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::ObjectError;
 use serde::{Deserialize, Serialize};
 
+use crate::watermark::check_version;
 use crate::{Shard, ShardContext};
 
 /// States that an owner has stopped a shard for good, and where its records end. It stays true, so any
@@ -18,6 +20,8 @@ use crate::{Shard, ShardContext};
 pub struct Grant {
     epoch: Epoch,
     pub(crate) log: InheritedLog,
+    /// A manifest of `epoch` with a lower version is an outdated copy.
+    pub(crate) manifest_version: u64,
 }
 
 impl Grant {
@@ -63,7 +67,7 @@ impl Shard {
         let snapshot = async {
             let mut stored = self.stored.lock().await;
             // If the manifest of an idle shard is damaged, only this owner still has its contents.
-            let is_forced = !self.has_stored_manifest(&stored).await;
+            let is_forced = self.detect_manifest_damage(&mut stored).await;
             self.write_snapshot(&mut stored, is_forced).await;
         };
         self.stopped.run_until_cancelled(snapshot).await;
@@ -100,7 +104,8 @@ impl Shard {
         }
         let log = self.locate_records();
         self.context.stopped_shards.lock().insert(self.id, log.last_sequence);
-        Grant { epoch: self.epoch, log }
+        let manifest_version = self.manifest_version.load(Ordering::Relaxed);
+        Grant { epoch: self.epoch, log, manifest_version }
     }
 
     /// Returns the stopped shard's charges to the write budget. A request that still refers to the shard may be
@@ -124,6 +129,7 @@ impl Shard {
         let (store, key) = (&self.context.store, format_manifest_key(self.id));
         let mut current = store.read_value::<Manifest>(&key).await?;
         while grant.is_valid_for(&current.value) {
+            check_version(self.id, &current.value, grant.manifest_version)?;
             let (version, writer) = (current.value.version + 1, Some(self.context.incarnation));
             let mut manifest = Manifest { version, writer, owner: None, ..current.value };
             manifest.inherit_log(grant.log.clone());

@@ -3,11 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use flotilla_format::keys::{
-    format_manifest_key, format_node_key, format_pack_prefix, parse_pack_key,
-};
+use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
     DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest, PackId,
     Sequence, StoredFormat,
@@ -15,28 +12,26 @@ use flotilla_format::{
 use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectVersion, PutCondition, PutOutcome, Versioned};
+use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
 use futures::future::join;
 
 use crate::backlog::RecordCharges;
 use crate::compaction::Replacements;
-use crate::evidence::compute_marker_id;
 use crate::receipts::ReceiptCut;
-use crate::{Shard, ShardContext, ShardError};
+use crate::watermark::{StoredWatermark, create_condition};
+use crate::{Shard, ShardError};
 
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
-const NODE_RECORD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the owner knows of the manifest that it loaded or last wrote.
 ///
 /// Each write expects exactly this version, so it fails once another node has claimed the shard.
 pub(crate) struct StoredSnapshot {
-    object_version: ObjectVersion,
+    condition: PutCondition,
     pub version: u64,
     checkpoint: Sequence,
-    /// The first record that the manifest lacks, until a snapshot has taken its marker.
-    marker_sequence: Option<Sequence>,
+    watermark: StoredWatermark,
     packs: BTreeSet<PackId>,
     snapshots_until_sweep: u32,
     /// Since the claim.
@@ -44,12 +39,16 @@ pub(crate) struct StoredSnapshot {
 }
 
 impl StoredSnapshot {
-    pub fn new(manifest: &Versioned<Manifest>, snapshots_until_sweep: u32) -> Self {
+    pub fn new(
+        manifest: &Versioned<Manifest>,
+        watermark: StoredWatermark,
+        snapshots_until_sweep: u32,
+    ) -> Self {
         Self {
-            object_version: manifest.version.clone(),
+            condition: PutCondition::Matches(manifest.version.clone()),
             version: manifest.value.version,
             checkpoint: manifest.value.checkpoint,
-            marker_sequence: Some(manifest.value.get_last_sequence().saturating_add(1)),
+            watermark,
             packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
             snapshots_until_sweep,
             maintenance_count: 0,
@@ -87,7 +86,7 @@ impl Shard {
     pub async fn write_requested_snapshot(self: &Arc<Self>) {
         let snapshot = async {
             let mut stored = self.stored.lock().await;
-            let is_forced = !self.has_stored_manifest(&stored).await;
+            let is_forced = self.detect_manifest_damage(&mut stored).await;
             self.maintain_snapshot(&mut stored, is_forced).await;
         };
         self.stopped.run_until_cancelled(snapshot).await;
@@ -119,7 +118,6 @@ impl Shard {
         {
             stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
             // The previous owner's compaction is lost, and an idle shard has no snapshot to start another.
-            self.compaction.lock().set_checkpoint(stored.checkpoint);
             self.start_compaction(0);
             let shard = self.clone();
             self.context.runtime.spawn(Pool::Background, async move {
@@ -139,16 +137,22 @@ impl Shard {
         self.context.runtime.run_on(Pool::Foreground, async move { function(&shard) }).await
     }
 
-    /// Returns whether the store has the manifest that this owner loaded or last wrote.
-    pub(crate) async fn has_stored_manifest(&self, stored: &StoredSnapshot) -> bool {
+    /// Returns whether the store lacks the manifest that this owner loaded or last wrote. The next snapshot
+    /// then replaces what it has instead.
+    pub(crate) async fn detect_manifest_damage(&self, stored: &mut StoredSnapshot) -> bool {
         let object = self.context.store.get(&format_manifest_key(self.id), None).await;
-        object.is_some_and(|object| {
-            object.version == stored.object_version && Manifest::decode(&object.bytes).is_ok()
-        })
+        let is_intact = object.as_ref().is_some_and(|object| {
+            stored.condition == PutCondition::Matches(object.version.clone())
+                && Manifest::decode(&object.bytes).is_ok()
+        });
+        if !is_intact {
+            self.authorize_replacement(stored, object).await;
+        }
+        !is_intact
     }
 
     /// Returns whether the stored manifest is missing, unreadable or outdated. Unlike
-    /// `has_stored_manifest`, it can run during a snapshot.
+    /// `detect_manifest_damage`, it can run during a snapshot.
     pub async fn has_lost_manifest(&self) -> bool {
         let min_version = self.manifest_version.load(Ordering::Relaxed);
         let object = self.context.store.get(&format_manifest_key(self.id), None).await;
@@ -165,17 +169,11 @@ impl Shard {
         let (context, checkpoint) = (&self.context, stored.checkpoint);
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint, is_forced));
         let Some(mut cut) = cut.await else { return };
-        // Before any upload, since a marker states that its record is durable.
-        context.log.wait_until_durable(cut.last_lsn).await;
-        // A cut that has only inherited records takes the marker of the last one.
-        let marker_id = (stored.marker_sequence.take_if(|_| cut.sequence > checkpoint))
-            .map(|sequence| sequence.min(cut.sequence))
-            .map(|sequence| compute_marker_id(context.incarnation, self.id, sequence, 0));
-        let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store)
-            .with_first_id(marker_id);
+        let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
         let (flushed_bytes, _) =
             join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
+        context.log.wait_until_durable(cut.last_lsn).await;
 
         let mut manifest = Manifest {
             version: stored.version + 1,
@@ -187,69 +185,63 @@ impl Shard {
         self.describe_receipts(&cut.receipts, &mut manifest);
         let manifest = self.store_manifest(stored, manifest).await;
         self.manifest_version.store(manifest.value.version, Ordering::Relaxed);
+        stored.watermark.raise_to(context, self.id, &manifest.value).await;
+        let snapshots_until_sweep = stored.snapshots_until_sweep.max(1) - 1;
         *stored = StoredSnapshot {
             maintenance_count: stored.maintenance_count,
-            ..StoredSnapshot::new(&manifest, stored.snapshots_until_sweep.max(1) - 1)
+            ..StoredSnapshot::new(&manifest, stored.watermark.clone(), snapshots_until_sweep)
         };
         // The replaced pages and layers are freed here, in the background.
         drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
-        self.compaction.lock().set_checkpoint(stored.checkpoint);
         self.start_compaction(flushed_bytes);
         metrics::counter!("flotilla_snapshots_total").increment(1);
     }
 
-    /// Never returns if the shard has another owner. It replaces a missing, corrupt or outdated manifest,
-    /// since this owner has all that the manifest listed, and could otherwise never free its backlog.
+    /// Never returns if the shard has another owner.
     async fn store_manifest(
         &self,
-        stored: &StoredSnapshot,
+        stored: &mut StoredSnapshot,
         value: Manifest,
     ) -> Versioned<Manifest> {
-        let (ShardContext { store, log, .. }, key) = (&*self.context, format_manifest_key(self.id));
-        let mut expected = Some(stored.object_version.clone());
+        let (store, key) = (&self.context.store, format_manifest_key(self.id));
         if is_mutated(Mutation::IgnoreManifestEpoch) {
-            expected = store.get(&key, None).await.map(|object| object.version);
+            stored.condition = create_condition(store.get(&key, None).await.as_ref());
         }
         loop {
-            let condition = expected.map_or(PutCondition::Absent, PutCondition::Matches);
-            let object = match store.put_if(&key, value.encode(), condition).await {
+            match store.put_if(&key, value.encode(), stored.condition.clone()).await {
                 PutOutcome::Stored(version) => return Versioned { value, version },
-                PutOutcome::Superseded(object) => object,
-            };
-            let is_damaged = match object.as_ref().map(|object| Manifest::decode(&object.bytes)) {
-                None | Some(Err(FormatError::Corrupt(_))) => true,
-                Some(Ok(current)) if current.version <= stored.version => {
-                    self.wait_for_node_record().await;
-                    true
-                }
-                Some(_) => false,
-            };
-            if is_damaged {
-                // A claim needs a seal or a grant. Without either, the damage hides no later manifest.
-                log.confirm_read(log.begin_read()).await;
-            } else if self.is_serving() {
-                log.stop_as_fenced("another node has claimed a shard");
+                PutOutcome::Superseded(object) => self.authorize_replacement(stored, object).await,
             }
-            // The next owner of a stopped shard may have used its grant.
-            if !is_damaged || !self.is_serving() {
-                return std::future::pending().await;
-            }
-            tracing::error!("replacing object {key}, which is missing, corrupt or outdated");
-            metrics::counter!("flotilla_snapshot_errors_total").increment(1);
-            expected = object.map(|object| object.version);
         }
     }
 
-    /// A bucket without this incarnation's record was restored from before its start. Its manifests are those of
-    /// another cluster, and not outdated copies.
-    async fn wait_for_node_record(&self) {
-        let ShardContext { runtime, store, incarnation, .. } = &*self.context;
-        let key = format_node_key(*incarnation);
-        while store.get(&key, None).await.is_none() {
-            tracing::error!(shard = %self.id, "cannot replace a manifest while object {key} is missing");
-            runtime.sleep(NODE_RECORD_POLL_INTERVAL).await;
+    /// Lets the next write replace `object` if that is a missing, corrupt or outdated manifest, and never returns
+    /// otherwise. This owner has all that the manifest listed, and could not free its backlog without one.
+    async fn authorize_replacement(
+        &self,
+        stored: &mut StoredSnapshot,
+        object: Option<StoredObject>,
+    ) {
+        let is_damaged = match object.as_ref().map(|object| Manifest::decode(&object.bytes)) {
+            None | Some(Err(FormatError::Corrupt(_))) => true,
+            Some(Ok(current)) => current.version <= stored.version,
+            Some(Err(_)) => false,
+        };
+        if is_damaged {
+            // A claim needs a seal or a grant. Without either, the damage hides no later manifest.
+            self.context.confirm_node_record().await;
+        } else if self.is_serving() {
+            self.context.log.stop_as_fenced("another node has claimed a shard");
         }
+        // The next owner of a stopped shard may have used its grant.
+        if !is_damaged || !self.is_serving() {
+            return std::future::pending().await;
+        }
+        let key = format_manifest_key(self.id);
+        tracing::error!("replacing object {key}, which is missing, corrupt or outdated");
+        metrics::counter!("flotilla_snapshot_errors_total").increment(1);
+        stored.condition = create_condition(object.as_ref());
     }
 
     /// Returns `None` if nothing has changed since `checkpoint`, unless `is_forced`, or if the shard has

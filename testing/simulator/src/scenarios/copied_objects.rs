@@ -7,15 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_checker::{OperationKind, Outcome, check_history};
 use flotilla_format::keys::{
-    format_log_prefix, format_manifest_key, format_node_key, format_pack_key,
+    format_log_prefix, format_manifest_key, format_pack_key, format_watermark_key,
 };
-use flotilla_format::{Epoch, Manifest, NodeRecord, PackId, ShardId, StoredFormat};
+use flotilla_format::{Epoch, Manifest, PackId, ShardId, StoredFormat};
 use flotilla_node::Operation;
 use flotilla_shard::collect_sealed_log;
 use flotilla_shard::inspect::find_outdated_manifests;
 use flotilla_shard::repair::Repairer;
 
-use super::script::{require_success, run_script, wait_for_condition, wait_for_match};
+use super::script::{run_script, wait_for_condition, wait_for_match};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, Store};
@@ -203,7 +203,6 @@ pub async fn run_undone_snapshot(omission: Omission, restart: Restart) -> Result
     };
     cluster.start_machines(2).await?;
     cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
-    // The later layers must be too small for a merge, which would delete those of the outdated manifest.
     for _ in 0..8 {
         cluster.write_all_databases(Target::Any).await?;
     }
@@ -359,13 +358,10 @@ pub async fn run_abandoned_object(object: AbandonedObject) -> Result<(), Failure
                 let manifest = store.get_object(&key).map(|object| object.bytes);
                 cluster.start_machines(1).await?;
                 create_databases(machine).await?;
-                let owner = cluster.find_owner(0)?.incarnation;
                 machine.kill();
                 sleep(Duration::from_secs(1)).await;
-                // Release 0.4.0 counts the versions of its node record from 0.
-                let record = cluster.read_node_record(owner).ok_or("no node record".to_owned())?;
-                let record = NodeRecord { version: 0, ..record };
-                store.replace_object(&format_node_key(owner), Some(record.encode()));
+                // Release 0.4.0 writes no watermark.
+                store.replace_object(&format_watermark_key(shard), None);
                 store.replace_object(&key, manifest);
             }
         }
@@ -375,41 +371,6 @@ pub async fn run_abandoned_object(object: AbandonedObject) -> Result<(), Failure
             cluster.write_all_databases(Target::Any).await?;
         }
         Ok(())
-    })
-    .await
-}
-
-/// Release 0.4.0 continues from a restored manifest, and so abandons a log of this release. The shard must serve
-/// after a second upgrade.
-pub async fn run_abandoned_log_after_downgrade() -> Result<(), Failure> {
-    let mut config = ClusterConfig::new(1, 1, 1);
-    config.node.snapshot_period = Duration::from_secs(3600);
-    run_script(config, async |cluster| {
-        let (store, machine) = (&cluster.store, &cluster.machines[0]);
-        machine.shut_down().await;
-        let key = format_manifest_key(ShardId(0));
-        let manifest = store.get_object(&key).map(|object| object.bytes);
-        cluster.start_machines(1).await?;
-        create_databases(machine).await?;
-        let owner = cluster.find_owner(0)?.incarnation;
-        machine.kill();
-        sleep(Duration::from_secs(1)).await;
-        store.replace_object(&key, manifest);
-        let restart_with_record_version = async |version| {
-            machine.shut_down().await;
-            let record = cluster.read_node_record(owner).ok_or("no node record".to_owned())?;
-            let record = NodeRecord { version, ..record };
-            store.replace_object(&format_node_key(owner), Some(record.encode()));
-            cluster.start_machines(1).await
-        };
-        // With version 0, the node ignores the abandoned log, as release 0.4.0 does with any version.
-        restart_with_record_version(0).await?;
-        cluster.write_all_databases(Target::Any).await?;
-        restart_with_record_version(NodeRecord::FIRST_VERSION).await?;
-        let outcomes = cluster.run_on_all_databases(Target::Any, OperationKind::Read).await;
-        // Another downgrade, so that the final verification can read the commits.
-        restart_with_record_version(0).await?;
-        require_success("a read after the second upgrade", outcomes)
     })
     .await
 }

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_checker::OperationKind;
+use flotilla_format::keys::format_manifest_key;
 use futures::future::join;
 
 use super::hazards::get_batch_lsns;
@@ -15,7 +16,7 @@ use crate::client::Target;
 use crate::cluster::{ClusterConfig, TOOL_MACHINE};
 use crate::environment::{Effect, Method, Phase};
 use crate::executor::{run_with_timeout, sleep};
-use crate::failure::Failure;
+use crate::failure::{Failure, require};
 use crate::faults::seal_from_outside;
 
 /// The owner has an upload in flight in every slot of its window when it is sealed.
@@ -130,6 +131,39 @@ pub async fn run_read_lease() -> Result<(), Failure> {
         join(cluster.write_all_databases(Target::AnyExcept(index)), read_repeatedly).await.0?;
         require_success("a read under the lease", [outcome])?;
         require_duration("a read under the lease", latency, Duration::from_millis(4))
+    })
+    .await
+}
+
+/// An owner is paused with its clock stopped, so its read lease outlasts its seal. Its successor's manifest is then
+/// damaged, and the owner resumes with a snapshot in flight. It must not replace that manifest.
+pub async fn run_snapshot_under_expired_lease() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 1, 1);
+    config.node.read_lease = Duration::from_secs(4);
+    config.node.snapshot_period = Duration::from_millis(500);
+    run_script(config, async |cluster| {
+        let (owner, key) = (cluster.find_owner(0)?, format_manifest_key(cluster.get_shard(0)));
+        let process = owner.machine.get_process().ok_or("the owner has no process".to_owned())?.id;
+        let held_snapshot = cluster.hold_requests(owner.index, Method::Put, "layers/");
+        cluster.write_all_databases(Target::Any).await?;
+        wait_for_match(&held_snapshot).await?;
+        process.pause_after(0);
+        process.adjust_clock(Duration::ZERO, 0);
+        let cuts = (cluster.cut_from_peers(owner.index), cluster.hide_node_record(&owner));
+        cluster.write_all_databases(Target::AnyExcept(owner.index)).await?;
+        sleep(Duration::from_secs(3)).await;
+
+        let latest_manifest = cluster.store.get_object(&key).map(|object| object.bytes);
+        cluster.store.replace_object(&key, None);
+        process.adjust_clock(Duration::ZERO, 100);
+        process.resume();
+        drop(held_snapshot);
+        sleep(Duration::from_millis(300)).await;
+        drop(cuts);
+        sleep(Duration::from_millis(300)).await;
+        let writer = cluster.read_manifest(cluster.get_shard(0)).and_then(|value| value.writer);
+        cluster.store.replace_object(&key, latest_manifest);
+        require(writer != Some(owner.incarnation), || format!("a sealed owner has replaced {key}"))
     })
     .await
 }

@@ -59,6 +59,8 @@ pub enum Scenario {
     SnapshotAheadOfSegments,
     /// An isolated owner answers reads under its lease.
     ReadLease,
+    /// A sealed owner whose lease seems valid finds the manifest missing.
+    SnapshotUnderExpiredLease,
     /// The reply to a forwarded write is lost.
     LostReply,
     /// A database is deleted before a write with an `Idempotency-Key` is repeated.
@@ -327,7 +329,7 @@ pub enum Scenario {
     UndoneSnapshotAndColdStart,
     /// The same for the snapshot of a later owner.
     UndoneSnapshotOfLaterOwner,
-    /// The same for a snapshot without pages. It fails, since no other object shows that snapshot.
+    /// The same for a snapshot without pages.
     UndoneSnapshotWithoutPages,
     /// The bucket is restored in place beside a node that is cut from it.
     RestoreBesideForgottenNode,
@@ -339,11 +341,9 @@ pub enum Scenario {
     AbandonedLog,
     /// The same for a pack.
     AbandonedPack,
-    /// Release 0.4.0 has abandoned a log of this release.
-    AbandonedLogAfterDowngrade,
     /// The only node of 1,024 shards restarts while the store accepts 100 listings per second.
     ColdStartWithThrottledListings,
-    /// The same while a listing of all packs takes 10 s. It fails, since each claim then makes a listing.
+    /// The same while a listing of all packs takes 10 s.
     LargeColdStartWithThrottledListings,
     /// A listing of all packs takes 10 s, and any other takes 100 ms.
     LargeColdStartWithSlowListings,
@@ -364,6 +364,7 @@ impl Scenario {
             Self::SlowSealer => fencing::run_slow_sealer().await,
             Self::SnapshotAheadOfSegments => fencing::run_snapshot_ahead_of_segments().await,
             Self::ReadLease => fencing::run_read_lease().await,
+            Self::SnapshotUnderExpiredLease => fencing::run_snapshot_under_expired_lease().await,
             Self::LostReply => forwarding::run_lost_reply().await,
             Self::DeletionBeforeRepeat => forwarding::run_deletion_before_repeat().await,
             Self::KeyExpiry => idempotency::run_key_expiry().await,
@@ -524,9 +525,6 @@ impl Scenario {
                 impairments::run_cold_start_with_slow_listings(true).await
             }
             Self::SharedHangingDownloads => impairments::run_shared_hanging_downloads().await,
-            Self::AbandonedLogAfterDowngrade => {
-                copied_objects::run_abandoned_log_after_downgrade().await
-            }
             Self::ColdStartWithThrottledListings => {
                 impairments::run_cold_start_with_throttled_listings(false).await
             }

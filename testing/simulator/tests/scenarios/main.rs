@@ -205,6 +205,11 @@ fn idempotency_keys_are_limited_and_expire_after_their_retention() {
 }
 
 #[test]
+fn read_lease_authorizes_no_replacement_of_a_manifest() {
+    assert_seeds_pass(Scenario::SnapshotUnderExpiredLease, 4);
+}
+
+#[test]
 fn read_lease_expires_before_a_successor_writes() {
     assert_seeds_pass(Scenario::ReadLease, 10);
 }
@@ -462,11 +467,8 @@ fn manifest_from_before_a_snapshot_is_an_error() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no pack shows the later manifest")]
 fn manifest_from_before_a_snapshot_without_pages_is_an_error() {
-    let failure_count =
-        count_failures(Scenario::UndoneSnapshotWithoutPages, 2, "a read has the outcome Succeeded");
-    assert_eq!(failure_count, 0, "known issue: no pack shows the later manifest");
+    assert_seeds_pass(Scenario::UndoneSnapshotWithoutPages, 4);
 }
 
 #[test]
@@ -788,22 +790,8 @@ fn cold_start_with_many_packs_refuses_an_outdated_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cold start makes one listing per shard")]
 fn cold_start_with_many_packs_ends_within_5_s_despite_throttled_listings() {
-    let failure_count =
-        count_failures(Scenario::LargeColdStartWithThrottledListings, 1, "the restart took");
-    assert_eq!(failure_count, 0, "known issue: a cold start makes one listing per shard");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a second upgrade refuses the latest manifest")]
-fn log_abandoned_after_a_downgrade_refuses_no_manifest() {
-    let experiment = Experiment { scenario: Scenario::AbandonedLogAfterDowngrade, mutation: None };
-    let failures = experiment.run_seeds(0..2, 1, |_, _| true).failures;
-    let is_expected =
-        |failure: &Failure| failure.description.contains("outdated copy without record");
-    assert!(failures.values().all(is_expected), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue: a second upgrade refuses the latest manifest");
+    assert_seeds_pass(Scenario::LargeColdStartWithThrottledListings, 1);
 }
 
 #[test]

@@ -124,8 +124,13 @@ async fn plan_repairs(
     }
     // A reset fences all nodes, and an owner's memory or cache may have the only intact copy of a damaged object.
     if repairs.iter().any(|repair| repair.is_reset) {
-        report.unrepaired.extend(list_shard_problems(bucket, skipped_shards).await?);
+        report.unrepaired.extend(list_shard_problems(bucket, skipped_shards.clone()).await?);
     }
+    let has_reset = repairs.iter().any(|repair| repair.is_reset);
+    let mut checked_shards = if has_reset { Vec::new() } else { skipped_shards };
+    checked_shards
+        .extend(repairs.iter().filter(|repair| !repair.is_reset).map(|repair| repair.shard));
+    let missing_packs = list_missing_packs(bucket, checked_shards).await?;
     if !report.unrepaired.is_empty() {
         report.unrepaired.extend(repairs.extract_if(.., |repair| repair.is_reset).map(|repair| {
             format!(
@@ -136,8 +141,28 @@ async fn plan_repairs(
             )
         }));
     }
+    report.unrepaired.extend(missing_packs);
     repairs.iter().for_each(|repair| report.add_repair(repair));
     Ok((report, repairs))
+}
+
+/// Describes each of `shards` that lacks packs, which no repair restores.
+async fn list_missing_packs(bucket: &Bucket, shards: Vec<ShardId>) -> Result<Vec<String>> {
+    let checks = stream::iter(shards).map(|shard| {
+        let reader = bucket.reader.clone();
+        bucket.run_read(async move {
+            let keys = reader.list_missing_packs(shard).await?;
+            Ok(keys.first().map(|key| {
+                format!(
+                    "shard {shard}: object {key} is missing from the store (missing packs: {}); restore them, or \
+                     delete the databases that `flotilla verify` lists",
+                    keys.len()
+                )
+            }))
+        })
+    });
+    let problems: Vec<_> = checks.buffered(CONCURRENT_SHARD_COUNT).try_collect().await?;
+    Ok(problems.into_iter().flatten().collect())
 }
 
 /// Returns the number of `repairs` that failed.

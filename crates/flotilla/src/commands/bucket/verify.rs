@@ -156,7 +156,7 @@ impl<'a> Verifier<'a> {
         let check = async move { verify_receipt_files(&store, shard).await };
         report.problems.extend(self.run_check(Some(shard), check).await?);
         let reader = self.bucket.reader.clone();
-        let check = async move { reader.check_later_packs(shard).await.map(|()| Vec::new()) };
+        let check = async move { reader.check_watermark(shard).await.map(|()| Vec::new()) };
         report.problems.extend(self.run_check(Some(shard), check).await?);
         Ok(report)
     }

@@ -26,7 +26,7 @@ use tokio::sync::OnceCell;
 pub use self::loss::ShardLoss;
 use self::loss::{count_lost_records, describe_loss, find_lost_records};
 use crate::Replica;
-use crate::evidence::{Evidence, LogEnds};
+use crate::watermark::{StoredWatermark, check_version};
 
 /// Exceeds the number of records that a shard can have in one log.
 const UNKNOWN_RECORD_COUNT: u64 = 1 << 40;
@@ -77,8 +77,6 @@ pub struct Repairer {
     salvaged_logs: Mutex<BTreeMap<IncarnationId, Arc<OnceCell<Arc<SalvagedLog>>>>>,
     /// The result of sealing all logs, which the resets share.
     fence: OnceCell<Result<(), ObjectError>>,
-    /// Read after the fence.
-    log_ends: OnceCell<Option<LogEnds>>,
 }
 
 impl Repairer {
@@ -86,8 +84,8 @@ impl Repairer {
         let cache_config = CacheConfig { memory_bytes: 1 << 20, disk_bytes: 0 };
         let page_store = PageStore::new(store.clone(), Arc::new(NoCacheDevice), cache_config);
         let readers = LogReaders::new(store.clone());
-        let (salvaged_logs, fence, log_ends) = Default::default();
-        Self { store, page_store, readers, salvaged_logs, fence, log_ends }
+        let (salvaged_logs, fence) = Default::default();
+        Self { store, page_store, readers, salvaged_logs, fence }
     }
 
     /// Returns `None` if the shard can be loaded, or has an owner that is not sealed. It writes nothing.
@@ -147,11 +145,11 @@ impl Repairer {
             let fence = self.fence.get_or_init(|| seal_all_logs(&self.store)).await;
             fence.clone().map_err(RepairError::Unfenced)?;
             // An earlier reset may have had a faster clock, or a repair may have followed it.
-            let log_ends =
-                self.log_ends.get_or_init(|| LogEnds::read_logs(&self.store, 0, false, |_| false));
-            let evidence = Evidence::list_packs(&self.store, shard, log_ends.await.as_ref()).await;
-            manifest.epoch = manifest.epoch.max(evidence.get_max_epoch().saturating_add(1));
-            manifest.checkpoint = manifest.checkpoint.max(evidence.get_last_sequence());
+            let watermark = StoredWatermark::read_object(&self.store, shard).await.value;
+            let max_sequence = watermark.last_sequence.saturating_add(UNKNOWN_RECORD_COUNT);
+            manifest.version = manifest.version.max(watermark.version.saturating_add(1));
+            manifest.epoch = manifest.epoch.max(watermark.epoch.saturating_add(1));
+            manifest.checkpoint = manifest.checkpoint.max(max_sequence);
         }
         let key = format_manifest_key(shard);
         let is_applied = match self.store.put_if(&key, manifest.encode(), condition).await {
@@ -170,11 +168,19 @@ impl Repairer {
         shard: ShardId,
         mut manifest: Versioned<Manifest>,
     ) -> Result<Option<ShardRepair>, RepairError> {
+        let watermark = StoredWatermark::read_object(&self.store, shard).await.value;
+        let version_error = check_version(shard, &manifest.value, watermark.version).err();
+        // The later owner may be live, and its log is unknown.
+        if let Some(error) =
+            version_error.clone().filter(|_| watermark.epoch > manifest.value.epoch)
+        {
+            return Err(error.into());
+        }
         let (mut end_error, mut damaged_batch) = (None, None);
         if let Some(incarnation) = manifest.value.owner.take() {
             let record = self.readers.open_reader(incarnation).read_record().await?;
             if record.status != NodeStatus::Sealed && !is_mutated(Mutation::RepairLiveShard) {
-                return Ok(None);
+                return version_error.map_or(Ok(None), |error| Err(error.into()));
             }
             let end;
             (end, damaged_batch) = self.find_log_end(shard, incarnation, &record).await;
@@ -184,19 +190,18 @@ impl Repairer {
             });
             manifest.value.inherit_log(InheritedLog {
                 incarnation,
-                last_sequence,
+                // The log may have freed the records of the later snapshots.
+                last_sequence: last_sequence.max(watermark.last_sequence),
                 parts: Vec::new(),
             });
         }
         let is_end_known = end_error.is_none();
         let read_error = self.read_records(shard, &manifest, Vec::new()).await.1;
+        let read_error = version_error.map(PageError::from).or(read_error);
         let cause = end_error.or(read_error.as_ref().map(ToString::to_string));
         if cause.is_none() && damaged_batch.is_none() {
             return Ok(None);
         }
-        // Nodes would refuse the repaired manifest too.
-        let evidence = Evidence::list_packs(&self.store, shard, None).await;
-        evidence.check_manifest(&self.store, &manifest.value, Sequence::ZERO).await?;
         let outdated_error = read_error.filter(|error| {
             matches!(error, PageError::Object(ObjectError::Unreadable(key, _)) if *key == format_manifest_key(shard))
         });
@@ -226,7 +231,8 @@ impl Repairer {
         let lost = find_lost_records(&manifest.value, entries.keys().copied());
         let lost_count =
             count_lost_records(&lost).saturating_sub(count_lost_records(&manifest.value.lost));
-        let (version, epoch) = (manifest.value.version + 1, manifest.value.epoch + 1);
+        let version = manifest.value.version.max(watermark.version) + 1;
+        let epoch = manifest.value.epoch + 1;
         manifest.value = Manifest { version, epoch, writer: None, lost, ..manifest.value };
         let mut loss = None;
         if lost_count > 0 {
