@@ -91,9 +91,13 @@ impl ValueRef<'_> {
                 output.push(b'"');
             }
             // JSON has no infinity, and only JavaScript parses an overflowing literal. The float
-            // parsers of all clients' languages accept these texts.
-            Self::Float(f64::INFINITY) => return Self::Text(b"Infinity").encode(output),
-            Self::Float(f64::NEG_INFINITY) => return Self::Text(b"-Infinity").encode(output),
+            // parsers of all clients' languages accept these texts. Our Python driver reads `float`.
+            Self::Float(f64::INFINITY) => {
+                output.extend_from_slice(br#"{"type":"text","value":"Infinity","float":true"#);
+            }
+            Self::Float(f64::NEG_INFINITY) => {
+                output.extend_from_slice(br#"{"type":"text","value":"-Infinity","float":true"#);
+            }
             Self::Float(float) => {
                 output.extend_from_slice(br#"{"type":"float","value":"#);
                 encode_json(output, &float);
@@ -190,6 +194,12 @@ impl TryFrom<ValueFields> for Value {
             (ValueType::Integer, _) => Err(INVALID_INTEGER),
             (ValueType::Float, Some(Scalar::Float(float))) => Ok(Self::Float(float)),
             (ValueType::Float, Some(Scalar::Integer(integer))) => Ok(Self::Float(integer as f64)),
+            (ValueType::Float, Some(Scalar::Text(text))) if text == "Infinity" => {
+                Ok(Self::Float(f64::INFINITY))
+            }
+            (ValueType::Float, Some(Scalar::Text(text))) if text == "-Infinity" => {
+                Ok(Self::Float(f64::NEG_INFINITY))
+            }
             (ValueType::Float, _) => Err("a float's `value` must be a number"),
             (ValueType::Text, Some(Scalar::Text(text))) => Ok(Self::Text(text)),
             (ValueType::Text, _) => Err("a text's `value` must be a string"),

@@ -61,10 +61,19 @@ fn infinite_floats_are_texts() {
     assert_eq!(
         encode_row([f64::INFINITY, f64::NEG_INFINITY, f64::MAX].map(ValueRef::Float)),
         json!([
-            {"type": "text", "value": "Infinity"},
-            {"type": "text", "value": "-Infinity"},
+            {"type": "text", "value": "Infinity", "float": true},
+            {"type": "text", "value": "-Infinity", "float": true},
             {"type": "float", "value": f64::MAX},
         ])
+    );
+}
+
+#[test]
+fn infinite_arguments_are_floats() {
+    let arguments = ["Infinity", "-Infinity"].map(|text| json!({"type": "float", "value": text}));
+    assert_eq!(
+        decode_arguments(json!(arguments)),
+        [f64::INFINITY, f64::NEG_INFINITY].map(Value::Float)
     );
 }
 

@@ -1,14 +1,15 @@
 /* libSQL's additions to SQL that need SQLite's internals. src/functions has the functions themselves. */
 
-/* Defines a function for all connections, at no cost to any. `name` is in lower case. */
+/* Defines a function for all connections, at no cost to any. `name` is in lower case. Only an aggregate has `finalize`. */
 void flotilla_add_builtin_function(
   const char *name,
   int argumentCount,
   int isDeterministic,
   void *userData,
-  void (*call)(sqlite3_context*, int, sqlite3_value**)
+  void (*call)(sqlite3_context*, int, sqlite3_value**),
+  void (*finalize)(sqlite3_context*)
 ){
-  static FuncDef definitions[128];
+  static FuncDef definitions[192];
   static int definitionCount;
   if( definitionCount==ArraySize(definitions) ) abort();
   FuncDef *definition = &definitions[definitionCount++];
@@ -16,6 +17,7 @@ void flotilla_add_builtin_function(
   definition->funcFlags = SQLITE_FUNC_BUILTIN | SQLITE_UTF8 | (isDeterministic ? SQLITE_FUNC_CONSTANT : 0);
   definition->pUserData = userData;
   definition->xSFunc = call;
+  definition->xFinalize = finalize;
   definition->zName = name;
   sqlite3InsertBuiltinFuncs(definition, 1);
 }

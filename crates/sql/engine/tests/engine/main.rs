@@ -7,6 +7,7 @@ mod connection_reuse;
 mod deferred_keys;
 mod dependencies;
 mod differential;
+mod django_functions;
 mod dry_runs;
 mod interruption;
 mod isolation;

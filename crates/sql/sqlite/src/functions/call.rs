@@ -144,6 +144,15 @@ impl<'a> Call<'a> {
         }
     }
 
+    /// Converts the argument as `CAST(... AS REAL)` does.
+    pub fn cast_to_float(&self, index: usize) -> CallResult<f64> {
+        match self.get_value(index)? {
+            ValueRef::Null => Err(Exit::Null),
+            // SAFETY: The value is valid during the call.
+            _ => Ok(unsafe { ffi::sqlite3_value_double(self.arguments[index]) }),
+        }
+    }
+
     /// Records about `work` nanoseconds of computation, and fails if the statement must stop.
     pub fn charge_work(&self, work: usize) -> CallResult<()> {
         // SAFETY: The handle is open.

@@ -5,6 +5,7 @@ use std::ptr;
 
 use rusqlite::ffi;
 
+use super::aggregate::{AGGREGATES, Accumulator, Aggregate};
 use super::call::{Call, Exit, set_result};
 use super::{FUNCTIONS, Function, TABLE_FUNCTIONS, VARIADIC, table, vector};
 
@@ -15,6 +16,7 @@ unsafe extern "C" {
         is_deterministic: c_int,
         user_data: *const c_void,
         call: unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value),
+        finalize: Option<unsafe extern "C" fn(*mut ffi::sqlite3_context)>,
     );
 }
 
@@ -35,10 +37,49 @@ pub(crate) unsafe extern "C" fn add_builtin_functions() {
                         function.is_deterministic.into(),
                         ptr::from_ref(function).cast(),
                         call_function,
+                        None,
                     );
                 }
             }
         }
+    }
+    for aggregate in &AGGREGATES {
+        let (name, user_data) = (aggregate.name.as_ptr(), ptr::from_ref(aggregate).cast());
+        // SAFETY: The aggregate is static.
+        unsafe {
+            flotilla_add_builtin_function(name, 1, 0, user_data, add_row, Some(finalize_aggregate));
+        }
+    }
+}
+
+unsafe extern "C" fn add_row(
+    context: *mut ffi::sqlite3_context,
+    argument_count: c_int,
+    arguments: *mut *mut ffi::sqlite3_value,
+) {
+    // SAFETY: The user data is a static `Aggregate`. SQLite aligns the state to 8 bytes and zeroes it,
+    // which is a valid `Accumulator`.
+    unsafe {
+        let aggregate = &*ffi::sqlite3_user_data(context).cast::<Aggregate>();
+        let state = ffi::sqlite3_aggregate_context(context, size_of::<Accumulator>() as c_int);
+        let call = Call::new(ffi::sqlite3_context_db_handle(context), argument_count, arguments);
+        let result = match state.cast::<Accumulator>().as_mut() {
+            Some(accumulator) => (aggregate.add_row)(accumulator, &call),
+            None => Err(Exit::from_code(ffi::SQLITE_NOMEM)),
+        };
+        if let Err(error @ Exit::Error(_)) = result {
+            set_result(context, Err(error));
+        }
+    }
+}
+
+unsafe extern "C" fn finalize_aggregate(context: *mut ffi::sqlite3_context) {
+    // SAFETY: As in `add_row`. The state is null if there was no row.
+    unsafe {
+        let aggregate = &*ffi::sqlite3_user_data(context).cast::<Aggregate>();
+        let state = ffi::sqlite3_aggregate_context(context, 0).cast::<Accumulator>();
+        let accumulator = state.as_ref().copied().unwrap_or_default();
+        set_result(context, Ok((aggregate.get_result)(&accumulator)));
     }
 }
 

@@ -1,9 +1,11 @@
-//! The SQL functions of libSQL and Turso that SQLite lacks (journal/libsql-functions.md).
+//! The SQL functions of libSQL, Turso and Django that SQLite lacks (journal/libsql-functions.md).
 //!
 //! They are part of SQLite's process-wide table of built-in functions, so a connection has no state for them.
 
+mod aggregate;
 #[allow(unsafe_code)]
 mod call;
+mod django;
 mod encoding;
 mod hash;
 #[allow(unsafe_code)]
@@ -40,6 +42,14 @@ const fn define_function(
     Function { names, argument_counts, is_deterministic: true, evaluate }
 }
 
-static FUNCTIONS: [&[Function]; 5] =
-    [encoding::FUNCTIONS, hash::FUNCTIONS, text::FUNCTIONS, uuid::FUNCTIONS, vector::FUNCTIONS];
+static FUNCTIONS: [&[Function]; 8] = [
+    django::FUNCTIONS,
+    django::arithmetic::FUNCTIONS,
+    django::calendar::FUNCTIONS,
+    encoding::FUNCTIONS,
+    hash::FUNCTIONS,
+    text::FUNCTIONS,
+    uuid::FUNCTIONS,
+    vector::FUNCTIONS,
+];
 static TABLE_FUNCTIONS: [table::TableFunction; 2] = [series::FUNCTION, vector::SEARCH_FUNCTION];

@@ -47,11 +47,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
         join_arguments(call, &call.get_text(0)?, 1)
     }),
     define_function(&[c"text_concat"], 1..=VARIADIC, |call| join_arguments(call, "", 0)),
-    define_function(&[c"text_repeat", c"repeat"], 2..=2, |call| {
-        let (text, count) = (call.get_text(0)?, call.get_integer(1, "count")?);
-        let count = if text.is_empty() { 0 } else { count };
-        call.join_text((0..count).map(|_| Ok(&text))).map(Value::Text)
-    }),
+    define_function(&[c"text_repeat", c"repeat"], 2..=2, repeat_text),
     define_function(&[c"text_ltrim"], 1..=2, |call| trim_text(call, &[Side::Left])),
     define_function(&[c"text_rtrim"], 1..=2, |call| trim_text(call, &[Side::Right])),
     define_function(&[c"text_trim", c"btrim"], 1..=2, |call| {
@@ -84,7 +80,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
     }),
 ];
 
-enum Side {
+pub(super) enum Side {
     Left,
     Right,
 }
@@ -219,7 +215,13 @@ fn trim_text(call: &Call, sides: &[Side]) -> CallResult {
     copy_text(call, rest)
 }
 
-fn pad_text(call: &Call, side: Side) -> CallResult {
+pub(super) fn repeat_text(call: &Call) -> CallResult {
+    let (text, count) = (call.get_text(0)?, call.get_integer(1, "count")?);
+    let count = if text.is_empty() { 0 } else { count };
+    call.join_text((0..count).map(|_| Ok(&text))).map(Value::Text)
+}
+
+pub(super) fn pad_text(call: &Call, side: Side) -> CallResult {
     let (text, length) = (call.get_text(0)?, call.get_integer(1, "length")?);
     let fill = get_text_or_space(call, 2)?;
     let Ok(padding_length) = usize::try_from(length.saturating_sub(count_characters(&text))) else {

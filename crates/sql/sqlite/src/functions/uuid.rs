@@ -18,10 +18,7 @@ pub(super) const FUNCTIONS: &[Function] = &[
     },
     Function {
         is_deterministic: false,
-        ..define_function(&[c"uuid7"], 0..=0, |_| {
-            let random_part = generate_uuid(7) & ((1 << TIMESTAMP_SHIFT) - 1);
-            Ok(format_uuid(u128::from(get_unix_time_ms()) << TIMESTAMP_SHIFT | random_part))
-        })
+        ..define_function(&[c"uuid7"], 0..=0, |_| Ok(format_uuid(generate_uuid7())))
     },
     define_function(&[c"uuid7_timestamp_ms"], 1..=1, |call| {
         let uuid = parse_uuid(call)?;
@@ -33,7 +30,12 @@ pub(super) const FUNCTIONS: &[Function] = &[
     }),
 ];
 
-fn generate_uuid(version: u128) -> u128 {
+pub(super) fn generate_uuid7() -> u128 {
+    let random_part = generate_uuid(7) & ((1 << TIMESTAMP_SHIFT) - 1);
+    u128::from(get_unix_time_ms()) << TIMESTAMP_SHIFT | random_part
+}
+
+pub(super) fn generate_uuid(version: u128) -> u128 {
     let random_bits = u128::from_le_bytes(generate_random_bytes());
     random_bits & !(0xf << VERSION_SHIFT | 0b11 << VARIANT_SHIFT)
         | version << VERSION_SHIFT
