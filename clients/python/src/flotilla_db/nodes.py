@@ -1,0 +1,158 @@
+"""The nodes that this process knows, each with a pool of HTTP connections."""
+
+import contextlib
+import functools
+import os
+import ssl
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+from urllib.parse import urlsplit
+
+import urllib3
+from urllib3.connection import HTTPConnection, HTTPSConnection
+from urllib3.util import wait_for_read
+
+from .errors import InterfaceError
+
+_MAX_IDLE_CONNECTION_COUNT = 64
+#: While a request waits, its node is probed at this interval.
+_PROBE_INTERVAL_SECONDS = 0.5
+_PROBE_TIMEOUT_SECONDS = 1.5
+_UNREACHABLE_SECONDS = 5.0
+
+#: Its attribute `is_frozen` is the check for the current thread's request, if that has one.
+_current_request = threading.local()
+
+
+class _WatchedHttpConnection(HTTPConnection):
+    """Stops waiting for a response once the node is frozen, but not if it is only slow."""
+
+    def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        is_frozen: Callable[[], bool] | None = vars(_current_request).pop("is_frozen", None)
+        if is_frozen is not None and self.sock is not None and isinstance(self.timeout, float):
+            deadline = time.monotonic() + self.timeout
+            while not wait_for_read(self.sock, _PROBE_INTERVAL_SECONDS):
+                if time.monotonic() > deadline or (is_frozen() and not wait_for_read(self.sock, 0)):
+                    raise TimeoutError
+        return super().getresponse()
+
+
+class _WatchedHttpsConnection(_WatchedHttpConnection, HTTPSConnection):
+    pass
+
+
+def split_url(url: str) -> tuple[str, str]:
+    """Returns the origin of `url`, and its path with a trailing slash."""
+    try:
+        parts = urlsplit(url)
+        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+    except ValueError:
+        is_valid = False
+    # The message omits the URL, which may contain a token.
+    if not is_valid or parts.query or parts.fragment or "@" in parts.netloc:
+        raise InterfaceError(
+            "url must have the form http://HOST:PORT/db/NAME/ or https://..., without a query or"
+            " credentials; pass the token as auth_token"
+        )
+    return f"{parts.scheme}://{parts.netloc}", parts.path.rstrip("/") + "/"
+
+
+def start_thread(target: Callable[[], None]) -> None:
+    # It fails while the interpreter shuts down, when no result is needed.
+    with contextlib.suppress(RuntimeError):
+        threading.Thread(target=target, name="flotilla-probe", daemon=True).start()
+
+
+@functools.cache
+def _get_default_ssl_context() -> ssl.SSLContext:
+    return ssl.create_default_context()
+
+
+class Node:
+    """A node or a load balancer at `origin`, such as `http://host:8080`."""
+
+    def __init__(self, origin: str, ssl_context: ssl.SSLContext | None) -> None:
+        self.origin = origin
+        self.ssl_context = ssl_context
+        self.reset_state()
+
+    def reset_state(self) -> None:
+        options: dict[str, Any] = {"maxsize": _MAX_IDLE_CONNECTION_COUNT, "retries": False}
+        connection_class = _WatchedHttpConnection
+        if self.origin.startswith("https:"):
+            options["ssl_context"] = self.ssl_context or _get_default_ssl_context()
+            connection_class = _WatchedHttpsConnection
+        self._pool = urllib3.connection_from_url(self.origin, **options)
+        self._pool.ConnectionCls = connection_class
+        #: `None` before the first request or probe.
+        self.is_reachable: bool | None = None
+        self._next_probe_time = 0.0
+
+    def post(
+        self,
+        path: str,
+        body: bytes,
+        headers: dict[str, str],
+        timeout: urllib3.Timeout,
+        *,
+        is_watched: bool = False,
+    ) -> urllib3.BaseHTTPResponse:
+        """Returns once the headers have arrived. With `is_watched`, a frozen node is a timeout."""
+        _current_request.is_frozen = self._is_frozen if is_watched else None
+        response = self._pool.urlopen(
+            "POST", path, body, headers, redirect=False, timeout=timeout, preload_content=False
+        )
+        self.is_reachable = True
+        return response
+
+    def mark_unreachable(self) -> None:
+        self.is_reachable = False
+        self._next_probe_time = time.monotonic() + _UNREACHABLE_SECONDS
+
+    def check_reachability(self) -> bool:
+        """Returns the last known state. The probe runs in a thread, so it delays no request."""
+        if not self.is_reachable and time.monotonic() >= self._next_probe_time:
+            self._next_probe_time = time.monotonic() + _UNREACHABLE_SECONDS
+            start_thread(self.probe)
+        return bool(self.is_reachable)
+
+    def _fetch_version(self) -> bytes:
+        timeout = urllib3.Timeout(total=_PROBE_TIMEOUT_SECONDS)
+        return self._pool.urlopen("GET", "/version", redirect=False, timeout=timeout).data
+
+    def probe(self) -> None:
+        """Sends no token: from the client's network, a node's address may be another service's."""
+        try:
+            self.is_reachable = self._fetch_version().startswith(b"flotilla ")
+        except urllib3.exceptions.HTTPError:
+            self.mark_unreachable()
+
+    def _is_frozen(self) -> bool:
+        """Only a timeout counts: a draining node refuses connections, but finishes its requests."""
+        try:
+            self._fetch_version()
+        except urllib3.exceptions.NewConnectionError:
+            return False
+        except urllib3.exceptions.HTTPError as error:
+            return isinstance(error, urllib3.exceptions.TimeoutError)
+        return False
+
+
+_nodes: dict[tuple[str, ssl.SSLContext | None], Node] = {}
+
+
+def get_node(origin: str, ssl_context: ssl.SSLContext | None) -> Node:
+    key = (origin, ssl_context)
+    return _nodes.get(key) or _nodes.setdefault(key, Node(origin, ssl_context))
+
+
+def _reset_nodes() -> None:
+    """A forked process that shared its parent's sockets would read the parent's responses."""
+    for node in _nodes.values():
+        node.reset_state()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_reset_nodes)

@@ -1,0 +1,102 @@
+"""Lexical analysis of SQL, which decides whether a request begins a transaction or can commit."""
+
+import enum
+import functools
+import re
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+_T = TypeVar("_T")
+
+_MAX_CACHED_SQL_LENGTH = 4096
+_WORD = r"[A-Za-z0-9_$\x80-\U0010ffff]+"
+# SQLite skips a byte order mark wherever a token can start.
+_TOKEN = re.compile(
+    rf"""[ \t\n\f\r\ufeff]+ | --[^\n]* | /\*.*?(?:\*/|\Z)
+    | ( '[^']*'? | "[^"]*"? | `[^`]*`? | \[[^\]]*\]? | [:@]?{_WORD} | . )""",
+    re.VERBOSE | re.DOTALL,
+)
+
+
+class StatementKind(enum.Enum):
+    EMPTY = enum.auto()
+    QUERY = enum.auto()
+    INSERT = enum.auto()
+    UPDATE_OR_DELETE = enum.auto()
+    BEGIN = enum.auto()
+    COMMIT = enum.auto()
+    ROLLBACK = enum.auto()
+    SAVEPOINT = enum.auto()
+    RELEASE = enum.auto()
+    ROLLBACK_TO = enum.auto()
+    #: A pragma that commits nothing. Some have no effect inside a transaction.
+    PRAGMA = enum.auto()
+    #: It commits, and begins no transaction, because `VACUUM` fails inside one.
+    MAINTENANCE = enum.auto()
+    #: A schema change, or an invalid statement.
+    OTHER = enum.auto()
+
+
+_KINDS_BY_KEYWORD = {
+    "": StatementKind.EMPTY,
+    "SELECT": StatementKind.QUERY,
+    "VALUES": StatementKind.QUERY,
+    "EXPLAIN": StatementKind.QUERY,
+    "INSERT": StatementKind.INSERT,
+    "REPLACE": StatementKind.INSERT,
+    "UPDATE": StatementKind.UPDATE_OR_DELETE,
+    "DELETE": StatementKind.UPDATE_OR_DELETE,
+    "BEGIN": StatementKind.BEGIN,
+    "COMMIT": StatementKind.COMMIT,
+    "END": StatementKind.COMMIT,
+    "SAVEPOINT": StatementKind.SAVEPOINT,
+    "RELEASE": StatementKind.RELEASE,
+    "VACUUM": StatementKind.MAINTENANCE,
+}
+_TRANSACTIONAL_PRAGMAS = {"USER_VERSION", "APPLICATION_ID", "DEFER_FOREIGN_KEYS"}
+_MAINTENANCE_PRAGMAS = {"AUTO_VACUUM", "INCREMENTAL_VACUUM", "OPTIMIZE"}
+
+
+def _cache_short_sql(analyze: Callable[[str], _T]) -> Callable[[str], _T]:
+    """A cache of all texts would keep the largest statements in memory."""
+    cached = functools.lru_cache(maxsize=1024)(analyze)
+    return lambda sql: cached(sql) if len(sql) <= _MAX_CACHED_SQL_LENGTH else analyze(sql)
+
+
+def _split_tokens(sql: str) -> Iterator[str]:
+    return (match[1] for match in _TOKEN.finditer(sql) if match[1])
+
+
+def _find_main_keyword(tokens: Iterator[str]) -> str:
+    """Skips the common table expressions that follow `WITH`."""
+    depth, previous_token = 0, ""
+    for token in tokens:
+        if depth == 0 and previous_token == ")" and token not in ("AS", ","):
+            return token
+        depth += (token == "(") - (token == ")")
+        previous_token = token
+    return "WITH"
+
+
+@_cache_short_sql
+def classify_statement(sql: str) -> StatementKind:
+    """Returns the kind of the first statement of `sql`."""
+    tokens = map(str.upper, _split_tokens(sql))
+    keyword = next((token for token in tokens if token != ";"), "")
+    if keyword == "WITH":
+        keyword = _find_main_keyword(tokens)
+    elif keyword == "ROLLBACK":
+        return StatementKind.ROLLBACK_TO if "TO" in tokens else StatementKind.ROLLBACK
+    elif keyword == "PRAGMA":
+        names = {token.strip("'\"`[]") for token in tokens}
+        if names & _TRANSACTIONAL_PRAGMAS:
+            return StatementKind.OTHER
+        return StatementKind.MAINTENANCE if names & _MAINTENANCE_PRAGMAS else StatementKind.PRAGMA
+    return _KINDS_BY_KEYWORD.get(keyword, StatementKind.OTHER)
+
+
+@_cache_short_sql
+def find_parameter_names(sql: str) -> tuple[str, ...]:
+    """Returns the distinct named parameters, each with its `:`, `@` or `$`."""
+    names = (token for token in _split_tokens(sql) if token[0] in ":@$" and len(token) > 1)
+    return tuple(dict.fromkeys(names))
