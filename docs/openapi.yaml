@@ -429,6 +429,7 @@ components:
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
         max_requests_per_second: { type: integer, description: 0 for no limit }
+        warnings: { type: array, items: { type: string }, description: "Only in the response to an import, if it has any" }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
     Activity:

@@ -1,25 +1,37 @@
 # The default for foreign keys
 
 [sqlite-build.md](sqlite-build.md#foreign-keys) explains why `DROP TABLE` ignores foreign keys until a stream sets the
-pragma. That left two problems.
+pragma. That left three problems.
 
-## A plain drop leaves orphans
+## A plain drop left orphans
 
-`PRAGMA foreign_keys` reads 1, yet after `DROP TABLE users` the children stay, and the next user with that id owns them.
-The goal was one default in which a rebuild keeps the children and a plain drop does not. No default does both, though a refusal
-would replace the wrong answer with an error, at the cost of compatibility. When `DROP TABLE`
-arrives in autocommit mode, a rebuild that refills the table from a copy or from the client has sent exactly the same
-statements as a plain drop. None of these options was built.
+`PRAGMA foreign_keys` read 1, yet after `DROP TABLE users` the children stayed, and the next user with that id owned them.
+When `DROP TABLE` arrives, a rebuild that refills the table has sent exactly the same statements as a plain drop. So we first kept
+the rows and documented it. That was wrong: captures of Alembic, Knex and `drizzle-kit push` show that all three drop and rename inside
+one transaction, so a check at the commit separates the two cases for every tool that we list.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
-| Cascade, unless a table with a copy of the keys exists | A wrong guess deletes rows, and a rebuild may change or filter the keys |
-| Cascade or refuse outside a transaction, and check at `COMMIT` inside one | The documented rebuild works without a transaction, and would lose rows or fail |
-| Cascade or refuse when the table is created again | That is also the second step of a rebuild |
-| Let the pragma read 0 | A tool that saves and restores it would turn off the checks of rows |
+| Cascade, unless a table with a copy of the keys exists | Not built. A wrong guess deletes rows, and a rebuild may change or filter the keys |
+| Let the pragma read 0 | Not built. A tool that saves and restores it would turn off the checks of rows |
+| Extend the recount of deferred keys (below) to all keys | Not built. It scans every table with a key, and identifies an orphan by its rowid, which a rebuild of the child can change |
+| **Check the dropped table's children at the commit** | Chosen: `dropped_parents.rs` |
 
-So the rows stay: an orphan can be deleted later, and a deleted row cannot be restored. The manual says how to drop a
-parent for good.
+The baseline is taken just before the drop: the key values that have no parent, with their counts. It needs no second connection, and
+no knowledge of renamed children. The price is two scans of the children, and none for a table without any.
+In autocommit mode the check runs at the end of the request, whose commits are published together, so a script works without `BEGIN`.
+A rebuild in separate autocommit requests now fails at its drop and loses nothing. Of the listed tools, only a hand-written Kysely migration did that.
+
+## A rebuild deleted its children
+
+Knex reads 1 from the pragma, and later restores it with `ON`, under which `DROP TABLE` cascades. Its next rebuild sends `OFF` inside its
+transaction, where SQLite ignores it.
+
+| Option | Result |
+|---|---|
+| `ON` after `OFF` returns to the default | Not built. A program that loads data under `OFF` and then expects SQLite's cascade would get an error |
+| **`OFF` inside a transaction restores the default for its drops** | Chosen. Knex's rebuild succeeds |
+| **Fail the commit if a drop has run actions, and another table was then renamed to its name** | Also chosen. It covers tools that send no `OFF`, and Drizzle's scripts, which send `ON` between two rebuilds. A plain drop, or a drop and `CREATE`, still cascades |
 
 ## Deferred keys
 
@@ -46,12 +58,6 @@ An independent model review of the manual's promises listed that as a bug, with 
 
 Counting before each drop would make every migration scan its deferred keys. As with SQLite's own counter, deleting an old orphan
 can offset a new one.
-
-A plain drop still leaves its children to a later parent. `new_table_inherits_no_children_of_a_dropped_parent` is the expected
-failure. Its statements equal those of `dropping_a_parent_keeps_its_children_for_a_later_refill`, a rebuild that must keep the
-children, up to the values of the last `INSERT`. Any refusal or cascade that passes one fails the other, and the Python client
-cannot opt out, since it closes the stream of its `PRAGMA foreign_keys = OFF`. So this is a choice of compatibility: refusing such a drop
-until the stream sets the pragma would turn the wrong answer into an error, and break unchanged rebuilds.
 
 ## Violations that still committed
 

@@ -7,15 +7,11 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](bugs/serverless-session-after-refusal.md), [hidden-request-after-a-fence.md](bugs/hidden-request-after-a-fence.md) |
 | Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
 | SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](bugs/failed-commit-before-close.md), [script-after-failed-commit.md](bugs/script-after-failed-commit.md) |
-| `DROP TABLE`; Knex | [foreign-key-default.md](foreign-key-default.md), [knex-restores-foreign-keys.md](bugs/knex-restores-foreign-keys.md) |
 | The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
 | A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](bugs/raised-limit-on-inherited-bytes.md) |
 | Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](bugs/queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](bugs/deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
-| Defects of SQLite | [sqlite-wrong-answers.md](sqlite-wrong-answers.md) |
-| Files that cannot be imported | [unrestorable-exports.md](bugs/unrestorable-exports.md), [mixed-like-indexes.md](bugs/mixed-like-indexes.md), [unusual-dumps.md](bugs/unusual-dumps.md) |
-| Imported full-text indexes of floats | [stale-full-text-floats.md](bugs/stale-full-text-floats.md) |
 | A shared loss of blob uploads | [late-confirmation-of-hangs.md](bugs/late-confirmation-of-hangs.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
@@ -84,7 +80,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - Changing a `WITHOUT ROWID` key from `INT` to `REAL` once failed on another column's orphan. An inner stored JSON column was once quoted in an outer one after an upsert.
 - After a drop of a parent, each `RELEASE` scans the deferred keys. A `REGEXP` near its limit on case folding compiles for 2 s without a progress check.
 - Django's `executemany` outside `atomic()` once committed the rows after a failed one, and Django over WebSocket once lost a write.
-- `foreign_keys = SUSPEND` outlasts an aborted transaction. A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.
+- A Python connection with the admin token kept getting `BATON_INVALID` after its database was recreated. U+2028 in a text broke `turso-serverless`.
 - After a `COMMIT` that got 403 or 429, Python's `executescript` once ran nothing. After a failed `COMMIT`, Rust's `ROLLBACK TO` may count as a script, after which writes autocommit.
 - Rust and Python report a refused cursor in a transaction as invalid JSON.
 - Deferred tokens of FTS4 can change `offsets` and `snippet`, and a condition on a compound query of mixed affinities can lose rows, also in 0.3.0. `EXCEPT` scans needlessly for two numeric affinities.

@@ -22,7 +22,7 @@ impl ApiError {
         use ErrorCode::*;
         match self.0.code {
             BadRequest | BatonInvalid | CursorNotOpen | DatabaseExists | DatabaseNotSelected
-            | NameInvalid | StreamExpired | TransferInvalid | Unsupported => {
+            | NameInvalid | SqliteConstraint | StreamExpired | TransferInvalid | Unsupported => {
                 StatusCode::BAD_REQUEST
             }
             AuthExpired | AuthInvalid | AuthMissing | Unauthorized => StatusCode::UNAUTHORIZED,

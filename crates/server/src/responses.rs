@@ -19,6 +19,14 @@ pub struct Namespace {
     pub written_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct ImportedNamespace {
+    #[serde(flatten)]
+    pub namespace: Namespace,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
 impl From<DatabaseInfo> for Namespace {
     fn from(info: DatabaseInfo) -> Self {
         Self {

@@ -12,6 +12,11 @@ pub enum TransferError {
     /// The input is damaged, incomplete or not allowed.
     #[error("{0}")]
     Invalid(String),
+    /// The file is intact, but the conversion of its values violates a constraint.
+    #[error(
+        "a column holds values of another type, whose conversion fails: {0}; correct those rows in the source"
+    )]
+    Unconvertible(String),
     #[error("{0}")]
     TooLarge(String),
     #[error("the transfer exceeded its timeout of {} s", .0.as_secs())]
@@ -82,7 +87,9 @@ impl From<rusqlite::Error> for TransferError {
 impl From<TransferError> for NodeError {
     fn from(error: TransferError) -> Self {
         let code = match error {
-            TransferError::Invalid(_) => ErrorCode::TransferInvalid,
+            TransferError::Invalid(_) | TransferError::Unconvertible(_) => {
+                ErrorCode::TransferInvalid
+            }
             TransferError::TooLarge(_) => ErrorCode::TransferTooLarge,
             TransferError::Timeout(_) | TransferError::Idle(_) => ErrorCode::TransferTimeout,
             TransferError::Busy => ErrorCode::TooManyTransfers,

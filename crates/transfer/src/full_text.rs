@@ -79,7 +79,7 @@ impl FullTextTable {
     }
 }
 
-fn has_value(
+pub(crate) fn has_value(
     connection: &Connection,
     table_name: &str,
     is_match: impl Fn(ValueRef) -> bool,

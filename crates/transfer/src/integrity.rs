@@ -8,10 +8,12 @@ use flotilla_sqlite::lexer::{Lexer, quote_identifier};
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
 use crate::TransferError;
+use crate::column_types::{is_null_report, list_reports, warn_of_null};
 use crate::sandbox::{Supervisor, run_in_sandbox};
 use crate::statement::query_texts;
 
-/// Returns an error unless `PRAGMA integrity_check` passes on the SQLite file `path`.
+/// Returns an error unless `PRAGMA integrity_check` passes on the SQLite file `path`. A NULL in a
+/// `NOT NULL` column is only a warning.
 pub(crate) fn check_integrity(path: &Path, supervisor: &Supervisor) -> Result<(), TransferError> {
     check_integrity_with_like(path, supervisor, false)
 }
@@ -36,8 +38,8 @@ pub(crate) fn check_integrity_with_like(
             query_texts(connection, "SELECT '' FROM sqlite_schema LIMIT 1")?;
             connection.pragma_update(None, "case_sensitive_like", true)?;
         }
-        let run_check = || query_texts(connection, "PRAGMA integrity_check(1)");
-        let report = match run_check() {
+        let run_check = || list_reports(connection, "integrity_check", is_null_report);
+        let reports = match run_check() {
             // SQLite adds a virtual column without evaluating it on the old rows, so its error is not damage.
             // With this pragma, our SQLite evaluates only the virtual columns of indexes.
             Err(error) if is_expression_error(&error) => {
@@ -45,17 +47,21 @@ pub(crate) fn check_integrity_with_like(
                 run_check()
             }
             // Nor is a NULL in one, which may have had a value under `PRAGMA case_sensitive_like`.
-            Ok(report) if report.concat().starts_with(b"NULL value in") => {
+            Ok(reports) if reports.iter().any(|report| is_null_report(report)) => {
                 connection.pragma_update(None, "ignore_check_constraints", true)?;
                 run_check()
             }
             result => result,
-        }?
-        .concat();
-        match String::from_utf8_lossy(&report).lines().last() {
-            Some("ok") => Ok(()),
-            problem => Err(TransferError::Invalid(problem.unwrap_or_default().to_owned())),
+        }?;
+        if let Some(report) =
+            reports.last().filter(|report| *report != "ok" && !is_null_report(report))
+        {
+            return Err(TransferError::Invalid(
+                report.lines().last().unwrap_or_default().to_owned(),
+            ));
         }
+        reports.iter().for_each(|report| warn_of_null(report, supervisor));
+        Ok(())
     })
     .map_err(|error| match &error {
         TransferError::Invalid(message) if message.starts_with("unknown function") => {

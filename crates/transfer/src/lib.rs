@@ -4,6 +4,7 @@
 //! command line uses it too.
 
 mod checksums;
+mod column_types;
 mod completeness;
 mod dump;
 mod error;
@@ -11,6 +12,7 @@ mod full_text;
 mod header;
 mod integrity;
 mod local;
+mod modules;
 mod quota;
 mod repair;
 mod sandbox;
@@ -24,9 +26,10 @@ pub use dump::{Splitter, Statement, read_text, restore_dump, write_dump};
 pub use error::TransferError;
 pub use header::create_empty_file;
 pub use local::LocalInput;
+pub use modules::{LIST_VIRTUAL_TABLES, describe_missing_module};
 pub use sandbox::Supervisor;
 pub use service::{
-    Export, ExportFormat, ImportOptions, RequestExecutor, TEMPORARY_FILE_PREFIX, TransferConfig,
-    Transfers, set_temporary_directory,
+    Export, ExportFormat, ImportOptions, ImportResult, RequestExecutor, TEMPORARY_FILE_PREFIX,
+    TransferConfig, Transfers, set_temporary_directory,
 };
 pub use vector::{VectorScan, export_vector_indexes};

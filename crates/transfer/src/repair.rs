@@ -8,6 +8,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use crate::TransferError;
+use crate::column_types::convert_mistyped_values;
 use crate::dump::definition::quote_defaults;
 use crate::full_text::FullTextTable;
 use crate::integrity::{
@@ -39,6 +40,14 @@ pub(crate) fn rebuild_stale_indexes(
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_WRITE, supervisor, |connection| {
         disable_journal(connection)?;
         connection.pragma_update(None, "ignore_check_constraints", true)?;
+        match convert_mistyped_values(connection, supervisor) {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => {
+                return Err(TransferError::Unconvertible(error.to_string()));
+            }
+            // A virtual column has failed on a row.
+            Err(error) if is_expression_error(&error) => {}
+            result => result?,
+        }
         // A rebuild erases the old defaults from its index, but a stale index fails the check that finds them.
         let tables = list_definitions(connection, "type = 'table' AND rootpage > 0")?;
         for prepare_check in [|_: &Connection| Ok(()), rebuild_expression_indexes] {

@@ -1,11 +1,13 @@
 //! SQLite connections to files and SQL that are not trusted.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use flotilla_sqlite::{
     MemoryAccount, MemoryBudget, MemoryLimits, confine_connection, run_with_memory_limit,
 };
+use parking_lot::Mutex;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
@@ -14,6 +16,7 @@ use crate::TransferError;
 use crate::service::find_checksums;
 use crate::vfs::get_vfs_name;
 
+const MAX_WARNING_COUNT: usize = 100;
 const INSTRUCTIONS_PER_SUPERVISOR_CALL: i32 = 2000;
 /// Fits in `BASE_HEAP_BYTES`. The integrity check probes indexes at random, so it gains from a large one.
 const READ_CACHE_KIB: i32 = 26 << 10;
@@ -36,22 +39,39 @@ pub(crate) fn create_heap_budget(job_count: usize) -> Arc<MemoryBudget> {
     })
 }
 
-/// The limits of a job that runs SQLite.
+/// The limits and the warnings of a job that runs SQLite.
 #[derive(Clone)]
 pub struct Supervisor {
     check: Arc<dyn Fn() -> Result<(), TransferError> + Send + Sync>,
     heap: Arc<MemoryAccount>,
+    warnings: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Supervisor {
     /// `check` is called about every 100 µs of computation. It may suspend the job, and its error ends
     /// the job.
     pub fn new(check: impl Fn() -> Result<(), TransferError> + Send + Sync + 'static) -> Self {
-        Self { check: Arc::new(check), heap: create_heap_budget(1).create_account() }
+        Self {
+            check: Arc::new(check),
+            heap: create_heap_budget(1).create_account(),
+            warnings: Arc::default(),
+        }
     }
 
     pub(crate) fn with_heap_budget(self, budget: &Arc<MemoryBudget>) -> Self {
         Self { heap: budget.create_account(), ..self }
+    }
+
+    /// Records something that the job's user should know. Those past `MAX_WARNING_COUNT` are omitted.
+    pub(crate) fn add_warning(&self, warning: String) {
+        let mut warnings = self.warnings.lock();
+        if warnings.len() < MAX_WARNING_COUNT {
+            warnings.insert(warning);
+        }
+    }
+
+    pub(crate) fn take_warnings(&self) -> Vec<String> {
+        std::mem::take(&mut *self.warnings.lock()).into_iter().collect()
     }
 
     pub(crate) fn check_job(&self) -> Result<(), TransferError> {

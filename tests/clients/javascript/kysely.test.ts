@@ -28,9 +28,11 @@ const MIGRATIONS: Record<string, Migration> = {
 function createMigration(statements: string[]): Migration {
   return {
     up: async (builder) => {
-      for (const statement of statements) {
-        await sql.raw(statement).execute(builder);
-      }
+      await builder.transaction().execute(async (transaction) => {
+        for (const statement of statements) {
+          await sql.raw(statement).execute(transaction);
+        }
+      });
     },
   };
 }

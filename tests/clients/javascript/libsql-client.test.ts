@@ -40,9 +40,9 @@ for (const scheme of SCHEMES) {
 
     test("rebuilding a parent keeps its children", async (context) => {
       const client = openClient(context, getConfig(await createDatabase(), scheme));
-      for (const sql of [...PARENT_AND_CHILD, ...PARENT_REBUILD]) {
-        await client.execute(sql);
-      }
+      await client.batch(PARENT_AND_CHILD, "write");
+      await assert.rejects(client.execute("DROP TABLE parent"), /without a parent/);
+      await client.batch(PARENT_REBUILD, "write");
       assert.deepEqual(await queryColumn(client, "SELECT parent_id FROM child"), [1]);
     });
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use flotilla_format::DatabaseName;
+use flotilla_transfer::{LIST_VIRTUAL_TABLES, describe_missing_module};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::api::ApiClient;
 use super::exit::Failure;
@@ -59,19 +60,44 @@ pub async fn check_databases(
 async fn find_problems(client: &ApiClient, name: &DatabaseName) -> Result<Vec<String>> {
     let foreign_key_query = build_foreign_key_query("pragma_foreign_key_check");
     let statements = [
+        LIST_VIRTUAL_TABLES.to_owned(),
         format!("PRAGMA integrity_check({MAX_PROBLEMS_PER_CHECK})"),
         format!("{foreign_key_query} LIMIT {MAX_PROBLEMS_PER_CHECK}"),
     ];
     let result =
         execute_batch(client, name, statements.map(|sql| json!({"sql": sql})).into()).await?;
-    let rows = result.step_results.iter().filter_map(|result| result["rows"].as_array()).flatten();
-    let lines = rows.filter_map(|row| row[0]["value"].as_str()).flat_map(str::lines);
-    let mut problems: Vec<_> = lines.filter(|line| *line != "ok").map(str::to_owned).collect();
+    let mut steps = result.step_results.iter().map(list_texts);
+    let mut problems: Vec<_> =
+        steps.next().into_iter().flatten().filter_map(describe_missing_module).collect();
+    problems.extend(
+        steps.flatten().flat_map(str::lines).filter(|line| *line != "ok").map(str::to_owned),
+    );
     if let Some(error) = result.step_errors.into_iter().flatten().next() {
         ensure!(error.code == "SQLITE_CORRUPT" || !problems.is_empty(), error);
         problems.push(error.to_string());
     }
     Ok(problems)
+}
+
+/// Returns a problem of a unique index on an expression or with a condition. An import cannot rebuild such an index if
+/// its rows conflict, as they can after `PRAGMA case_sensitive_like` or `ADD COLUMN` in another version of SQLite.
+pub async fn find_inconsistent_index(
+    client: &ApiClient,
+    name: &DatabaseName,
+) -> Result<Option<String>> {
+    const QUERY: &str = "WITH tables AS MATERIALIZED (
+            SELECT DISTINCT master.name FROM sqlite_schema AS master, pragma_index_list(master.name) AS list,
+                pragma_index_info(list.name) AS info
+            WHERE type = 'table' AND list.\"unique\" AND (partial OR info.cid = -2 OR info.cid IN (
+                SELECT cid FROM pragma_table_xinfo(master.name) WHERE hidden = 2)))
+        SELECT integrity_check FROM tables, pragma_integrity_check(name) WHERE integrity_check GLOB '* index *' LIMIT 1";
+    let result = execute_batch(client, name, vec![json!({"sql": QUERY})]).await?;
+    Ok(result.step_results.iter().flat_map(list_texts).next().map(str::to_owned))
+}
+
+/// Returns the first column of a statement's result.
+fn list_texts(result: &Value) -> impl Iterator<Item = &str> {
+    result["rows"].as_array().into_iter().flatten().filter_map(|row| row[0]["value"].as_str())
 }
 
 fn format_report(Report { intact_count, problems, failures }: &Report) -> String {

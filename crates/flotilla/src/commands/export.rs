@@ -13,8 +13,10 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::api::{ApiClient, BrokenConnection};
+use super::check::find_inconsistent_index;
 use super::output::{
-    convert_output_error, format_size, print_result, start_progress, start_spinner,
+    convert_output_error, format_database_line, format_size, print_result, start_progress,
+    start_spinner,
 };
 
 const MAX_ATTEMPT_COUNT: u32 = 3;
@@ -194,7 +196,7 @@ pub async fn export_from_cluster(
     loop {
         let mut output = arguments.create_output()?;
         let result = download_export(client, &mut output).await;
-        let Err(error) = result.and_then(|()| output.commit_output(is_json)) else { return Ok(()) };
+        let Err(error) = result.and_then(|()| output.commit_output(is_json)) else { break };
         // If the first chunk fails, the node closes the connection before it has sent the headers.
         if !(error.is::<IncompleteExport>() || error.is::<BrokenConnection>())
             || !output.can_restart()
@@ -205,6 +207,14 @@ pub async fn export_from_cluster(
         eprintln!("warning: {error}; restarting it");
         attempt_count += 1;
     }
+    // The export is complete, so a failure of this check is no error.
+    if let Ok(Some(problem)) = find_inconsistent_index(client, &arguments.name).await {
+        let text = format!(
+            "an import may refuse this export ({problem}); run REINDEX on that index, or drop it, and export again"
+        );
+        eprint!("{}", format_database_line("warning", &text));
+    }
+    Ok(())
 }
 
 async fn download_export(client: &ApiClient, output: &mut Output<'_>) -> Result<()> {

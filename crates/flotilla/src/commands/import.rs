@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
-use flotilla_server::responses::Namespace;
+use flotilla_server::responses::{ImportedNamespace, Namespace};
 use flotilla_transfer::LocalInput;
 use futures::StreamExt;
 use indicatif::ProgressBar;
@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::api::ApiClient;
-use super::output::{start_progress, start_spinner};
+use super::output::{format_database_line, start_progress, start_spinner};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -97,7 +97,11 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
         Ok(Err(error)) = reader => Err(error).context(input_context),
     };
     progress.finish_and_clear();
-    result
+    let ImportedNamespace { namespace, warnings } = result?;
+    for warning in warnings {
+        eprint!("{}", format_database_line("warning", &warning));
+    }
+    Ok(namespace)
 }
 
 fn send_chunks(

@@ -6,6 +6,7 @@ mod bucket_beside_writes;
 mod check;
 mod damage_fixture;
 mod fixture;
+mod foreign_files;
 mod harness;
 mod migrate;
 mod migration_baseline;

@@ -11,14 +11,14 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
-use flotilla_transfer::{ExportFormat, ImportOptions};
+use flotilla_transfer::{ExportFormat, ImportOptions, ImportResult};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 
 use super::extract::{Admin, Disabled, NamePath, NoOptions, Options, QueryOptions};
 use crate::auth::get_bearer_token;
 use crate::error::ApiError;
-use crate::responses::Namespace;
+use crate::responses::{ImportedNamespace, Namespace};
 use crate::state::ServerState;
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
@@ -56,13 +56,14 @@ async fn import_database(
     NamePath(database): NamePath,
     QueryOptions(query): QueryOptions<ImportQuery>,
     body: Body,
-) -> Result<Json<Namespace>, ApiError> {
+) -> Result<Json<ImportedNamespace>, ApiError> {
     let max_size_bytes = query.max_size_bytes.map(|size| size.as_u64());
     let options = ImportOptions { max_size_bytes, checkpointed: query.checkpointed };
     let input = body.into_data_stream().map_err(io::Error::other).boxed();
     let import =
         state.config.transfers.import_database(state.node.clone(), database, options, input);
-    Ok(Json(import.await?.into()))
+    let ImportResult { database, warnings } = import.await?;
+    Ok(Json(ImportedNamespace { namespace: database.into(), warnings }))
 }
 
 async fn export_database(

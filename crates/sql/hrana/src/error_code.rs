@@ -49,6 +49,7 @@ pub enum ErrorCode {
     Unsupported,
     Blocked,
     RateLimited,
+    SqliteConstraint,
 }
 
 impl ErrorCode {

@@ -33,6 +33,9 @@ typedef struct {
   int isRecountingViolations;
   int omitsUnresolvedKeys;
   int identifiesViolations;
+  int hasDisabledKeysInTransaction;
+  int initialForeignKeys;
+  const char *checkedParent;
 } FlotillaState;
 
 /* Set once, before `main`. `Hooks` in src/extension.rs has the same layout. */
@@ -131,6 +134,7 @@ enum { FLOTILLA_STORED_EXPRESSION = 1, FLOTILLA_RECOMPUTED_EXPRESSION };
 #include "fingerprint.c"
 #include "libsql.c"
 #include "schema_expressions.c"
+#include "schema_queries.c"
 
 /* After a stop, `workBudget` stays negative, so every later FLOTILLA_CHARGE of the statement is true too. */
 static int flotillaCheckProgress(sqlite3 *db){
@@ -298,11 +302,12 @@ static void flotillaOpenVirtualTable(const sqlite3_module *module){
 /* Returns whether a schema change ignores foreign keys, and records it for src/deferred_keys.rs. */
 static int flotillaSkipForeignKeys(sqlite3 *db){
   FlotillaState *state = &db->flotilla;
-  if( state->hasDefaultForeignKeys && !state->hasSkippedForeignKeys ){
+  int isSkipped = state->hasDefaultForeignKeys || state->hasDisabledKeysInTransaction;
+  if( isSkipped && !state->hasSkippedForeignKeys ){
     state->hasSkippedForeignKeys = 1;
     state->hasCountedViolations = FLOTILLA_HAS_VIOLATIONS(db);
   }
-  return state->hasDefaultForeignKeys;
+  return isSkipped;
 }
 
 /* Clears `defer_foreign_keys`. Running statements continue, and each is compiled again before its next run. */
@@ -319,6 +324,7 @@ static int flotillaOmitsKey(Parse *parse, FKey *key, Table *parent){
   sqlite3 *db = parse->db;
   Index *index = 0;
   int isMismatched;
+  if( db->flotilla.checkedParent ) return sqlite3StrICmp(key->zTo, db->flotilla.checkedParent)!=0;
   if( !db->flotilla.isRecountingViolations ) return 0;
   if( !key->isDeferred && !(db->flags & SQLITE_DeferFKs) && !db->flotilla.hasKeptViolations ) return 1;
   if( !db->flotilla.omitsUnresolvedKeys ) return 0;
@@ -333,7 +339,7 @@ static int flotillaOmitsKey(Parse *parse, FKey *key, Table *parent){
 /*
 ** During a recount, replaces `fkid` in a row of `PRAGMA foreign_key_check` by the quoted names of the key's columns, and
 ** the rowid by a record of it and their values, whose registers follow the four of the row.
-** In a table WITHOUT ROWID, a record of the primary key replaces the rowid.
+** In a table WITHOUT ROWID, a record of the primary key replaces the rowid. With `checkedParent`, NULL does.
 */
 static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegister){
   Vdbe *vdbe = parse->pVdbe;
@@ -356,6 +362,7 @@ static void flotillaIdentifyViolation(Parse *parse, FKey *key, int resultRegiste
     }
     sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, firstRegister, primaryKey->nKeyCol, resultRegister + 1);
   }
+  if( parse->db->flotilla.checkedParent ) sqlite3VdbeAddOp2(vdbe, OP_Null, 0, resultRegister + 1);
   recordRegister = ++parse->nMem;
   sqlite3VdbeAddOp2(vdbe, OP_Copy, resultRegister + 1, resultRegister + 3);
   sqlite3VdbeAddOp3(vdbe, OP_MakeRecord, resultRegister + 3, 1 + key->nCol, recordRegister);
@@ -431,6 +438,23 @@ void flotilla_invalidate_violation_count(sqlite3 *db){
   if( FLOTILLA_HAS_VIOLATIONS(db) ) db->flotilla.hasSkippedForeignKeys = db->flotilla.hasCountedViolations = 1;
 }
 
+/* Call it before SQLite compiles `PRAGMA foreign_keys = value`. */
+void flotilla_record_foreign_key_assignment(sqlite3 *db, const char *value){
+  if( db->autoCommit ) return;
+  if( sqlite3_stricmp(value, "suspend")==0 || sqlite3_stricmp(value, "resume")==0 ){
+    if( !db->flotilla.initialForeignKeys ) db->flotilla.initialForeignKeys = db->flags & SQLITE_ForeignKeys ? 1 : -1;
+  }else if( !sqlite3GetBoolean(value, 1) ){
+    db->flotilla.hasDisabledKeysInTransaction = 1;
+  }
+}
+
+/* Returns whether `RELEASE name` would commit the transaction. */
+int flotilla_is_outermost_savepoint(sqlite3 *db, const char *name){
+  Savepoint *savepoint = db->pSavepoint;
+  while( savepoint && sqlite3StrICmp(savepoint->zName, name) ) savepoint = savepoint->pNext;
+  return savepoint && !savepoint->pNext && db->isTransactionSavepoint;
+}
+
 int flotilla_has_violations(sqlite3 *db){
   return FLOTILLA_HAS_VIOLATIONS(db);
 }
@@ -471,6 +495,22 @@ int flotilla_has_temporary_database(sqlite3 *db){
 int flotilla_has_added_collations(sqlite3 *db){
   const unsigned builtinCollationCount = 3;
   return db->aCollSeq.count > builtinCollationCount;
+}
+
+/*
+** Lets SQLite parse a schema with LIKE under `PRAGMA case_sensitive_like`, which it would report as corrupt.
+** The authorizer refuses the statements that would store a result of that function.
+*/
+void flotilla_mark_like_as_constant(sqlite3 *db){
+  for(FuncDef *function = sqlite3HashFind(&db->aFunc, "like"); function; function = function->pNext){
+    function->funcFlags |= SQLITE_FUNC_CONSTANT;
+  }
+}
+
+int flotilla_is_like_case_sensitive(sqlite3 *db){
+  FuncDef *function = sqlite3HashFind(&db->aFunc, "like");
+  while( function && !(function->funcFlags & SQLITE_FUNC_CASE) ) function = function->pNext;
+  return function!=0;
 }
 
 /* Removes the functions that `PRAGMA case_sensitive_like` defines. No statement is running. */

@@ -2,6 +2,7 @@
 
 use rusqlite::ffi;
 
+use crate::like_guard::LikeGuard;
 use crate::session::SETTING_NAMES;
 
 /// Pragmas that change nothing outside the database's pages, with or without an argument.
@@ -31,14 +32,14 @@ const PRIVATE_PRAGMAS: &[&str] =
     &["analysis_limit", "auto_vacuum", "cell_size_check", "defer_foreign_keys", "secure_delete"];
 
 /// Pragmas whose assignment could corrupt the database or affect the process. An assignment to a pragma
-/// in none of the lists tunes storage, as `journal_mode` and `cache_size` do, and is ignored.
-const FORBIDDEN_PRAGMAS: &[&str] = &[
-    "data_store_directory",
-    "hard_heap_limit",
-    "schema_version",
-    "soft_heap_limit",
-    "writable_schema",
-];
+/// in none of the lists tunes storage, as `journal_mode` and `cache_size` do, and is ignored. So is `writable_schema`,
+/// which dumps set without need: SQLite then refuses each write that it would allow.
+const FORBIDDEN_PRAGMAS: &[&str] =
+    &["data_store_directory", "hard_heap_limit", "schema_version", "soft_heap_limit"];
+
+/// Pragmas with which Turso turns on change data capture. SQLite would ignore them.
+const CHANGE_CAPTURE_PRAGMAS: &[&str] =
+    &["capture_data_changes_conn", "unstable_capture_data_changes_conn"];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -63,6 +64,7 @@ pub(crate) struct Authorizer {
     pub mode: Mode,
     pub has_changed_settings: bool,
     pub has_redefined_like: bool,
+    pub like_guard: LikeGuard,
     pub has_private_state: bool,
     pub has_used_temporary_schema: bool,
 }
@@ -107,6 +109,11 @@ impl Authorizer {
     fn authorize_assignment(&mut self, name: &str) -> Decision {
         if FORBIDDEN_PRAGMAS.contains(&name) {
             return Decision::Deny(format!("PRAGMA {name} cannot be set"));
+        }
+        if CHANGE_CAPTURE_PRAGMAS.contains(&name) {
+            return Decision::Deny(format!(
+                "PRAGMA {name} is not supported; record changes with triggers"
+            ));
         }
         let is_executed = self.mode == Mode::Execution;
         if is_executed && SETTING_NAMES.contains(&name) {

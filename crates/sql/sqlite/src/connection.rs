@@ -11,12 +11,13 @@ use rusqlite::types::{Value, ValueRef};
 
 use crate::authorizer::{HEADER_PRAGMAS, Mode};
 use crate::context::Context;
+use crate::dropped_parents::DroppedParent;
 use crate::handle::open_handle;
 use crate::meter::Charge;
 use crate::renames::Rename;
 use crate::session::{
     CASE_SENSITIVE_LIKE, CONNECTION_PRAGMA_BITS, DEFAULT_SETTINGS, EXPLICIT_FOREIGN_KEYS,
-    SETTING_NAMES, build_setting_query,
+    FOREIGN_KEYS, SETTING_NAMES, build_setting_query,
 };
 use crate::statement::{RawStatement, Statement};
 use crate::{
@@ -59,6 +60,7 @@ pub struct Connection {
     settings: Cell<u16>,
     is_schema_verified: Cell<bool>,
     pub(crate) renames: RefCell<Vec<Rename>>,
+    pub(crate) dropped_parents: RefCell<Vec<DroppedParent>>,
     /// See `record_foreign_key_suspension`.
     pub(crate) has_suspended_keys: Cell<bool>,
     /// The results of `query` during `run_with_metered_results`.
@@ -103,6 +105,7 @@ impl Connection {
             settings: Cell::new(DEFAULT_SETTINGS),
             is_schema_verified: Cell::new(true),
             renames: RefCell::default(),
+            dropped_parents: RefCell::default(),
             has_suspended_keys: Cell::new(false),
             result_charge: RefCell::default(),
             requires_transaction: Cell::new(false),
@@ -222,7 +225,7 @@ impl Connection {
     /// Compiles `sql`, which must be one statement.
     pub fn prepare(&self, sql: &str, preparation: Preparation) -> Result<Statement<'_>, Error> {
         self.verify_schema()?;
-        self.clear_skipped_foreign_keys();
+        self.reset_foreign_key_state()?;
         if preparation == Preparation::Cached && sql.len() <= MAX_CACHED_SQL_BYTES {
             let entry = self.statements.borrow_mut().remove_entry(sql);
             let (key, statement) = match entry {
@@ -252,6 +255,7 @@ impl Connection {
     /// Runs one statement and returns its rows.
     pub fn query(&self, sql: &str, arguments: &[ValueRef]) -> Result<Vec<Vec<Value>>, Error> {
         self.verify_schema()?;
+        self.reset_foreign_key_state()?;
         let mut statement = Statement::new(self, RawStatement::prepare(self, sql)?, None);
         for (index, argument) in arguments.iter().enumerate() {
             statement.bind(index, *argument)?;
@@ -424,9 +428,15 @@ impl Connection {
     }
 
     pub fn save_session(&self) -> Result<Session, Error> {
+        self.reset_foreign_key_state()?;
         let is_default = self.context.with_state(|state| state.has_default_foreign_keys != 0);
+        // A session outlives its connection only without the open transaction, whose `SUSPEND` then ends.
+        let settings = match self.context.with_state(|state| state.initial_foreign_keys) {
+            0 => self.read_settings()?,
+            value => self.read_settings()? & !FOREIGN_KEYS | u16::from(value > 0),
+        };
         Ok(Session {
-            settings: self.read_settings()? | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
+            settings: settings | if is_default { 0 } else { EXPLICIT_FOREIGN_KEYS },
             connection_pragmas: (self.get_connection_pragmas() % (1 << CONNECTION_PRAGMA_BITS))
                 as u32,
             commit_count: self.context.file.borrow().commit_count,

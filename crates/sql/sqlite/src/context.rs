@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub meter: Arc<Meter>,
     pub file: RefCell<PageFile>,
     pub authorizer: RefCell<Authorizer>,
+    /// Null until it is open.
+    pub handle: Cell<*mut ffi::sqlite3>,
     /// Part of the SQLite handle. Null until that is open.
     pub state: Cell<*mut State>,
     pub pending_relocation: Cell<Option<PendingRelocation>>,
@@ -58,6 +60,7 @@ impl Context {
             file: RefCell::new(PageFile::new(page_size, meter.clone())),
             meter,
             authorizer: RefCell::default(),
+            handle: Cell::new(ptr::null_mut()),
             state: Cell::new(ptr::null_mut()),
             pending_relocation: Cell::new(None),
             reuse: Cell::new(Reuse::EqualSchema),

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use rusqlite::config::DbConfig;
 use rusqlite::types::Value;
 
+use crate::dropped_parents::DroppedParent;
 use crate::lexer::{Lexer, quote_identifier};
 use crate::meter::Charge;
 use crate::renames::NameIds;
+use crate::schema_queries::convert_name;
 use crate::statement::{RawStatement, Statement};
 use crate::{Connection, Error, MemoryAccount, Schema, extension};
 
@@ -43,8 +45,29 @@ impl TableViolations {
 }
 
 impl Connection {
-    /// Call it before a COMMIT or, with `is_release`, a RELEASE. `account` is that of the connection.
-    pub fn recount_deferred_violations(
+    /// Call it before `sql`, which is a COMMIT or a RELEASE. `account` is that of the connection.
+    pub fn check_commit(&self, sql: &str, account: &Arc<MemoryAccount>) -> Result<(), Error> {
+        let is_release = Lexer::new(sql).accept(&["RELEASE"]);
+        self.recount_deferred_violations(account, is_release)?;
+        let is_outermost_savepoint = || {
+            let name = Lexer::new(sql).last().map(|token| convert_name(&token.get_name()));
+            let name = name.expect("the statement has a keyword");
+            // SAFETY: The handle is open, and `name` is a C string.
+            unsafe {
+                extension::flotilla_is_outermost_savepoint(self.get_handle(), name.as_ptr()) != 0
+            }
+        };
+        // SQLite itself fails a commit with deferred violations.
+        if self.dropped_parents.borrow().is_empty()
+            || self.has_violations()
+            || is_release && !is_outermost_savepoint()
+        {
+            return Ok(());
+        }
+        self.check_uncommitted_drops()
+    }
+
+    fn recount_deferred_violations(
         &self,
         account: &Arc<MemoryAccount>,
         is_release: bool,
@@ -105,10 +128,8 @@ impl Connection {
             TableViolations { hashes: Vec::new(), charge: Charge::new(self.context.meter.clone()) };
         let sql = format!("PRAGMA main.foreign_key_check({})", quote_identifier(table_name));
         self.visit_violations(&sql, "main", &NameIds::default(), |identity| {
-            let mut hasher = DefaultHasher::new();
-            hasher.write(&identity);
             violations.charge.add_bytes(2 * size_of::<u64>())?;
-            violations.hashes.push(hasher.finish());
+            violations.hashes.push(hash_bytes(&identity));
             Ok(())
         })?;
         violations.hashes.sort_unstable();
@@ -125,6 +146,23 @@ impl Connection {
     ) -> Result<(), Error> {
         // The names and the identity's prefix for each violated key of the current table.
         let mut prefixes: Vec<([Vec<u8>; 3], Vec<u8>)> = Vec::new();
+        self.run_foreign_key_check(sql, |names, record| {
+            let index = prefixes.iter().position(|(key_names, _)| *key_names == names);
+            let index = index.unwrap_or_else(|| {
+                prefixes.retain(|([child, ..], _)| child == names[0]);
+                prefixes.push((names.map(Vec::from), build_prefix(schema, names, name_ids)));
+                prefixes.len() - 1
+            });
+            visit_identity([&prefixes[index].1, record].concat().into())
+        })
+    }
+
+    /// Calls `visit_row` with the names of the child, the parent and the columns of each violation, and its record.
+    pub(crate) fn run_foreign_key_check(
+        &self,
+        sql: &str,
+        mut visit_row: impl FnMut([&[u8]; 3], &[u8]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         let mut run_check = || {
             let mut statement = Statement::new(self, RawStatement::prepare(self, sql)?, None);
             while statement.step()? {
@@ -134,14 +172,7 @@ impl Connection {
                         statement.get_value(index)?.as_bytes().expect("a name or a record"),
                     )
                 };
-                let names = [get_bytes(0)?, get_bytes(2)?, get_bytes(3)?];
-                let index = prefixes.iter().position(|(key_names, _)| *key_names == names);
-                let index = index.unwrap_or_else(|| {
-                    prefixes.retain(|([child, ..], _)| child == names[0]);
-                    prefixes.push((names.map(Vec::from), build_prefix(schema, names, name_ids)));
-                    prefixes.len() - 1
-                });
-                visit_identity([&prefixes[index].1, get_bytes(1)?].concat().into())?;
+                visit_row([get_bytes(0)?, get_bytes(2)?, get_bytes(3)?], get_bytes(1)?)?;
             }
             Ok(())
         };
@@ -201,7 +232,7 @@ impl Connection {
     }
 
     /// Opens a connection on the state before the open transaction, which defers the same keys.
-    fn open_initial_state(&self, account: &Arc<MemoryAccount>) -> Result<Self, Error> {
+    pub(crate) fn open_initial_state(&self, account: &Arc<MemoryAccount>) -> Result<Self, Error> {
         let runtime = self.context.runtime.borrow().clone();
         let page_size = self.context.file.borrow().get_page_size();
         let snapshot = self.context.file.borrow().create_committed_snapshot()?;
@@ -218,15 +249,25 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Call it before each statement, so that a new transaction starts with a reliable count.
-    pub(crate) fn clear_skipped_foreign_keys(&self) {
-        if self.is_autocommit() {
-            self.renames.take();
-            self.has_suspended_keys.set(false);
-            self.context.with_state(|state| {
-                (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
-            });
+    /// Call it before each statement. It discards what an ended transaction has left, including its `SUSPEND`.
+    pub(crate) fn reset_foreign_key_state(&self) -> Result<(), Error> {
+        if !self.is_autocommit() {
+            return Ok(());
         }
+        self.renames.take();
+        self.dropped_parents.borrow_mut().retain(DroppedParent::is_committed);
+        self.has_suspended_keys.set(false);
+        let initial_foreign_keys = self.context.with_state(|state| {
+            (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
+            state.has_disabled_keys_in_transaction = 0;
+            std::mem::take(&mut state.initial_foreign_keys)
+        });
+        if initial_foreign_keys != 0 {
+            self.handle
+                .set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, initial_foreign_keys > 0)?;
+            self.context.authorizer.borrow_mut().has_changed_settings = true;
+        }
+        Ok(())
     }
 }
 
@@ -241,4 +282,10 @@ fn build_prefix(schema: &str, names: [&[u8]; 3], name_ids: &NameIds) -> Vec<u8> 
         prefix.extend(name_ids.get_column_id(child_id, &column.get_name()).to_le_bytes());
     }
     prefix
+}
+
+pub(crate) fn hash_bytes(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(bytes);
+    hasher.finish()
 }

@@ -36,6 +36,12 @@ pub(crate) struct State {
     pub omits_unresolved_keys: c_int,
     /// Makes `PRAGMA foreign_key_check` return the rows of `flotillaIdentifyViolation`.
     pub identifies_violations: c_int,
+    /// Nonzero after `PRAGMA foreign_keys = OFF` in this transaction. Its schema changes then behave as by default.
+    pub has_disabled_keys_in_transaction: c_int,
+    /// 1 or -1 if foreign keys were on or off before this transaction's first `SUSPEND` or `RESUME`, and otherwise 0.
+    pub initial_foreign_keys: c_int,
+    /// Unless null, `PRAGMA foreign_key_check` checks only the keys that reference this table.
+    pub checked_parent: *const c_char,
 }
 
 #[repr(C)]
@@ -77,6 +83,16 @@ unsafe extern "C" {
         is_query_only: c_int,
     ) -> c_int;
     pub(crate) fn flotilla_invalidate_violation_count(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_record_foreign_key_assignment(
+        handle: *mut ffi::sqlite3,
+        value: *const c_char,
+    );
+    pub(crate) fn flotilla_is_outermost_savepoint(
+        handle: *mut ffi::sqlite3,
+        name: *const c_char,
+    ) -> c_int;
+    pub(crate) fn flotilla_mark_like_as_constant(handle: *mut ffi::sqlite3);
+    pub(crate) fn flotilla_is_like_case_sensitive(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_has_violations(handle: *mut ffi::sqlite3) -> c_int;
     pub(crate) fn flotilla_set_violation_count(handle: *mut ffi::sqlite3, count: i64);
     pub(crate) fn flotilla_get_connection_pragmas(handle: *mut ffi::sqlite3) -> u64;

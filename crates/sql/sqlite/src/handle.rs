@@ -56,6 +56,7 @@ fn open_in_scope(context: &Context, page_size: u32) -> rusqlite::Result<rusqlite
     // SAFETY: The handle is open, and `context` outlives it.
     unsafe {
         let handle = handle.handle();
+        context.handle.set(handle);
         context.state.set(extension::flotilla_get_state(handle));
         ffi::sqlite3_set_authorizer(handle, Some(authorize), argument);
         ffi::sqlite3_commit_hook(handle, Some(begin_commit), argument);
@@ -85,12 +86,37 @@ unsafe extern "C" fn authorize(
         (!argument.is_null()).then(|| unsafe { CStr::from_ptr(argument) }.to_bytes())
     };
     let is_nested = !context.running_statement.get().is_null();
-    match context.authorizer.borrow_mut().authorize(action, get_argument, is_nested) {
+    let mut authorizer = context.authorizer.borrow_mut();
+    let mut decision = authorizer.authorize(action, get_argument, is_nested);
+    if authorizer.has_redefined_like {
+        let handle = context.handle.get();
+        // SAFETY: The handle is open, and each argument is null or a C string.
+        let refusal = unsafe {
+            authorizer.like_guard.check_action(
+                handle,
+                action,
+                [first_argument, second_argument, schema_name],
+            )
+        };
+        decision = refusal.map_or(decision, Decision::Deny);
+    }
+    match decision {
         Decision::ApplySetting if !context.cancellation.try_begin_commit() => {
             context.set_cause(Error::Timeout);
             ffi::SQLITE_DENY
         }
         Decision::Allow | Decision::ApplySetting => {
+            if matches!(decision, Decision::ApplySetting)
+                && get_argument(0).is_some_and(|name| name.eq_ignore_ascii_case(b"foreign_keys"))
+            {
+                // SAFETY: The handle is open, and an assignment has a value.
+                unsafe {
+                    extension::flotilla_record_foreign_key_assignment(
+                        context.handle.get(),
+                        second_argument,
+                    )
+                };
+            }
             context.restrict_reuse(match action {
                 ffi::SQLITE_PRAGMA => {
                     Reuse::from_pragma(get_argument(0).unwrap_or_default(), get_argument(1))

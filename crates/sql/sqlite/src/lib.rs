@@ -13,6 +13,7 @@ mod connection;
 mod context;
 #[allow(unsafe_code)]
 mod deferred_keys;
+mod dropped_parents;
 mod error;
 #[allow(unsafe_code)]
 mod extension;
@@ -20,6 +21,8 @@ mod functions;
 #[allow(unsafe_code)]
 mod handle;
 pub mod lexer;
+#[allow(unsafe_code)]
+mod like_guard;
 mod memory;
 mod meter;
 mod page_file;
@@ -33,6 +36,9 @@ mod renames;
 #[allow(unsafe_code)]
 mod reuse;
 mod schema;
+mod schema_change;
+#[allow(unsafe_code)]
+mod schema_queries;
 #[allow(unsafe_code)]
 mod scope;
 mod session;
@@ -55,6 +61,7 @@ pub use regexp::register_functions;
 pub use reuse::Reuse;
 pub use rusqlite::types::{Value, ValueRef};
 pub use schema::{Schema, SchemaDigest, read_schema_cookie};
+pub use schema_change::CREATE_SEQUENCE_TABLE;
 pub use scope::run_with_memory_limit;
 pub use session::{Session, get_default_setting};
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 
 use crate::Connection;
-use crate::lexer::Lexer;
 
 /// Bounds the memory. After further renames, an older orphan counts as new.
 const MAX_RENAMES: usize = 1024;
@@ -23,11 +22,19 @@ pub(crate) enum Rename {
 pub(crate) struct NameIds(BTreeMap<u64, u64>);
 
 impl Connection {
-    /// Call it after `statement` has succeeded.
-    pub fn record_rename(&self, statement: &str) {
+    /// Call it after `table` has got the name `new_name`.
+    pub(crate) fn record_table_rename(&self, table: &str, new_name: &str) {
+        self.record_rename(Rename::Table { names: [table, new_name].map(hash_name) });
+    }
+
+    pub(crate) fn record_column_rename(&self, table: &str, names: [&str; 2]) {
+        self.record_rename(Rename::Column { table: hash_name(table), names: names.map(hash_name) });
+    }
+
+    fn record_rename(&self, rename: Rename) {
         let mut renames = self.renames.borrow_mut();
         if !self.is_autocommit() && renames.len() < MAX_RENAMES {
-            renames.extend(parse_rename(statement));
+            renames.push(rename);
         }
     }
 }
@@ -71,21 +78,6 @@ impl NameIds {
         self.0.values_mut().filter(|id| **id == new_id).for_each(|id| *id = old_id);
         self.0.insert(new_id, old_id);
     }
-}
-
-fn parse_rename(statement: &str) -> Option<Rename> {
-    let mut lexer = Lexer::new(statement);
-    (lexer.accept(&["ALTER"]) && lexer.accept(&["TABLE"])).then_some(())?;
-    let table = hash_name(&lexer.parse_qualified_name()?.1.get_name());
-    lexer.accept(&["RENAME"]).then_some(())?;
-    if lexer.accept(&["TO"]) {
-        return Some(Rename::Table { names: [table, hash_name(&lexer.next()?.get_name())] });
-    }
-    let [.., old_name, _, new_name] = Vec::from_iter(lexer)[..] else { return None };
-    Some(Rename::Column {
-        table,
-        names: [old_name, new_name].map(|name| hash_name(&name.get_name())),
-    })
 }
 
 fn hash_name(name: &str) -> u64 {

@@ -20,6 +20,7 @@ pub(crate) const SETTING_NAMES: &[&str] = &[
 /// The first three settings are on by default.
 pub(crate) const DEFAULT_SETTINGS: u16 = 0b111;
 
+pub(crate) const FOREIGN_KEYS: u16 = 1;
 pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
 /// The bit of `Session::settings` that is set once the stream has assigned `PRAGMA foreign_keys`.
 pub(crate) const EXPLICIT_FOREIGN_KEYS: u16 = 1 << 15;

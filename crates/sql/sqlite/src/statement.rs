@@ -5,6 +5,7 @@ use std::{ptr, slice};
 use rusqlite::ffi;
 use rusqlite::types::ValueRef;
 
+use crate::like_guard::LikeGuard;
 use crate::{Connection, Error, extension, scope};
 
 /// Owns a compiled statement. It must be dropped before its connection.
@@ -15,6 +16,7 @@ impl RawStatement {
         let size = c_int::try_from(sql.len())
             .map_err(|_| Error::new(ffi::SQLITE_TOOBIG, "statement too long"))?;
         let mut statement = Self(ptr::null_mut());
+        connection.context.authorizer.borrow_mut().like_guard = LikeGuard::default();
         let (start, mut tail) = (sql.as_ptr().cast::<c_char>(), ptr::null());
         // SAFETY: The handle is open, and `start` has `size` bytes.
         connection.call(|| unsafe {
@@ -26,6 +28,10 @@ impl RawStatement {
                 &mut tail,
             )
         })?;
+        if connection.context.authorizer.borrow().has_redefined_like {
+            // SAFETY: The handle is open.
+            unsafe { extension::flotilla_mark_like_as_constant(connection.get_handle()) };
+        }
         if statement.0.is_null() || tail.addr() != start.addr() + sql.len() {
             let message = "the SQL text must be exactly one statement, without NUL characters";
             return Err(Error::new(ffi::SQLITE_ERROR, message));

@@ -13,7 +13,7 @@ pub(super) fn has_random_rowid(sql: &str) -> bool {
     tokens.iter().rev().take_while(|token| !token.is(")")).any(|token| token.is("RANDOM"))
 }
 
-/// Returns a definition with the same stored columns and indexes that evaluates no `CHECK`, no stored generated
+/// Returns a definition with the same stored columns and indexes that evaluates no `CHECK`, no `NOT NULL`, no stored generated
 /// column, and none of the virtual columns whose indexes are `failing_columns`, or that read those.
 pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String {
     let mut edits: Vec<(Range<usize>, &str)> = Vec::new();
@@ -26,11 +26,9 @@ pub(super) fn remove_expressions(sql: &str, failing_columns: &[usize]) -> String
             edits.push((name.get_end()..last.get_end(), " ANY AS (NULL)"));
             continue;
         }
-        // A generated column that is not replaced can still read one that is.
-        let may_be_null = !failing_columns.is_empty() && item.iter().any(|token| token.is("AS"));
         for offset in 0..item.len() {
             match &item[offset..] {
-                [not, null, ..] if may_be_null && not.is("NOT") && null.is("NULL") => {
+                [not, null, ..] if not.is("NOT") && null.is("NULL") => {
                     edits.push((not.start..not.get_end(), ""));
                 }
                 [keyword, open, close, ..] if keyword.is("CHECK") && open.is("(") => {

@@ -4,9 +4,11 @@ mod authorizer;
 mod collations;
 mod decode;
 pub(crate) mod definition;
+mod dot_commands;
 mod literal;
 mod restore;
 mod splitter;
+mod utf16;
 mod write;
 
 pub use decode::read_text;

@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::io::Read;
 use std::path::Path;
 
+use flotilla_sqlite::CREATE_SEQUENCE_TABLE;
 use flotilla_sqlite::lexer::{Lexer, Token};
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::authorizer::DumpAuthorizer;
 use super::collations::PlaceholderCollations;
 use super::decode::TextDecoder;
+use super::dot_commands::check_dot_command;
 use super::splitter::count_newlines;
 use super::{Splitter, Statement};
 use crate::TransferError;
@@ -26,10 +28,6 @@ const HEAD_BYTES: usize = 128;
 const ERROR_MARKER: &[u8] = b" -- due to errors";
 /// Statements that have the same effect however they are cut, so the last may lack its semicolon.
 const CLOSING_KEYWORDS: &[&str] = &["COMMIT", "END", "ROLLBACK", "VACUUM", "ANALYZE"];
-/// SQLite creates `sqlite_sequence` only with an AUTOINCREMENT table, and never drops it.
-pub(super) const SEQUENCE_TABLE_SQL: &str = "\
-    CREATE TABLE main.flotilla_sequence_source(id INTEGER PRIMARY KEY AUTOINCREMENT);\n\
-    DROP TABLE main.flotilla_sequence_source;";
 
 /// Executes the dump `input` on the empty file `path`, which is useless after an error.
 pub fn restore_dump(
@@ -118,9 +116,11 @@ impl Restoration<'_> {
                 )));
             }
         }
-        // Ends a last word or line comment, and no statement.
+        // Ends a last word, line comment or dot command, and no statement.
         splitter.append_text(b"\n");
-        splitter.split_statement();
+        while let Some(command) = splitter.split_statement() {
+            self.execute_statement(command)?;
+        }
         if let Some(statement) = splitter.get_pending_statement() {
             self.execute_unterminated_statement(statement)?;
         }
@@ -148,6 +148,10 @@ impl Restoration<'_> {
         // The progress handler counts per statement, so it misses short ones.
         self.supervisor.check_job()?;
         check_nul_bytes(statement)?;
+        if statement.sql.starts_with(b".") {
+            return check_dot_command(statement.sql)
+                .map_err(|error| error.add_context(&format!("line {}", statement.line_number)));
+        }
         self.select_journal_mode(statement.sql)?;
         let result = match self.run_sql(statement.sql) {
             Err(error) => self.recover_statement(statement.sql, error),
@@ -240,7 +244,7 @@ impl Restoration<'_> {
         } else if !query_texts(self.connection, &query)?.is_empty() {
             Err(error)
         } else if table == "sqlite_sequence" {
-            self.connection.execute_batch(SEQUENCE_TABLE_SQL)?;
+            self.connection.execute_batch(CREATE_SEQUENCE_TABLE)?;
             self.run_sql(sql)
         } else {
             Ok(())

@@ -8,7 +8,7 @@ use crate::TransferError;
 const ERROR_COMMENTS: [&[u8]; 3] =
     [b"/****** CORRUPTION ERROR *******/", b"/**** ERROR: (", b"/****** ERROR: "];
 
-/// One statement with its final semicolon, and without leading comments.
+/// One statement with its final semicolon and without leading comments, or the line of a dot command of `sqlite3`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Statement<'a> {
     pub sql: &'a [u8],
@@ -46,13 +46,17 @@ impl Splitter {
     pub fn split_statement(&mut self) -> Option<Statement<'_>> {
         while self.missing_quote.is_none() {
             let input = &self.text[self.scan_offset..];
-            let (length, is_token) = scan_element(input)?;
+            let is_command = input.starts_with(b".") && !self.scanner.is_in_statement();
+            let (length, is_token) = match is_command {
+                true => (memchr::memchr(b'\n', input)?, false),
+                false => scan_element(input)?,
+            };
             if may_continue(input, length) {
                 self.missing_quote = Some(input[0])
                     .filter(|first| b"'\"`".contains(first) && input.last() != Some(first));
                 return None;
             }
-            let is_final = is_token && self.scanner.accept_token(&input[..length]);
+            let is_final = is_command || is_token && self.scanner.accept_token(&input[..length]);
             self.scan_offset += length;
             if self.scanner.is_in_statement() {
                 continue;
@@ -123,6 +127,7 @@ mod tests {
         "CREATE TABLE trigger_log(a);",
         "CREATE TEMP TRIGGER t AFTER INSERT ON a BEGIN SELECT CASE 1 WHEN 1 THEN 2 END;\nend/**/;",
         "-x;",
+        "SELECT\n.5;",
     ];
     const SEPARATORS: &[&str] = &["", "\n", " ;\r\n", "-- it's;\n", "/*/ ;\n\" */", "\u{feff}\n"];
 
@@ -152,6 +157,16 @@ mod tests {
             prop_assert_eq!(actual, expected);
             prop_assert_eq!(splitter.get_pending_statement(), None);
         }
+    }
+
+    #[test]
+    fn dot_command_ends_with_its_line() {
+        let (mut splitter, mut statements) = (Splitter::default(), Vec::new());
+        for byte in ".print it's; --\nEND;\n.bail on\n".bytes() {
+            splitter.append_text(&[byte]);
+            statements.extend(splitter.split_statement().map(|statement| statement.sql.to_vec()));
+        }
+        assert_eq!(statements, [".print it's; --", "END;", ".bail on"].map(Vec::from));
     }
 
     #[test]

@@ -6,14 +6,14 @@ use std::path::Path;
 use std::string::FromUtf8Error;
 
 use flotilla_sqlite::lexer::{Lexer, quote_identifier};
-use flotilla_sqlite::{MAX_VALUE_BYTES, confine_connection};
+use flotilla_sqlite::{CREATE_SEQUENCE_TABLE, MAX_VALUE_BYTES, confine_connection};
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 
 use super::Splitter;
 use super::definition::{has_random_rowid, list_stored_expressions, remove_expressions};
 use super::literal::write_literal;
-use super::restore::SEQUENCE_TABLE_SQL;
+use super::utf16::check_blobs_as_text;
 use crate::TransferError;
 use crate::integrity::{
     build_table_check, is_expression_error, list_unique_like_indexes, passes_check,
@@ -31,6 +31,7 @@ pub fn write_dump(
     supervisor: &Supervisor,
 ) -> Result<(), TransferError> {
     run_in_sandbox(path, OpenFlags::SQLITE_OPEN_READ_ONLY, supervisor, |connection| {
+        check_blobs_as_text(connection)?;
         output.write_all(b"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n")?;
         // Rows may have been written with this pragma on, and violate their constraints.
         output.write_all(b"PRAGMA ignore_check_constraints=ON;\n")?;
@@ -186,7 +187,7 @@ fn write_tables(
     }
     // `sqlite_sequence` outlives the last AUTOINCREMENT table, but only such a table creates it.
     if has_sequence_table && !has_sequence_source {
-        writeln!(output, "{SEQUENCE_TABLE_SQL}")?;
+        writeln!(output, "{CREATE_SEQUENCE_TABLE}")?;
     }
     for (name, sql) in &tables {
         write_table(
@@ -236,6 +237,7 @@ fn write_table(
         && !may_change_stored_values
         && !may_have_unknown_function(sql)?
         && !has_stale_values(connection, name, sql)?
+        && !has_forbidden_null(connection, name)?
     {
         write_definition(output, sql)?;
         return write_content(output, options);
@@ -273,6 +275,21 @@ fn find_failing_columns(
         }
     }
     Ok(indexes)
+}
+
+/// Returns whether a `NOT NULL` column holds a NULL, as it can in a file that libSQL has altered.
+fn has_forbidden_null(connection: &Connection, table_name: &str) -> Result<bool, TransferError> {
+    let query = "SELECT name FROM temp.pragma_table_xinfo(?1) WHERE \"notnull\" AND hidden != 2";
+    let names = query_texts(connection, &query.replace("?1", &quote_text(table_name)))?;
+    // SQLite answers `IS NULL` from the definition.
+    let types = Vec::from_iter(
+        names
+            .iter()
+            .map(|name| format!("typeof({})", quote_identifier(&String::from_utf8_lossy(name)))),
+    );
+    let (table, types) = (quote_identifier(table_name), types.join(","));
+    let query = format!("SELECT 'null' FROM {table} NOT INDEXED WHERE 'null' IN ({types}) LIMIT 1");
+    Ok(!names.is_empty() && !query_texts(connection, &query)?.is_empty())
 }
 
 /// Returns whether a restore could compute another value for a stored generated column. The row may have been written

@@ -20,6 +20,7 @@ use crate::header::{
     FileHeader, HEADER_BYTES, JOURNAL_VERSIONS_OFFSET, ROLLBACK_JOURNAL_VERSIONS, create_empty_file,
 };
 use crate::local::read_prefix;
+use crate::modules::warn_of_missing_modules;
 use crate::quota::run_with_quota;
 use crate::repair::{check_indexes, rebuild_stale_indexes};
 use crate::vector::import_vector_indexes;
@@ -32,6 +33,13 @@ pub struct ImportOptions {
     pub max_size_bytes: Option<u64>,
     /// The caller's assurance that a file in WAL mode has no commits in a `-wal` file.
     pub checkpointed: bool,
+}
+
+#[derive(Debug)]
+pub struct ImportResult {
+    pub database: DatabaseInfo,
+    /// What the import has converted, and what the database cannot use.
+    pub warnings: Vec<String>,
 }
 
 /// A complete SQLite file in the directory for temporary files.
@@ -49,7 +57,7 @@ impl Transfers {
         database: DatabaseName,
         options: ImportOptions,
         input: BoxStream<'static, io::Result<Bytes>>,
-    ) -> Result<DatabaseInfo, NodeError> {
+    ) -> Result<ImportResult, NodeError> {
         let guard = self.start_job(executor, Credential::Admin, TransferKind::Import).await?;
         guard.run_in_background(|job| run_import(job, database, options, input)).await
     }
@@ -94,7 +102,7 @@ async fn run_import(
     database: DatabaseName,
     options: ImportOptions,
     input: BoxStream<'static, io::Result<Bytes>>,
-) -> Result<DatabaseInfo, NodeError> {
+) -> Result<ImportResult, NodeError> {
     let max_bytes = options.max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES);
     let file = create_temporary_file(&job.config.directory)?;
     let supervisor = job.create_supervisor(file.get_path().to_owned(), max_bytes);
@@ -118,18 +126,22 @@ async fn run_import(
     let (validation, size_limit) = (validation.shared(), options.max_size_bytes);
     let source = FileSource { file: file.clone(), dimensions };
     let attempt = || import_regions(&job, &database, &source, size_limit, validation.clone());
-    let result = job.retry_lost_transfer(attempt).await;
+    let create_result = |database| ImportResult { database, warnings: supervisor.take_warnings() };
+    let result = job.retry_lost_transfer(attempt).await.map(create_result);
     if !matches!(validation.peek(), Some(Err(_))) {
         return result;
     }
-    let repair = job.runtime.run_blocking(move || repair_file(&file, max_bytes, &supervisor));
+    let repair = job.runtime.run_blocking({
+        let supervisor = supervisor.clone();
+        move || repair_file(&file, max_bytes, &supervisor)
+    });
     let source = match repair.await {
         Ok(dimensions) => FileSource { dimensions, ..source },
         Err(TransferError::Invalid(_)) => return result,
         Err(error) => return Err(error.into()),
     };
     let attempt = || import_regions(&job, &database, &source, size_limit, future::ok(()));
-    job.retry_lost_transfer(attempt).await
+    job.retry_lost_transfer(attempt).await.map(create_result)
 }
 
 /// SQLite's sorter holds an index up to twice: as runs, and as their merge.
@@ -179,7 +191,9 @@ fn receive_input(
     }
     check_size(read_dimensions(&file)?.get_size_bytes(), max_bytes)?;
     // The integrity check reports a damaged file.
-    match import_vector_indexes(file.get_path(), supervisor) {
+    match import_vector_indexes(file.get_path(), supervisor)
+        .and_then(|()| warn_of_missing_modules(file.get_path(), supervisor))
+    {
         Err(TransferError::Invalid(_)) if input_header.is_some() => {}
         result => result?,
     }

@@ -21,7 +21,7 @@ use admission::Admission;
 pub(crate) use directory::find_checksums;
 pub use directory::{TEMPORARY_FILE_PREFIX, set_temporary_directory};
 pub use export::{Export, ExportFormat};
-pub use import::ImportOptions;
+pub use import::{ImportOptions, ImportResult};
 
 /// Executes a request on the owner of its database.
 #[async_trait]

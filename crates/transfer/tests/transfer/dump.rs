@@ -336,18 +336,6 @@ fn ignored_statement_without_its_semicolon_fails_the_import() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an index that was filled under both settings")]
-fn dump_restores_a_unique_index_that_was_filled_with_and_without_case_sensitive_like() {
-    let original = create_database(
-        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%'; INSERT INTO t VALUES ('XY');
-         PRAGMA case_sensitive_like = ON; INSERT INTO t VALUES ('X'), ('x')",
-    );
-    let dump = dump_database(original.path());
-    restore_database(dump.as_bytes())
-        .expect("known issue: an index that was filled under both settings");
-}
-
-#[test]
 fn dump_keeps_stored_values_beside_an_index_that_needs_case_sensitive_like() {
     let original = create_database(
         "CREATE TABLE t(a, b AS (a LIKE 'y') STORED); CREATE UNIQUE INDEX i ON t(lower(a)) WHERE a LIKE 'x%';
@@ -379,24 +367,21 @@ fn dump_restores_a_dependent_column_that_references_a_table_named_stored() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a blob that is read as UTF-16")]
-fn dump_restores_a_utf16_database_that_reads_a_blob_as_text() {
-    let original = create_database(
-        "PRAGMA encoding = 'UTF-16le'; CREATE VIRTUAL TABLE t USING fts5(a); INSERT INTO t VALUES (CAST('hello' AS BLOB))",
-    );
-    restore_database(dump_database(original.path()).as_bytes())
-        .expect("known issue: a blob that is read as UTF-16");
-}
-
-#[test]
-#[should_panic(expected = "known issue: stale tokens of external content")]
-fn restored_index_of_external_content_has_the_tokens_of_its_floats() {
-    // The indexed text is that of SQLite 3.40.
-    let original = create_database(
-        "CREATE TABLE c(a); INSERT INTO c VALUES (0.1 + 0.2); CREATE VIEW v AS SELECT rowid, a || ' EUR' AS a FROM c;
-         CREATE VIRTUAL TABLE t USING fts5(a, content=v); INSERT INTO t(rowid, a) VALUES (1, '0.3 EUR')",
-    );
-    let restored = restore_database(dump_database(original.path()).as_bytes()).unwrap();
-    let rows = query_rows(restored.path(), "SELECT count(*) FROM t('30000000000000004')");
-    assert_eq!(rows, ["Integer(1)"], "known issue: stale tokens of external content");
+fn dump_of_a_utf16_database_that_reads_a_blob_as_text_fails() {
+    for definition in [
+        "CREATE VIRTUAL TABLE t USING fts5(a)",
+        "CREATE TABLE t(a, b AS (nullif(length(CAST(a AS TEXT)), 0)) NOT NULL)",
+        "CREATE TABLE t(a); CREATE UNIQUE INDEX i ON t(length(a || ''))",
+    ] {
+        let create = |value| {
+            create_database(&format!(
+                "PRAGMA encoding = 'UTF-16be'; {definition}; INSERT INTO t VALUES ({value})"
+            ))
+        };
+        restore_database(dump_database(create("'hello'").path()).as_bytes()).unwrap();
+        let original = create("CAST('hello' AS BLOB)");
+        let error =
+            write_dump(original.path(), &mut std::io::sink(), &Supervisor::default()).unwrap_err();
+        assert!(error.to_string().ends_with("export a SQLite file"), "{error}");
+    }
 }

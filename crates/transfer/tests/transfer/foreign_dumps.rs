@@ -10,6 +10,7 @@ fn variants_of_a_dump_restore_the_same_rows() {
         "COMMIT",
         "END TRANSACTION -- done",
         "COMMIT; VACUUM;",
+        ".dbconfig defensive off\nCOMMIT;\n.print it's done",
         "COMMIT; VACUUM main",
         "COMMIT; BEGIN; INSERT INTO t VALUES (2); DROP TABLE t; ROLLBACK;",
         "COMMIT; INSERT INTO t SELECT 2 WHERE 0; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; RELEASE s;",
@@ -43,6 +44,11 @@ fn incomplete_or_unusable_dumps_are_refused() {
     for (suffix, expected) in [
         ("COMMI", "line 4: the dump is truncated"),
         ("COMMIT; DELETE FROM t", "line 4: the dump is truncated"),
+        (
+            "COMMIT;\n.read other.sql",
+            "line 5: the sqlite3 command .read other.sql is not supported",
+        ),
+        (".dbconfig enable_trigger off\nCOMMIT;", "line 4: the sqlite3 command .dbconfig"),
         ("ROLLBACK;", "commits neither a table nor a transaction"),
         ("COMMIT; BEGIN;\nROLLBACK; -- due to errors", "line 5: the dump has a ROLLBACK"),
         ("/****** CORRUPTION ERROR *******/\nCOMMIT;", "line 4: the dump has an ERROR comment"),

@@ -69,26 +69,14 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
     }
     check_definition(connection, definition)?;
     let table_name = ValueRef::Text(table.as_bytes());
-    let rows = connection.query(
-        "SELECT sql
-         FROM main.sqlite_master AS master, pragma_table_list(?1) AS list,
-             pragma_table_xinfo(?1, 'main') AS info
-         WHERE master.type = 'table' AND master.name = ?1 COLLATE NOCASE
-             AND master.name NOT LIKE 'sqlite\\_%' ESCAPE '\\' AND list.schema = 'main'
-             AND list.type = 'table' AND info.name = ?2 COLLATE NOCASE AND info.hidden = 0",
-        &[table_name, ValueRef::Text(column.as_bytes())],
-    )?;
-    let create_not_found_error = || create_error(format!("no such column: {table}.{column}"));
-    let Some(Value::Text(old_sql)) = rows.first().and_then(|row| row.first()) else {
-        return Err(create_not_found_error());
-    };
+    let old_sql = &find_table_definition(connection, alteration)?;
     // A table or a view of the database can hide the function `pragma_schema_version`.
     let Value::Integer(schema_version) = connection.query("PRAGMA main.schema_version", &[])?[0][0]
     else {
         unreachable!("schema_version is a 32-bit integer")
     };
     let new_sql = replace_column_definition(old_sql, column, definition)
-        .ok_or_else(create_not_found_error)?;
+        .ok_or_else(|| create_error(format!("no such column: {table}.{column}")))?;
     let get_structure = || {
         let results = STRUCTURE_QUERIES.iter().map(|query| connection.query(query, &[table_name]));
         results.collect::<Result<Vec<_>, _>>()
@@ -143,7 +131,7 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         let keeps_values = !(has_collation && has_generated_column) && get_key_definition()? == old_key_definition;
         let has_cascaded = match keeps_values {
             true => rewrite_rows(connection, table_name, &rewrite).map(|()| false)?,
-            false => convert_rows(connection, &conversion)?,
+            false => convert_rows(connection, table_name, &conversion)?,
         };
         if Lexer::new(definition).any(|token| token.is("AUTOINCREMENT")) {
             raise_sequence(connection, table_name, &format!("(SELECT max({column}) FROM {table})"))?;
@@ -163,6 +151,35 @@ fn apply_alteration(connection: &Connection, alteration: &ColumnAlteration) -> R
         }
         old_violations.map_or(Ok(()), |violations| check_foreign_keys(connection, table_name, &violations))
     })?
+}
+
+/// Returns the text of the altered table, or the reason why its column cannot be altered.
+fn find_table_definition(
+    connection: &Connection,
+    ColumnAlteration { table, column, .. }: &ColumnAlteration,
+) -> Result<String, Failure> {
+    const FIND_TABLE: &str = "SELECT iif(master.name LIKE 'sqlite\\_%' ESCAPE '\\', 'internal', list.type), sql
+         FROM main.sqlite_master AS master, pragma_table_list(?1) AS list
+         WHERE master.type IN ('table', 'view') AND master.name = ?1 COLLATE NOCASE AND list.schema = 'main'";
+    const FIND_COLUMN: &str =
+        "SELECT hidden FROM pragma_table_xinfo(?1, 'main') WHERE name = ?2 COLLATE NOCASE";
+    let names = [table, column].map(|name| ValueRef::Text(name.as_bytes()));
+    let rows = connection.query(FIND_TABLE, &names[..1])?;
+    let Some([Value::Text(kind), Value::Text(sql)]) = rows.first().map(Vec::as_slice) else {
+        return Err(create_error(format!("no such table: {table}")));
+    };
+    let description = match kind.as_str() {
+        "table" => match connection.query(FIND_COLUMN, &names)?.first().map(Vec::as_slice) {
+            None => return Err(create_error(format!("no such column: {table}.{column}"))),
+            Some([Value::Integer(0)]) => return Ok(sql.clone()),
+            Some(_) => "it is a generated column; drop it and add it again, or rebuild the table",
+        },
+        "view" => "it is a column of a view",
+        "virtual" => "it is a column of a virtual table",
+        "shadow" => "it is a column of a virtual table's shadow table",
+        _ => "it is a column of one of SQLite's own tables",
+    };
+    Err(create_error(format!("ALTER COLUMN cannot change {table}.{column}: {description}")))
 }
 
 /// Refuses what SQLite accepts when it parses a stored schema, but not in CREATE TABLE.
@@ -284,11 +301,22 @@ fn count_inexact_keys(
 
 /// Returns whether a foreign key's action has run. A converted key counts as changed, so an action could erase the
 /// references to it.
-fn convert_rows(connection: &Connection, conversion: &str) -> Result<bool, Failure> {
+fn convert_rows(
+    connection: &Connection,
+    table_name: ValueRef,
+    conversion: &str,
+) -> Result<bool, Failure> {
     // A cascade can reach any table.
     const FIND_RESETTING_ACTION: &str =
         "SELECT 1 FROM main.sqlite_master AS master, pragma_foreign_key_list(master.name, 'main')
          WHERE master.type = 'table' AND on_update IN ('SET NULL', 'SET DEFAULT') LIMIT 1";
+    const FIND_STORED_COLUMN: &str = "WITH RECURSIVE cascades(child, parent) AS MATERIALIZED (
+             SELECT lower(master.name), lower(\"table\")
+             FROM main.sqlite_master AS master, pragma_foreign_key_list(master.name, 'main')
+             WHERE master.type = 'table' AND on_update = 'CASCADE'),
+         descendants(child) AS (SELECT child FROM cascades WHERE parent = lower(?1)
+             UNION SELECT cascades.child FROM cascades, descendants WHERE parent = descendants.child)
+         SELECT child || '.' || name FROM descendants, pragma_table_xinfo(child, 'main') WHERE hidden = 3 LIMIT 1";
     let previous_total = connection.query("SELECT total_changes()", &[])?;
     connection.query(conversion, &[])?;
     let has_run_action =
@@ -298,6 +326,16 @@ fn convert_rows(connection: &Connection, conversion: &str) -> Result<bool, Failu
             "ALTER COLUMN cannot convert a referenced key in a schema with ON UPDATE SET NULL or \
              SET DEFAULT; run it with PRAGMA foreign_keys = OFF",
         ));
+    }
+    // The cascade has computed it from the stored row, whose JSON values have lost their subtype.
+    if has_run_action
+        && let Some(Value::Text(column)) =
+            connection.query(FIND_STORED_COLUMN, &[table_name])?.concat().first()
+    {
+        return Err(create_error(format!(
+            "ALTER COLUMN cannot convert a key that cascades to a table with the stored column {column}, \
+             which could get another value; run it with PRAGMA foreign_keys = OFF"
+        )));
     }
     Ok(has_run_action)
 }

@@ -9,6 +9,7 @@ mod large_script;
 mod output;
 mod replay;
 mod restart;
+mod schema_change;
 mod statement;
 mod transaction;
 
@@ -39,6 +40,7 @@ struct Execution<'a> {
     engine: &'a Engine,
     database: &'a Database,
     volume: &'a dyn Volume,
+    requests: &'a [StreamRequest],
     access: Access,
     stream: Stream,
     is_cursor: bool,
@@ -158,6 +160,7 @@ impl<'a> Execution<'a> {
             engine,
             database,
             volume: &**volume,
+            requests: &job.plan.pipeline.requests,
             access,
             stream,
             is_cursor: endpoint == Endpoint::Cursor,
@@ -352,6 +355,7 @@ impl<'a> Execution<'a> {
         replay_start: Option<ReplayStart>,
     ) -> Result<SqlOutcome, SqlError> {
         self.is_closed |= self.omits_close && self.stream.is_autocommit();
+        self.check_committed_drops()?;
         self.save_stream_state()?;
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(job));

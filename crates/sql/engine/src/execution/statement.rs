@@ -6,6 +6,7 @@ use flotilla_sqlite::{Connection, Error as SqliteError, Preparation};
 use super::arguments::bind_arguments;
 use super::failure::{Failure, convert_to_request_error};
 use super::output::{self, Output};
+use super::schema_change::run_schema_change;
 use super::{Execution, alter_column};
 use crate::database::Database;
 use crate::sql::StatementKind;
@@ -156,6 +157,7 @@ impl Execution<'_> {
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
         let Database { account, activity, runtime, .. } = self.database;
+        let requests = self.requests;
         let run = |connection: &Connection, output: &mut Output| match kind {
             StatementKind::AlterColumn => {
                 alter_column::alter_column(connection, sql)?;
@@ -163,14 +165,11 @@ impl Execution<'_> {
                 Ok(())
             }
             _ if kind.may_commit(sql) => {
-                connection
-                    .recount_deferred_violations(account, kind == StatementKind::Savepoint)?;
+                connection.check_commit(sql, account)?;
                 step_statement(connection, output, sql, kind, request)
             }
             StatementKind::OtherWrite => {
-                step_statement(connection, output, sql, kind, request)?;
-                connection.record_rename(sql);
-                Ok(())
+                run_schema_change(connection, output, sql, request, requests)
             }
             StatementKind::Rollback => connection
                 .run_without_limits(|| step_statement(connection, output, sql, kind, request)),
@@ -219,7 +218,7 @@ fn explain_vacuum_failure(kind: StatementKind, failure: Failure) -> Failure {
     }
 }
 
-fn step_statement(
+pub(super) fn step_statement(
     connection: &Connection,
     output: &mut Output,
     sql: &str,

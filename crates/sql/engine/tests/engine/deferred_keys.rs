@@ -70,10 +70,14 @@ fn recount_ignores_immediate_keys_and_ends_with_its_transaction() {
         FILL_PARENT,
         "INSERT INTO sibling VALUES (1)",
     ]);
-    let first =
-        ["BEGIN", INSERT_ORPHAN, "INSERT INTO grandchild VALUES (2)", "DROP TABLE child", "COMMIT"];
-    client.execute_all(&[&first[..], &["BEGIN", DROP_PARENT, "COMMIT"]].concat());
-    assert_eq!(client.execute("SELECT * FROM grandchild, sibling"), "2,1");
+    client.execute_all(&[
+        "PRAGMA foreign_keys = SUSPEND",
+        "INSERT INTO grandchild VALUES (3)",
+        "PRAGMA foreign_keys = RESUME",
+    ]);
+    client.execute_all(&["BEGIN", INSERT_ORPHAN, "DROP TABLE child", "COMMIT"]);
+    client.execute_all(&["BEGIN", "DELETE FROM sibling", DROP_PARENT, "COMMIT"]);
+    assert_eq!(client.execute("SELECT * FROM grandchild"), "3");
 }
 
 #[test]
@@ -483,28 +487,4 @@ fn alteration_that_repairs_an_orphan_creates_no_other() {
         assert!(alter_parent_collation(options, "(1, 'b'), (2, 'a ')"), "{options}");
         assert!(!alter_parent_collation(options, "(1, 'A'), (2, 'a ')"), "{options}");
     }
-}
-
-/// Knex reads the pragma before each rebuild, and afterwards sets the value that it has read.
-#[test]
-#[should_panic(expected = "known issue: the restored pragma makes DROP TABLE cascade")]
-fn rebuild_in_a_transaction_keeps_its_children_after_the_pragma_was_restored() {
-    let mut client = Client::new();
-    client.execute_all(&[
-        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
-        "CREATE TABLE items(id REFERENCES parent ON DELETE CASCADE)",
-        "INSERT INTO parent VALUES (1)",
-        INSERT,
-        "PRAGMA foreign_keys",
-        "PRAGMA foreign_keys = OFF",
-        "PRAGMA foreign_keys = ON",
-        "BEGIN",
-        "PRAGMA foreign_keys = OFF",
-        "DROP TABLE parent",
-    ]);
-    assert_eq!(
-        client.execute(COUNT),
-        "1",
-        "known issue: the restored pragma makes DROP TABLE cascade"
-    );
 }

@@ -26,8 +26,10 @@ fn sql_cannot_reach_the_file_system() {
 fn sql_cannot_corrupt_the_database_or_affect_the_process() {
     let mut client = Client::new();
     client.execute("CREATE VIRTUAL TABLE documents USING fts5(body)");
+    client.execute("PRAGMA writable_schema = ON");
+    assert_eq!(client.execute("PRAGMA writable_schema"), "0");
     for sql in [
-        "PRAGMA writable_schema = ON",
+        "UPDATE sqlite_master SET rootpage = 1",
         "PRAGMA main.\"SCHEMA_VERSION\"(1)",
         "PRAGMA hard_heap_limit = 1",
         "DELETE FROM sqlite_master",

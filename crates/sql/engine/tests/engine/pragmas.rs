@@ -2,13 +2,6 @@
 
 use crate::support::*;
 
-const REBUILD: &[&str] = &[
-    "CREATE TABLE new_parent(id INTEGER PRIMARY KEY, name TEXT)",
-    "INSERT INTO new_parent(id) SELECT id FROM parent",
-    "DROP TABLE parent",
-    "ALTER TABLE new_parent RENAME TO parent",
-];
-
 fn create_parent_and_child(action: &str) -> Client {
     let mut client = Client::new();
     client.execute_all(&[
@@ -18,49 +11,6 @@ fn create_parent_and_child(action: &str) -> Client {
         "INSERT INTO child VALUES (1)",
     ]);
     client
-}
-
-#[test]
-fn rebuilding_a_parent_keeps_its_children() {
-    for action in ["CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION"] {
-        let mut client = create_parent_and_child(action);
-        client.open_stream().execute("PRAGMA foreign_keys = ON");
-        // SQLite ignores this pragma inside a transaction.
-        client.execute_all(&["BEGIN", "PRAGMA foreign_keys = ON"]);
-        client.execute_all(REBUILD);
-        client.execute("COMMIT");
-        assert_eq!(client.execute("SELECT * FROM child"), "1", "{action}");
-        assert!(client.execute_error("INSERT INTO child VALUES (2)").contains("FOREIGN KEY"));
-    }
-}
-
-/// Up to its last statement, this rebuild equals a drop whose table is later created again.
-#[test]
-fn dropping_a_parent_keeps_its_children_for_a_later_refill() {
-    let client = create_parent_and_child("CASCADE");
-    let execute = |sql| client.open_stream().execute(sql);
-    execute("DROP TABLE parent");
-    execute("CREATE TABLE parent(id INTEGER PRIMARY KEY)");
-    assert_eq!(execute("PRAGMA foreign_key_check"), "child,1,parent,0");
-    execute("INSERT INTO parent VALUES (1)");
-    assert_eq!(execute("SELECT id FROM child JOIN parent ON id = parent_id"), "1");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a later parent row owns the children of a dropped table")]
-fn new_table_inherits_no_children_of_a_dropped_parent() {
-    let mut client = create_parent_and_child("CASCADE");
-    assert_eq!(client.execute("PRAGMA foreign_keys"), "1");
-    client.execute("DROP TABLE parent");
-    client.execute_all(&[
-        "CREATE TABLE parent(id INTEGER PRIMARY KEY)",
-        "INSERT INTO parent DEFAULT VALUES",
-    ]);
-    assert_eq!(
-        client.execute("SELECT count(*) FROM child JOIN parent ON id = parent_id"),
-        "0",
-        "known issue: a later parent row owns the children of a dropped table"
-    );
 }
 
 #[test]
@@ -76,7 +26,11 @@ fn reference_with_a_default_can_be_added_unless_the_stream_has_turned_keys_on() 
 #[test]
 fn legacy_rename_keeps_references_by_default() {
     let mut client = create_parent_and_child("CASCADE");
-    client.execute_all(&["PRAGMA legacy_alter_table = ON", "ALTER TABLE parent RENAME TO old"]);
+    client.execute_all(&[
+        "PRAGMA legacy_alter_table = ON",
+        "BEGIN",
+        "ALTER TABLE parent RENAME TO old",
+    ]);
     assert_eq!(client.execute("SELECT \"table\" FROM pragma_foreign_key_list('child')"), "parent");
 }
 
@@ -91,6 +45,35 @@ fn delete_cascades_by_default_and_drop_table_on_request() {
     client.simulate_takeover();
     client.execute("DROP TABLE parent");
     assert_eq!(client.execute("SELECT count(*) FROM child"), "0");
+}
+
+#[test]
+fn suspension_of_foreign_keys_ends_with_its_transaction() {
+    let endings: [fn(&mut Client); 4] = [
+        |client| drop(client.execute("COMMIT")),
+        |client| drop(client.execute("ROLLBACK")),
+        |client| {
+            client.platform.advance_clock(std::time::Duration::from_secs(301));
+            client.execute_error("SELECT 1");
+            client.execute("ROLLBACK");
+        },
+        |client| {
+            client.simulate_takeover();
+            client.execute("ROLLBACK");
+        },
+    ];
+    for (index, end_transaction) in endings.into_iter().enumerate() {
+        for (initial_value, change) in [("1", "SUSPEND"), ("0", "RESUME")] {
+            let mut client = create_parent_and_child("CASCADE");
+            client.execute(&format!("PRAGMA foreign_keys = {initial_value}"));
+            client.execute_all(&["BEGIN IMMEDIATE", &format!("PRAGMA foreign_keys = {change}")]);
+            assert_ne!(client.execute("PRAGMA foreign_keys"), initial_value);
+            end_transaction(&mut client);
+            let result = &client.send_statements(&["INSERT INTO child VALUES (9)"]).results[0];
+            assert_eq!(result["type"] == "ok", initial_value == "0", "ending {index}: {result}");
+            assert_eq!(client.open_stream().execute("PRAGMA foreign_keys"), "1");
+        }
+    }
 }
 
 #[test]

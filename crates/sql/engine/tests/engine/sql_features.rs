@@ -571,7 +571,6 @@ fn alter_column_keeps_the_type_of_a_stored_value() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cascade recomputes a stored column")]
 fn alter_column_keeps_the_stored_column_of_a_child() {
     let mut client = Client::new();
     client.execute_all(&[
@@ -581,9 +580,9 @@ fn alter_column_keeps_the_stored_column_of_a_child() {
         "INSERT INTO users VALUES ('1')",
         "INSERT INTO posts VALUES ('1', json('[1]'))",
     ]);
-    client.send_statements(&["ALTER TABLE users ALTER id TO id INT PRIMARY KEY"]);
-    let document = client.execute("SELECT document FROM posts");
-    assert_eq!(document, r#"["1",[1]]"#, "known issue: a cascade recomputes a stored column");
+    let error = client.execute_error("ALTER TABLE users ALTER id TO id INT PRIMARY KEY");
+    assert!(error.contains("the stored column posts.document"), "{error}");
+    assert_eq!(client.execute("SELECT document FROM posts"), r#"["1",[1]]"#);
 }
 
 #[test]
