@@ -1,4 +1,4 @@
-# Set the image and --store below, and create the secret:
+# Set the image, --store and --public-url below, and create the secret:
 #
 #   kubectl create secret generic flotilla \
 #     --from-literal=FLOTILLA_ADMIN_TOKEN="$(openssl rand -hex 32)" \
@@ -48,6 +48,8 @@ spec:
             - --store=s3://BUCKET/PREFIX
             - --listen=0.0.0.0:8080
             - --peer-listen=$(POD_IP):7070
+            # The URL that clients use: that of the Service, or of an Ingress in front of it.
+            - --public-url=https://DOMAIN
             - --cache-dir=/var/cache/flotilla
             - --core-count=$(CORE_COUNT)
             - --log-format=json

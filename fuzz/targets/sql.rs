@@ -33,7 +33,9 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
                 _ => json!({"type": "execute", "stmt": {"sql": sql}}),
             };
             let body = json!({"baton": baton, "requests": [request]}).to_string();
-            if let Ok(Reply::Body(body)) = execute_request(node, Operation::Pipeline, body).await {
+            if let Ok(Reply::Body(body)) =
+                execute_request(node, Operation::Sql(Default::default()), body).await
+            {
                 assert_is_json(&body);
                 baton = serde_json::from_slice::<Response>(&body).unwrap().baton;
             }

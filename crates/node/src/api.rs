@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use flotilla_engine::SqlOptions;
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -69,10 +70,8 @@ pub enum TokenScope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
-    /// The body and the reply are those of Hrana's pipeline endpoint.
-    Pipeline,
-    /// The body and the reply are those of Hrana's cursor endpoint.
-    Cursor,
+    /// The body and the reply are those of the Hrana endpoint that the options name.
+    Sql(SqlOptions),
     /// Replies with `Info`.
     Create {
         max_size_bytes: Option<u64>,
@@ -156,7 +155,7 @@ pub struct TransferId(pub u64);
 pub struct Request {
     pub database: DatabaseName,
     pub credential: Credential,
-    /// Makes a repeated `Pipeline` or `Cursor` request return the response of the first, unless it only reads.
+    /// Makes a repeated `Sql` request return the response of the first, unless it only reads.
     pub idempotency_key: Option<String>,
     pub operation: Operation,
     pub body: Bytes,

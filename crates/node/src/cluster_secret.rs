@@ -44,14 +44,8 @@ struct ClusterKeys {
     encrypted_secrets: Vec<Vec<u8>>,
     history: KeyHistory,
     peer_key: KeyFingerprint,
-    upgrade_unix_time: Option<Duration>,
-}
-
-pub struct UnlockedCluster {
-    /// Has the decrypted secret.
-    pub record: ClusterRecord,
-    /// When a node encrypted the plain secret of an earlier release, if one did.
-    pub upgrade_unix_time: Option<Duration>,
+    /// Part of the stored format, and without a meaning.
+    reserved_time: Option<Duration>,
 }
 
 /// Decrypts the cluster's secret, after it has checked and recorded `node_keys`.
@@ -59,7 +53,7 @@ pub async fn unlock_cluster<F>(
     runtime: &Runtime,
     backends: &StoreBackends,
     node_keys: NodeKeys<F>,
-) -> Result<UnlockedCluster, StartError>
+) -> Result<ClusterRecord, StartError>
 where
     F: Fn(&ClusterRecord) -> (Vec<KeyFingerprint>, KeyFingerprint) + Send + Sync + 'static,
 {
@@ -78,7 +72,7 @@ where
 async fn try_unlock_cluster(
     store: &Store,
     node_keys: &NodeKeys<impl Fn(&ClusterRecord) -> (Vec<KeyFingerprint>, KeyFingerprint)>,
-) -> Result<Option<UnlockedCluster>, StartError> {
+) -> Result<Option<ClusterRecord>, StartError> {
     let object = store.get(CLUSTER_KEY, None).await;
     let object = object.ok_or_else(|| ObjectError::Missing(CLUSTER_KEY.to_owned()))?;
     let convert_error = |error| ObjectError::Unreadable(CLUSTER_KEY.to_owned(), error);
@@ -113,16 +107,11 @@ async fn try_unlock_cluster(
     };
     let cluster = ClusterRecord { secret, ..record };
     let (token_keys, peer_key) = (node_keys.compute_fingerprints)(&cluster);
-    let upgrade_unix_time = match &old_keys {
-        Some(keys) => keys.upgrade_unix_time,
-        None => plain_secret.map(|_| store.get_runtime().get_unix_time()),
-    };
-    let cluster = UnlockedCluster { record: cluster, upgrade_unix_time };
     let new_keys = ClusterKeys {
         encrypted_secrets: wrapping_keys.iter().map(|key| encrypt_secret(key, &secret)).collect(),
         history: history.register_keys(&token_keys, node_keys.replaces_keys)?,
         peer_key,
-        upgrade_unix_time,
+        reserved_time: None,
     };
     let is_current_version = get_format_version(&object.bytes) == Some(ClusterRecord::VERSION);
     if is_current_version && old_keys.as_ref() == Some(&new_keys) {

@@ -36,8 +36,6 @@ pub struct NodeConfig {
     pub request_timeout: Duration,
     /// How far the clock of an external token issuer may be ahead. Zero without such an issuer.
     pub max_issuer_skew: Duration,
-    /// When the bucket was upgraded from an earlier release, if it was.
-    pub upgrade_unix_time: Option<Duration>,
     /// Placement counts a node's share of idle shards as this many requests per second.
     pub base_load: u32,
     pub engine: EngineConfig,
@@ -61,7 +59,6 @@ impl NodeConfig {
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),
             max_issuer_skew: Duration::ZERO,
-            upgrade_unix_time: None,
             base_load: 1000,
             engine: EngineConfig::default(),
         }

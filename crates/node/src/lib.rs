@@ -20,7 +20,7 @@ mod warnings;
 pub use activity::ClusterActivity;
 pub use api::*;
 pub use bootstrap::{StartError, open_cluster};
-pub use cluster_secret::{NodeKeys, UnlockedCluster, unlock_cluster};
+pub use cluster_secret::{NodeKeys, unlock_cluster};
 pub use config::NodeConfig;
 pub use flotilla_engine::ErrorCode;
 pub use listing::{DatabasePage, ListQuery};

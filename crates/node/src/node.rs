@@ -88,7 +88,7 @@ impl Node {
         let cluster = Cluster::start(cluster_services, &config.peer_address, shard_count);
         let shards = OwnedShards::start(context.clone());
         let engine = Engine::start(runtime.clone(), config.engine.clone());
-        let executor = Executor::new(context.clone(), engine.clone(), &cluster, &config);
+        let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
         let balancer = Balancer::start(

@@ -6,6 +6,7 @@
 mod auth;
 mod body;
 mod budget;
+mod clients;
 mod connection;
 mod error;
 mod exporter;

@@ -25,6 +25,8 @@ pub struct ServerConfig {
     pub has_private_metrics: bool,
     /// With `example.com`, the host `NAME.example.com` selects the database `NAME`.
     pub domain: Option<String>,
+    /// The URL by which clients reach the cluster, without a final slash.
+    pub public_url: Option<String>,
     pub tls_acceptor: Option<TlsAcceptor>,
     /// At this count, further connections wait in the listen backlog.
     pub max_connection_count: usize,
@@ -96,7 +98,7 @@ impl ServerState {
         })
     }
 
-    /// Executes a `Pipeline` or `Cursor` request. The returned body counts against the database's
+    /// Executes a `Sql` request. The returned body counts against the database's
     /// memory budget until it is dropped.
     pub async fn execute_sql(&self, request: Request) -> Result<Bytes, ApiError> {
         let (database, credential) = (request.database.clone(), request.credential.clone());

@@ -50,7 +50,7 @@ impl Comparison {
 
     /// Returns the body of the next pipeline request.
     pub fn generate_request(&mut self) -> Value {
-        self.statements = match self.is_aborted {
+        self.statements = match self.is_aborted || self.reference.is_aborted() {
             true => vec!["ROLLBACK".to_owned()],
             false => self.generator.generate_statements(self.is_in_transaction()),
         };

@@ -1,5 +1,6 @@
 //! Plain SQLite, with its results in Hrana's encoding.
 
+use std::cell::RefCell;
 use std::fmt::Debug;
 use std::path::Path;
 
@@ -10,14 +11,18 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use serde_json::{Value, json};
 
-pub(crate) struct Reference(Connection);
+pub(crate) struct Reference {
+    connection: Connection,
+    /// The error of each statement after a conflict clause has ended a transaction. SQLite would autocommit them.
+    abort_message: RefCell<Option<String>>,
+}
 
 impl Reference {
     pub fn open(page_size: u32) -> rusqlite::Result<Self> {
         let connection = Connection::open_in_memory()?;
         connection
             .execute_batch(&format!("PRAGMA page_size = {page_size}; PRAGMA foreign_keys = ON"))?;
-        Ok(Self(connection))
+        Ok(Self { connection, abort_message: RefCell::default() })
     }
 
     pub fn open_file(path: &Path, journal_mode: &str) -> rusqlite::Result<Self> {
@@ -25,28 +30,32 @@ impl Reference {
         connection.execute_batch(&format!(
             "PRAGMA synchronous = OFF; PRAGMA journal_mode = {journal_mode}; PRAGMA foreign_keys = ON"
         ))?;
-        Ok(Self(connection))
+        Ok(Self { connection, abort_message: RefCell::default() })
     }
 
     pub fn is_in_transaction(&self) -> bool {
-        !self.0.is_autocommit()
+        !self.connection.is_autocommit() || self.is_aborted()
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.abort_message.borrow().is_some()
     }
 
     pub fn begin_read_transaction(&self) -> rusqlite::Result<()> {
-        self.0.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema WHERE 0")
+        self.connection.execute_batch("BEGIN; SELECT 1 FROM sqlite_schema WHERE 0")
     }
 
     /// After a failed write to an R-Tree, SQLite keeps a read transaction until the end of the next query.
     pub fn end_implicit_transaction(&self) -> rusqlite::Result<()> {
-        self.0.execute_batch("SELECT 1 FROM sqlite_schema WHERE 0")
+        self.connection.execute_batch("SELECT 1 FROM sqlite_schema WHERE 0")
     }
 
     /// Parses the schema as a new connection would.
     pub fn reset_schema(&self) -> rusqlite::Result<()> {
         // With this setting, SQLite would load the samples of `sqlite_stat4` in the wrong order.
         const SETTING: &str = "reverse_unordered_selects";
-        let value: i64 = self.0.pragma_query_value(None, SETTING, |row| row.get(0))?;
-        self.0.execute_batch(&format!(
+        let value: i64 = self.connection.pragma_query_value(None, SETTING, |row| row.get(0))?;
+        self.connection.execute_batch(&format!(
             "PRAGMA {SETTING} = 0; PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE 0;
              PRAGMA {SETTING} = {value}"
         ))
@@ -54,15 +63,33 @@ impl Reference {
 
     /// Returns the columns, the rows and the affected row count, or SQLite's error message.
     pub fn execute(&self, sql: &str) -> Result<Value, String> {
-        self.query(sql).map_err(|error| match error {
+        match self.abort_message.take() {
+            Some(_) if sql == "ROLLBACK" => return Ok(json!([[], [], 0])),
+            Some(message) if !sql.starts_with("BEGIN") => {
+                self.abort_message.replace(Some(message.clone()));
+                return Err(message);
+            }
+            _ => {}
+        }
+        let was_in_transaction = self.is_in_transaction();
+        let result = self.query(sql).map_err(|error| match error {
             rusqlite::Error::SqliteFailure(_, Some(message))
             | rusqlite::Error::SqlInputError { msg: message, .. } => message,
             error => error.to_string(),
-        })
+        });
+        if let Err(cause) = &result
+            && was_in_transaction
+            && !self.is_in_transaction()
+        {
+            self.abort_message.replace(Some(format!(
+                "the transaction was rolled back ({cause}); end it with ROLLBACK or a new BEGIN"
+            )));
+        }
+        result
     }
 
     fn query(&self, sql: &str) -> rusqlite::Result<Value> {
-        let mut statement = self.0.prepare(sql)?;
+        let mut statement = self.connection.prepare(sql)?;
         let encode_row = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
             (0..row.as_ref().column_count())
                 .map(|index| row.get_ref(index).map(encode_value))
@@ -76,7 +103,7 @@ impl Reference {
             .collect();
         let changes_rows =
             ["INSERT", "UPDATE", "DELETE"].iter().any(|keyword| sql.starts_with(keyword));
-        Ok(json!([columns, rows, if changes_rows { self.0.changes() } else { 0 }]))
+        Ok(json!([columns, rows, if changes_rows { self.connection.changes() } else { 0 }]))
     }
 }
 

@@ -235,7 +235,9 @@ fn convert_request(request: Request) -> Result<flotilla_node::Request, NodeError
             Bytes::new(),
             None,
         ),
-        Action::Pipeline { body, idempotency_key } => (Operation::Pipeline, body, idempotency_key),
+        Action::Pipeline { body, idempotency_key } => {
+            (Operation::Sql(Default::default()), body, idempotency_key)
+        }
     };
     let credential = request.token.as_deref().map_or(Some(Credential::Admin), decode_token);
     let credential =

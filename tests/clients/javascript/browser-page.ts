@@ -13,3 +13,12 @@ export async function useDatabase(config: Config): Promise<unknown[]> {
     .catch((error: unknown) => error);
   return [...names, error instanceof LibsqlError && error.code];
 }
+
+/** Inserts one row by a statement and one by a transaction. */
+export async function insertRows(config: Config): Promise<void> {
+  const client = createClient(config);
+  await client.execute("INSERT INTO items VALUES ('statement')");
+  const transaction = await client.transaction("write");
+  await transaction.execute("INSERT INTO items VALUES ('transaction')");
+  await transaction.commit();
+}

@@ -19,14 +19,12 @@ export const PARENT_AND_CHILD = [
   "INSERT INTO parent VALUES (1, 'a')",
   "INSERT INTO child VALUES (1)",
 ];
-/** SQLite's procedure for a change that ALTER TABLE cannot make. */
+/** SQLite's procedure for a change that ALTER TABLE cannot make, which belongs in one transaction. */
 export const PARENT_REBUILD = [
-  "PRAGMA foreign_keys = OFF",
   "CREATE TABLE new_parent (id INTEGER PRIMARY KEY)",
   "INSERT INTO new_parent SELECT id FROM parent",
   "DROP TABLE parent",
   "ALTER TABLE new_parent RENAME TO parent",
-  "PRAGMA foreign_keys = ON",
 ];
 
 export const SCHEMES = ["http", "ws"] as const;

@@ -42,7 +42,9 @@ for (const scheme of SCHEMES) {
     const dialect = new LibsqlDialect(getConfig(await createDatabase(), scheme));
     const builder = new Kysely<Tables>({ dialect });
     context.after(() => builder.destroy());
-    const migrations = { 1: createMigration(PARENT_AND_CHILD), 2: createMigration(PARENT_REBUILD) };
+    const rebuildParent: Migration["up"] = (database) =>
+      database.transaction().execute(createMigration(PARENT_REBUILD).up);
+    const migrations = { 1: createMigration(PARENT_AND_CHILD), 2: { up: rebuildParent } };
     const provider = { getMigrations: async () => migrations };
     assert.ifError((await new Migrator({ db: builder, provider }).migrateToLatest()).error);
     assert.deepEqual((await sql`SELECT * FROM child`.execute(builder)).rows, [{ parent_id: 1 }]);

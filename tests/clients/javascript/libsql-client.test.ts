@@ -46,16 +46,28 @@ for (const scheme of SCHEMES) {
       assert.deepEqual(await queryColumn(client, "SELECT parent_id FROM child"), [1]);
     });
 
-    test("a statement after the error of a conflict clause autocommits", async (context) => {
+    test("a statement whose effect would end with its call is refused", async (context) => {
+      const client = openClient(context, getConfig(await createDatabase(), scheme));
+      for (const sql of ["BEGIN", "PRAGMA foreign_keys = OFF", "CREATE TEMP TABLE items (id)"]) {
+        await assert.rejects(client.execute(sql), { code: "UNSAFE_REQUEST" });
+        await assert.rejects(client.executeMultiple(sql), { code: "UNSAFE_REQUEST" });
+      }
+      await client.execute("PRAGMA foreign_keys = ON");
+      await client.execute("PRAGMA journal_mode = WAL");
+    });
+
+    test("a statement after the error of a conflict clause fails", async (context) => {
       const { client } = await createMigratedDatabase(context);
       const transaction = await client.transaction("write");
       await assert.rejects(
         transaction.execute("INSERT OR ROLLBACK INTO authors VALUES (1, 'a')"),
         /UNIQUE/,
       );
-      await transaction.execute("INSERT INTO authors VALUES (2, 'b')");
-      transaction.close();
-      assert.deepEqual(await queryColumn(client, SELECT_NAMES), ["a", "b"]);
+      await assert.rejects(transaction.execute("INSERT INTO authors VALUES (2, 'b')"), {
+        code: "TRANSACTION_ABORTED",
+      });
+      await transaction.rollback();
+      assert.deepEqual(await queryColumn(client, SELECT_NAMES), ["a"]);
     });
 
     async function runQueuedStatement(context: TestContext, earlierStatements: string[]) {
@@ -71,15 +83,13 @@ for (const scheme of SCHEMES) {
     }
 
     for (const earlierStatements of [[], ["SELECT 1"], ["SELECT 1", "SELECT 2"]]) {
-      test(`expected failure: a statement that is queued behind a conflict clause at index ${String(earlierStatements.length)} does not autocommit`, async (context) => {
+      test(`a statement that is queued behind a conflict clause at index ${String(earlierStatements.length)} does not autocommit`, async (context) => {
         const names = await runQueuedStatement(context, earlierStatements);
-        assert.throws(() => {
-          assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
-        }, /known issue/);
+        assert.deepEqual(names, ["a"]);
       });
     }
 
-    test("expected failure: a statement that is queued behind a script's conflict clause does not autocommit", async (context) => {
+    test("a statement that is queued behind a script's conflict clause does not autocommit", async (context) => {
       const { client } = await createMigratedDatabase(context);
       const transaction = await client.transaction("write");
       await Promise.allSettled([
@@ -87,9 +97,7 @@ for (const scheme of SCHEMES) {
         transaction.execute("INSERT INTO authors VALUES (2, 'b')"),
       ]);
       const names = await queryColumn(client, SELECT_NAMES);
-      assert.throws(() => {
-        assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
-      }, /known issue/);
+      assert.deepEqual(names, ["a"]);
     });
 
     test("a string that is cut inside an emoji is stored with U+FFFD", async (context) => {

@@ -120,20 +120,18 @@ for (const [name, [sendRequest, expectedError]] of Object.entries(REFUSALS)) {
   });
 }
 
-test("expected failure: a proxy's error aborts its transaction", async (context) => {
+test("a proxy's error aborts its transaction", async (context) => {
   const { connection, observer } = await createMigratedDatabase();
   await connection.exec("BEGIN");
   context.mock.method(globalThis, "fetch", respondAsProxy, { times: 1 });
   await assert.rejects(connection.run("DELETE FROM authors"), /502/);
   await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
   const names = await queryColumn(observer, SELECT_NAMES);
-  assert.throws(() => {
-    assert.deepEqual(names, ["a"], "known issue: the client autocommits on a new stream");
-  }, /known issue/);
+  assert.deepEqual(names, ["a"]);
 });
 
 // A fenced node closes the connections that the client could reuse for that request.
-test("expected failure: an error whose hidden request fails aborts its transaction", async (context) => {
+test("an error whose hidden request fails aborts its transaction", async (context) => {
   const { connection, observer } = await createMigratedDatabase();
   await connection.exec("BEGIN");
   const failHiddenRequest = (url: string, options: { body: string }) =>
@@ -145,9 +143,7 @@ test("expected failure: an error whose hidden request fails aborts its transacti
   mock.mock.restore();
   await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
   const names = await queryColumn(observer, SELECT_NAMES);
-  assert.throws(() => {
-    assert.deepEqual(names, ["a"], "known issue: the client autocommits on a new stream");
-  }, /known issue/);
+  assert.deepEqual(names, ["a"]);
 });
 
 async function configureDatabase(database: Database, config: object): Promise<void> {
@@ -214,8 +210,32 @@ test("a batch is atomic after a refused check of autocommit", async (context) =>
   await assert.rejects(connection.run("INSERT OR ROLLBACK INTO authors VALUES (1, 'a')"), /UNIQUE/);
   await configureDatabase(database, { block_reads: false });
   const batch = ["INSERT INTO authors VALUES (2, 'b')", "INSERT INTO authors VALUES (3, 'a')"];
+  await assert.rejects(connection.batch(batch, "write"), /ROLLBACK/);
+  await connection.exec("ROLLBACK");
   await assert.rejects(connection.batch(batch, "write"), /UNIQUE/);
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
+});
+
+test("transaction() recovers from an outage that also failed its ROLLBACK", async (context) => {
+  const { connection, observer } = await createMigratedDatabase();
+  const insertAuthor = connection.transaction(async (name: string, losesNetwork: boolean) => {
+    await connection.run("SELECT 1");
+    if (losesNetwork) context.mock.method(globalThis, "fetch", respondAsProxy, { times: 2 });
+    await connection.run("INSERT INTO authors (name) VALUES (?)", name);
+  });
+  await assert.rejects(insertAuthor("b", true), /502/);
+  await insertAuthor("c", false);
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "c"]);
+});
+
+test("behind a proxy without --public-url, batches run and transactions are refused", async () => {
+  const { database, observer } = await createMigratedDatabase();
+  const requestHeaders = { "x-forwarded-proto": "https" };
+  const connection = connect({ ...getConfig(database), requestHeaders });
+  await assert.rejects(connection.transaction(() => {})(), /--public-url/);
+  await connection.batch(["INSERT INTO authors VALUES (2, 'b')"], "write");
+  await connection.run("INSERT INTO authors VALUES (3, 'c')");
+  assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a", "b", "c"]);
 });
 
 test("a statement after a refused COMMIT does not autocommit", async () => {
@@ -278,26 +298,22 @@ for (const [name, throwsError] of [
   });
 }
 
-test("expected failure: a proxy's error keeps pragmas", async (context) => {
+test("a proxy's error keeps pragmas", async (context) => {
   const { connection } = await createMigratedDatabase();
   await connection.exec("PRAGMA foreign_keys = OFF");
   context.mock.method(globalThis, "fetch", respondAsProxy, { times: 1 });
   await assert.rejects(connection.run("SELECT 1"), /502/);
   const row = await connection.get("PRAGMA foreign_keys");
-  assert.throws(() => {
-    assert.equal(row.foreign_keys, 0, "known issue: the client continues on a new stream");
-  }, /known issue/);
+  assert.equal(row.foreign_keys, 0);
 });
 
-test("expected failure: a statement that is queued behind a conflict clause does not autocommit", async () => {
+test("a statement that is queued behind a conflict clause does not autocommit", async () => {
   const { connection, observer } = await createMigratedDatabase();
   const insertAuthor = (name: string) =>
     connection.run(`INSERT OR ROLLBACK INTO authors (name) VALUES ('${name}')`);
   await assert.rejects(connection.transaction(() => Promise.all(["a", "b"].map(insertAuthor)))());
   const names = await queryColumn(observer, SELECT_NAMES);
-  assert.throws(() => {
-    assert.deepEqual(names, ["a"], "known issue: the statement autocommits");
-  }, /known issue/);
+  assert.deepEqual(names, ["a"]);
 });
 
 const UNKNOWN_OUTCOME = { type: "error", error: { code: "OUTCOME_UNKNOWN", message: "unknown" } };

@@ -11,8 +11,6 @@ import libsql
 from fixture import Database
 from sqlalchemy import Engine, create_engine
 
-# Its row exceeds the limit of a response, which aborts the transaction.
-ABORTING_INSERT = "INSERT INTO items VALUES (0) RETURNING zeroblob(30000000)"
 PARENT_AND_CHILD = [
     "CREATE TABLE parent (id INTEGER PRIMARY KEY, name TEXT)",
     "CREATE TABLE child (parent_id INTEGER REFERENCES parent (id) ON DELETE CASCADE)",

@@ -1,7 +1,7 @@
 import contextlib
 
 import pytest
-from connections import ABORTING_INSERT, PARENT_AND_CHILD, connect, start_lossy_proxy
+from connections import PARENT_AND_CHILD, connect, start_lossy_proxy
 from fixture import Database, create_database
 
 MIGRATION = """
@@ -58,21 +58,23 @@ def test_transactions_commit_and_roll_back(database: Database) -> None:
     assert observer.execute("SELECT name FROM authors").fetchall() == [("a",), ("b",)]
 
 
-def test_transaction_continues_after_a_commit_fails_on_a_deferred_key(database: Database) -> None:
+def test_transaction_is_aborted_after_a_commit_fails_on_a_deferred_key(database: Database) -> None:
     connection, observer = connect(database), connect(database, node_index=1)
     connection.executescript("""
         CREATE TABLE parent (id INTEGER PRIMARY KEY);
         CREATE TABLE child (parent_id REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
     """)
     query = "SELECT (SELECT count(*) FROM parent), (SELECT count(*) FROM child)"
-    for end_transaction, expected in [(connection.rollback, (0, 0)), (connection.commit, (1, 1))]:
-        connection.execute("INSERT INTO child VALUES (7)")
-        for _ in range(2):
-            with pytest.raises(ValueError, match="FOREIGN KEY constraint failed"):
-                connection.commit()
+    connection.execute("INSERT INTO child VALUES (7)")
+    for _ in range(2):
+        with pytest.raises(ValueError, match="FOREIGN KEY constraint failed"):
+            connection.commit()
+    with pytest.raises(ValueError, match="ROLLBACK"):
         connection.execute("INSERT INTO parent VALUES (7)")
-        end_transaction()
-        assert observer.execute(query).fetchone() == expected
+    connection.rollback()
+    connection.execute("INSERT INTO parent VALUES (7)")
+    connection.commit()
+    assert observer.execute(query).fetchone() == (1, 0)
 
 
 @pytest.mark.parametrize("lost_statement", ["COMMIT", "ROLLBACK", "INSERT"])
@@ -103,12 +105,13 @@ def test_savepoint_outside_a_transaction_fails(database: Database) -> None:
     assert not connection.in_transaction
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends a float")
-def test_large_integer_keeps_its_value(database: Database) -> None:
-    assert connect(database).execute("SELECT ?", (2**53 + 1,)).fetchone() == (2**53 + 1,)
+def test_large_integer_is_refused_instead_of_rounded(database: Database) -> None:
+    connection, value = connect(database), 2**53 + 1
+    with pytest.raises(ValueError, match="may have lost digits"):
+        connection.execute("SELECT ?", (value,)).fetchone()
+    assert connection.execute("SELECT CAST(? AS INTEGER)", (str(value),)).fetchone() == (value,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client closes its stream")
 def test_pragma_applies_to_the_next_statement(database: Database) -> None:
     connection = connect(database)
     connection.executescript(";".join(PARENT_AND_CHILD))
@@ -116,16 +119,6 @@ def test_pragma_applies_to_the_next_statement(database: Database) -> None:
     connection.execute("DELETE FROM parent")
     connection.commit()
     assert connection.execute("SELECT parent_id FROM child").fetchall() == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends it without BEGIN")
-@pytest.mark.parametrize("prefix", ["REPLACE", "WITH unused AS (SELECT 1) INSERT", "/**/ INSERT"])
-def test_rollback_undoes_the_first_write(database: Database, prefix: str) -> None:
-    connection = connect(database)
-    connection.execute("CREATE TABLE items (value)")
-    connection.execute(f"{prefix} INTO items VALUES (1)")
-    connection.rollback()
-    assert connection.execute("SELECT value FROM items").fetchall() == []
 
 
 def test_connection_is_usable_after_errors(database: Database) -> None:
@@ -150,42 +143,12 @@ def test_tokens_are_limited_to_their_database_and_access(database: Database) -> 
     assert reader.execute("SELECT count(*) FROM books").fetchone() == (0,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client hides a script's errors")
-def test_script_in_an_aborted_transaction_runs_or_fails(database: Database) -> None:
-    connection = connect(database)
-    connection.execute("CREATE TABLE items (value NOT NULL)")
-    with pytest.raises(ValueError, match="response"):
-        connection.execute(ABORTING_INSERT).fetchall()
-    try:
-        connection.executescript("INSERT INTO items VALUES (1);")
-    except ValueError:
-        return
-    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
-
-
-@pytest.mark.parametrize("suffix", ["", "BEGIN; DELETE FROM items; DELETE FROM missing; COMMIT;"])
-def test_script_runs_after_the_commit_of_an_aborted_transaction(
-    database: Database, suffix: str
-) -> None:
-    connection = connect(database)
-    connection.execute("CREATE TABLE items (value NOT NULL)")
-    connection.execute("INSERT INTO items VALUES (0)")
-    with pytest.raises(ValueError, match="response"):
-        connection.execute(ABORTING_INSERT).fetchall()
-    with pytest.raises(ValueError, match="ROLLBACK"):
-        connection.commit()
-    connection.executescript(f"INSERT INTO items VALUES (1);{suffix}")
-    assert not connection.in_transaction
-    connection.commit()
-    assert connect(database).execute("SELECT value FROM items").fetchall() == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client omits its next BEGIN")
 def test_rollback_undoes_a_write_after_the_conflict_clause_of_a_cursor(database: Database) -> None:
     connection = connect(database)
     connection.execute("CREATE TABLE items (value NOT NULL)")
     with pytest.raises(ValueError, match="NOT NULL"):
         connection.execute("INSERT OR ROLLBACK INTO items VALUES (NULL) RETURNING 1").fetchall()
-    connection.execute("INSERT INTO items VALUES (1)")
+    with pytest.raises(ValueError, match="ROLLBACK"):
+        connection.execute("INSERT INTO items VALUES (1)")
     connection.rollback()
     assert connect(database).execute("SELECT value FROM items").fetchall() == []

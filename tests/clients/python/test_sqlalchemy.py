@@ -2,7 +2,7 @@ import pytest
 from alembic.autogenerate import compare_metadata
 from alembic.migration import MigrationContext
 from alembic.operations import Operations
-from connections import ABORTING_INSERT, PARENT_AND_CHILD, create_libsql_engine
+from connections import PARENT_AND_CHILD, create_libsql_engine
 from fixture import Database
 from sqlalchemy import Column, ForeignKey, Integer, func, inspect, select, text
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
@@ -84,7 +84,6 @@ def test_read_only_token_cannot_write(database: Database) -> None:
             session.commit()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool gets it without a rollback")
 def test_failed_commit_of_a_session_never_commits(database: Database) -> None:
     engine = create_libsql_engine(database)
     with engine.begin() as connection:
@@ -95,21 +94,10 @@ def test_failed_commit_of_a_session_never_commits(database: Database) -> None:
     with pytest.raises(ValueError, match="FOREIGN KEY"), Session(engine) as session:
         session.execute(text("INSERT INTO child VALUES (1)"))
         session.commit()
+    # The pool has got the connection back without a rollback.
+    with pytest.raises(ValueError, match="ROLLBACK"), Session(engine) as session:
+        session.execute(text("INSERT INTO parent VALUES (1)"))
     with Session(engine) as session:
         session.execute(text("INSERT INTO parent VALUES (1)"))
         session.commit()
         assert session.scalar(text("SELECT count(*) FROM child")) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the pool gets it without a rollback")
-def test_aborted_transaction_fails_no_later_session(database: Database) -> None:
-    engine = create_libsql_engine(database)
-    with engine.begin() as connection:
-        connection.exec_driver_sql("CREATE TABLE items (value NOT NULL)")
-    with pytest.raises(ValueError, match="ROLLBACK"), Session(engine) as session:
-        session.execute(text("INSERT INTO items VALUES (0)"))
-        with pytest.raises(ValueError, match="response"):
-            session.execute(text(ABORTING_INSERT)).all()
-        session.commit()
-    with Session(engine) as session:
-        assert session.scalar(text("SELECT count(*) FROM items")) == 0

@@ -1,8 +1,7 @@
 """Clients of /v1/execute and /v1/batch, and of the protocols that are not served."""
 
-import urllib.request
+from collections.abc import Callable
 from pathlib import Path
-from unittest import mock
 
 import django
 import libsql
@@ -10,8 +9,9 @@ import libsql_client
 import pytest
 from django.conf import settings
 from django.core.management import call_command
-from django.db import DatabaseError, IntegrityError, connection, transaction
-from fixture import Database, create_database
+from django.db import connection, transaction
+from django.db.models import F
+from fixture import Database
 
 
 def test_libsql_client_executes_statements_and_atomic_batches(database: Database) -> None:
@@ -28,111 +28,29 @@ def test_libsql_client_executes_statements_and_atomic_batches(database: Database
         assert [row[0] for row in rows] == values
 
 
-@pytest.fixture(scope="module")
-def migrated_django() -> None:
-    database = create_database()
+def test_django_libsql_backend_is_refused_where_it_would_lose_writes(database: Database) -> None:
+    with libsql_client.create_client_sync(database.urls[0], auth_token=database.token) as client:
+        client.execute("CREATE TABLE auth_group (id INTEGER PRIMARY KEY, name)")
+        client.execute("INSERT INTO auth_group VALUES (1, 'old')")
     backend = {"ENGINE": "django_libsql", "NAME": database.urls[0], "AUTH_TOKEN": database.token}
     applications = ["django.contrib.contenttypes", "django.contrib.auth"]
     settings.configure(DATABASES={"default": backend}, INSTALLED_APPS=applications)
     django.setup()
-    call_command("migrate", verbosity=0)
+    from django.contrib.auth.models import Group
 
-
-@pytest.mark.usefixtures("migrated_django")
-def test_django_migrates_and_stores_models() -> None:
-    from django.contrib.auth.models import Group, User
-
-    user = User.objects.create(username="ada")
-    user.groups.add(Group.objects.create(name="editors"))
-    with pytest.raises(IntegrityError):
-        User.objects.create(username="ada")
-    with transaction.atomic():
-        User.objects.filter(groups__name="editors").update(first_name="Ada")
-    assert list(User.objects.values_list("username", "first_name")) == [("ada", "Ada")]
+    writes: list[Callable[[], object]] = [
+        lambda: call_command("migrate", verbosity=0),
+        lambda: Group.objects.update(name=F("id")),
+        transaction.atomic(lambda: Group.objects.create(name="new")),
+        transaction.atomic(lambda: Group(pk=7, name="new").save()),
+    ]
+    for write in writes:
+        with pytest.raises(Exception, match="flotilla_db"):
+            write()
+    assert list(Group.objects.values_list("name")) == [("old",)]
     with connection.cursor() as cursor:
-        cursor.execute("SELECT %s * 2", [1.25])
-        assert cursor.fetchall() == [(2.5,)]
-        blobs = (b"", b"\xff", b"\x00\xff", b"abc")
         cursor.execute("SELECT x'', x'ff', x'00ff', x'616263'")
-        assert cursor.fetchall() == [blobs]
-        cursor.execute("SELECT %s, %s, %s, %s", blobs)
-        assert cursor.fetchall() == [blobs]
-    User.objects.create(username="grace")
-    for has_earlier_write in [True, False]:
-        with pytest.raises(DatabaseError) as failure, transaction.atomic():
-            if has_earlier_write:
-                User.objects.update(last_name="Partial")
-            User.objects.update(username="duplicate")
-        # Applications continue after an IntegrityError, but any update may belong to an outer block.
-        assert not isinstance(failure.value, IntegrityError)
-    assert not User.objects.filter(last_name="Partial").exists()
-
-
-@pytest.mark.usefixtures("migrated_django")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends it without BEGIN")
-def test_django_rolls_back_a_created_model() -> None:
-    from django.contrib.auth.models import Group
-
-    with pytest.raises(KeyError), transaction.atomic():
-        Group.objects.create(name="rolled back")
-        raise KeyError
-    assert not Group.objects.filter(name="rolled back").exists()
-
-
-@pytest.mark.usefixtures("migrated_django")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends no savepoints")
-def test_django_keeps_the_outer_block_after_an_inner_error() -> None:
-    from django.contrib.auth.models import Group
-
-    for name in ["outer", "inner", "taken"]:
-        Group.objects.create(name=name)
-    with transaction.atomic():
-        Group.objects.filter(name="outer").update(name="kept")
-        with pytest.raises(DatabaseError), transaction.atomic():
-            Group.objects.filter(name="inner").update(name="taken")
-            # A read sends the buffered writes.
-            Group.objects.count()
-    assert Group.objects.filter(name="kept").exists()
-
-
-@pytest.mark.usefixtures("migrated_django")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client stays in its transaction")
-def test_django_sends_writes_after_a_broken_commit() -> None:
-    from django.contrib.auth.models import Group
-
-    Group.objects.create(name="before")
-    with (
-        mock.patch("urllib.request.urlopen", side_effect=ConnectionResetError),
-        pytest.raises(ConnectionResetError),
-        transaction.atomic(),
-    ):
-        Group.objects.filter(name="before").update(name="unknown")
-    Group.objects.filter(name__in=["before", "unknown"]).update(name="after")
-    connection.close()
-    assert Group.objects.filter(name="after").exists()
-
-
-@pytest.mark.usefixtures("migrated_django")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client sends no INSERT")
-def test_django_saves_a_new_model_with_a_primary_key() -> None:
-    from django.contrib.auth.models import Group
-
-    with transaction.atomic():
-        Group(pk=700, name="saved").save()
-    assert Group.objects.filter(pk=700).exists()
-
-
-@pytest.mark.usefixtures("migrated_django")
-def test_django_sends_the_same_request_for_a_save_and_an_update() -> None:
-    from django.contrib.auth.models import Group
-
-    with mock.patch("urllib.request.urlopen", wraps=urllib.request.urlopen) as urlopen:
-        with transaction.atomic():
-            Group(pk=800, name="same").save()
-        with transaction.atomic():
-            Group.objects.filter(pk=800).update(name="same")
-    save_body, update_body = (call.args[0].data for call in urlopen.call_args_list)
-    assert save_body == update_body
+        assert cursor.fetchall() == [(b"", b"\xff", b"\x00\xff", b"abc")]
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

@@ -80,6 +80,11 @@ pub struct NodeArguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client port")]
 pub struct ClientPortArguments {
+    /// URL by which clients reach the cluster, such as that of its load balancer; some clients need it for
+    /// transactions and pragmas [default: the request's host, if it is loopback or this node serves TLS]
+    #[arg(long, value_name = "URL", value_parser = parse_public_url)]
+    pub public_url: Option<String>,
+
     /// Select the database NAME by the host NAME.DOMAIN
     #[arg(long)]
     pub domain: Option<String>,
@@ -235,6 +240,17 @@ fn parse_origin(text: &str) -> Result<String> {
     let url = Url::parse(text).ok().filter(is_origin);
     let url = url.context("expected http://HOST:PORT or https://HOST:PORT, without a path")?;
     Ok(url.origin().ascii_serialization())
+}
+
+/// Returns the URL without a final slash. It may have the path under which a proxy serves the cluster.
+fn parse_public_url(text: &str) -> Result<String> {
+    let is_valid = |url: &Url| {
+        matches!(url.scheme(), "http" | "https")
+            && url.as_str() == url.origin().ascii_serialization() + url.path()
+    };
+    let url = Url::parse(text).ok().filter(is_valid);
+    let url = url.context("expected an http:// or https:// URL, without a user or a query")?;
+    Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
 fn parse_host_and_port(text: &str) -> Result<String> {

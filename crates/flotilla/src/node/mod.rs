@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeConfig, NodeServices, UnlockedCluster, open_cluster, unlock_cluster};
+use flotilla_node::{NodeConfig, NodeServices, open_cluster, unlock_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -116,12 +116,12 @@ async fn serve_node(
         unlock_cluster(runtime, &store, secrets.build_node_keys()).await
     };
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
-    let UnlockedCluster { record: cluster, upgrade_unix_time } = cluster
+    let cluster = cluster
         .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
     let authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
     let max_issuer_skew = authenticator.get_max_issuer_skew().unwrap_or_default();
-    let node_config = NodeConfig { max_issuer_skew, upgrade_unix_time, ..node_config };
+    let node_config = NodeConfig { max_issuer_skew, ..node_config };
 
     let url = format!("{scheme}://{client_address}");
     tracing::info!(
@@ -146,6 +146,7 @@ async fn serve_node(
         ),
         has_private_metrics: client_port.private_metrics,
         domain: client_port.domain.clone(),
+        public_url: client_port.public_url.clone(),
         tls_acceptor,
         // Clients must not take the descriptors that the store and the peers need.
         max_connection_count: (descriptor_limit / 4 * 3).min(MAX_CONNECTION_COUNT) as usize,

@@ -122,27 +122,6 @@ async fn repetition_gets_its_response_while_the_owner_lacks_the_version_of_a_pee
     assert_eq!(repetition.get_text(), response.get_text());
 }
 
-/// A receipt has the hash of the body that reaches the owner, so every version must send it the same one.
-#[tokio::test(flavor = "multi_thread")]
-async fn keyed_batch_is_not_adapted_to_its_client() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let batch = r#"{"steps": [{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": "PRAGMA foreign_keys = ON"}}, {"stmt": {"sql": "INSERT INTO items VALUES (1)"}}, {"stmt": {"sql": "COMMIT"}}]}"#;
-    let requests = format!(r#""requests":[{{"type":"batch","batch":{batch}}},{{"type":"close"}}]"#);
-    let baton = continue_stream(&client, &Value::Null, "SELECT 1").await;
-    let go_body = format!(r#"{{"baton":{baton},{requests}}}"#);
-    for (path, body, earlier_body) in [
-        ("/db/app/v1/batch", format!(r#"{{"batch": {batch}}}"#), format!("{{{requests}}}")),
-        ("/db/app/v2/pipeline", go_body.clone(), go_body),
-    ] {
-        send_keyed_request(&client, path, &earlier_body).await.unwrap().require_success().unwrap();
-        let headers =
-            [("idempotency-key", path), ("x-libsql-client-version", "libsql-remote-go-1")];
-        let response = client.send_request("POST", path, &headers, body).await;
-        response.unwrap().require_success().unwrap();
-    }
-    assert_eq!(count_items(&client).await, 2);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a late duplicate invalidates the next baton")]
 async fn late_duplicate_at_a_new_owner_leaves_the_next_baton_valid() {

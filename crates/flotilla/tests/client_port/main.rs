@@ -3,7 +3,7 @@
 mod admin;
 mod authorization;
 mod dev;
-mod go_scripts;
+mod go_client;
 mod hash_collisions;
 mod health;
 mod http;
@@ -22,6 +22,7 @@ mod socket;
 mod sql_routes;
 mod startup;
 mod transactions;
+mod unsafe_clients;
 mod websocket;
 mod websocket_buffers;
 mod websocket_errors;

@@ -190,13 +190,12 @@ async fn start_with_plain_secret(store: &Cluster, secret: [u8; 32]) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a key accepts a colliding body after an upgrade")]
 async fn key_is_refused_for_a_colliding_body_directly_after_an_upgrade() {
     let store = Cluster::start_store(configure_cluster(0)).await.unwrap();
     create_database_token(&start_node(&store, &[]).await).await;
     let cluster = start_with_plain_secret(&store, [7; 32]).await;
     let status = send_colliding_bodies(&cluster.get_client(0)).await.status;
-    assert_eq!(status, 422, "known issue: a key accepts a colliding body after an upgrade");
+    assert_eq!(status, 422);
 }
 
 /// A `cluster` object of format version 2 has its secret in plain text. Tokens follow from that secret alone.
@@ -215,8 +214,6 @@ async fn upgrade_keeps_the_secret_and_removes_it_from_the_bucket() {
 
     let cluster = start_node(&store, &[]).await;
     assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);
-    // A paused node of 0.3.0 may return, and knows only XXH3 in receipts.
-    assert_eq!(send_colliding_bodies(&cluster.get_client(0)).await.status, 200);
     drop(cluster);
     let cluster = start_with_plain_secret(&store, visible_bytes).await;
     assert_eq!(find_accepted_tokens(&cluster.get_client(0), [&token]).await, [true]);

@@ -97,16 +97,3 @@ async fn replication_and_sync_are_reported_as_unsupported() {
     assert_eq!(response.headers["grpc-status"], "12");
     assert!(response.headers["grpc-message"].to_str().unwrap().contains("embedded replicas"));
 }
-
-/// Replays a browser, which resends a request if its HTTP/2 or preconnected connection ends before the response.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the resent write runs again")]
-async fn write_that_a_browser_resends_runs_once() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let headers = [("origin", "https://app.example")];
-    let body = build_pipeline(&["INSERT INTO items VALUES (1)"]).to_string();
-    for _ in 0..2 {
-        client.send_request("POST", "/db/app/v2/pipeline", &headers, body.clone()).await.unwrap();
-    }
-    assert_eq!(count_items(&client).await, 1, "known issue: the resent write runs again");
-}

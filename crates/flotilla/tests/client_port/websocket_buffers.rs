@@ -115,17 +115,19 @@ async fn revocation_frees_stored_sql() {
     wait_for_release(&client, STATE_GAUGE, 48 << 20).await;
 }
 
-/// Buffers are not scarce, so the node does not ask the owner about the token.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a revoked token keeps its cursor")]
-async fn revocation_frees_a_small_cursor() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+async fn revoked_token_cannot_fetch_its_open_cursor() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
     let token = create_token(&client, "app", json!({"access": "ro"})).await;
-    let mut socket = Socket::open(&client, &token).await;
-    open_cursor(&mut socket, 10, 2).await;
+    let mut sockets = Vec::new();
+    for index in 0..2 {
+        let mut socket = Socket::open(&cluster.get_client(index), &token).await;
+        open_cursor(&mut socket, 10, 2).await;
+        fetch_entries(&mut socket, 10, 1).await.unwrap();
+        sockets.push(socket);
+    }
     client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
-    // The cursor's timeout ends this wait, long after the first check of its token is due.
-    wait_for_release(&client, REQUEST_GAUGE, 0).await;
-    let result = fetch_entries(&mut socket, 10, 1).await;
-    assert!(result.is_err(), "known issue: a revoked token keeps its cursor");
+    for socket in &mut sockets {
+        assert_eq!(fetch_entries(socket, 10, 1).await.unwrap_err()["code"], "UNAUTHORIZED");
+    }
 }

@@ -2,22 +2,11 @@
 
 use flotilla_testkit::{ADMIN_TOKEN, Client, wait_until};
 use serde_json::json;
-use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 
 use crate::socket::{Socket, build_execute};
 use crate::{configure_cluster, configure_database, count_items, create_token, start_cluster};
 
-const INSERT: &str = "INSERT INTO items VALUES (1)";
 const ENDLESS_QUERY: &str = "SELECT max(value) FROM generate_series(1, 1e18)";
-
-/// Opens a socket with the headers of `libsql-client-go`.
-async fn open_go_socket(client: &Client) -> Socket {
-    let url = client.get_url().replace("http://", "ws://") + "/db/app";
-    let request = ClientRequestBuilder::new(url.parse().unwrap())
-        .with_header("user-agent", "Go-http-client/1.1")
-        .with_sub_protocol("hrana1");
-    Socket::send_upgrade(request, "hrana1").await.open_streams(ADMIN_TOKEN).await
-}
 
 async fn cancel_endless_query(client: &Client) {
     let cancel_query = || async {
@@ -55,112 +44,6 @@ async fn cancellation_stops_the_requests_behind_it_on_its_stream() {
         assert_eq!(codes, expected_codes);
         assert_eq!(socket.execute_sql(2, "SELECT count(*) FROM items").await.unwrap(), "1");
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn go_client_gets_errors_that_leave_its_connection_usable() {
-    let config = configure_cluster(1).with_node_flag("--statement-timeout", "50s");
-    let (_cluster, client) = start_cluster(config).await;
-    let mut socket = open_go_socket(&client).await;
-
-    let insert = "INSERT INTO items VALUES (1) RETURNING printf('%.*c', 17000000, 'a')";
-    assert_eq!(socket.execute_sql(1, insert).await.err().unwrap()["code"], "OUTCOME_UNKNOWN");
-    assert_eq!(count_items(&client).await, 1);
-
-    let request_id = socket.send_request(build_execute(1, ENDLESS_QUERY)).await;
-    cancel_endless_query(&client).await;
-    let error = socket.receive_response(request_id).await.unwrap_err();
-    assert_eq!(error["code"], "STATEMENT_CANCELLED");
-    assert_eq!(socket.execute_sql(1, "SELECT count(*) FROM items").await.unwrap(), "1");
-}
-
-async fn fail_commit_on_deferred_key(socket: &mut Socket) {
-    for sql in [
-        "CREATE TABLE parent (id INTEGER PRIMARY KEY)",
-        "CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
-        "BEGIN",
-        "INSERT INTO child VALUES (7)",
-    ] {
-        socket.execute_sql(1, sql).await.unwrap();
-    }
-    assert_eq!(socket.execute_sql(1, "COMMIT").await.unwrap_err()["code"], "SQLITE_CONSTRAINT");
-}
-
-async fn send_blocked_statement(client: &Client, socket: &mut Socket, sql: &str) {
-    configure_database(client, json!({"block_reads": true})).await;
-    assert_eq!(socket.execute_sql(1, sql).await.unwrap_err()["code"], "BLOCKED");
-    configure_database(client, json!({"block_reads": false})).await;
-}
-
-/// `database/sql` returns the connection to its pool, whose next user would continue the transaction.
-#[tokio::test(flavor = "multi_thread")]
-async fn go_client_must_roll_back_after_a_failed_commit_and_keeps_its_session() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let mut socket = open_go_socket(&client).await;
-    socket.execute_sql(1, "PRAGMA recursive_triggers = ON").await.unwrap();
-    socket.execute_sql(1, "CREATE TEMP TABLE scratch AS SELECT 5").await.unwrap();
-    fail_commit_on_deferred_key(&mut socket).await;
-    for (sql, expected_code) in
-        [(INSERT, "STREAM_EXPIRED"), ("END", "SQLITE_CONSTRAINT"), (INSERT, "STREAM_EXPIRED")]
-    {
-        assert_eq!(socket.execute_sql(1, sql).await.unwrap_err()["code"], expected_code);
-    }
-    socket.execute_sql(1, "\nrollback;").await.unwrap();
-    assert_eq!(socket.execute_sql(1, "PRAGMA recursive_triggers").await.unwrap(), "1");
-    assert_eq!(socket.execute_sql(1, "SELECT * FROM scratch").await.unwrap(), "5");
-    socket.execute_sql(1, INSERT).await.unwrap();
-    assert_eq!(count_items(&client).await, 1);
-}
-
-/// If the socket closed, `database/sql` would silently repeat the next statement on a new one, in autocommit mode.
-#[tokio::test(flavor = "multi_thread")]
-async fn go_client_gets_errors_on_its_open_socket_after_a_refusal() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    for [first_sql, refused_sql] in [["BEGIN", INSERT], ["SELECT 1", "BEGIN"]] {
-        let mut socket = open_go_socket(&client).await;
-        socket.execute_sql(1, first_sql).await.unwrap();
-        send_blocked_statement(&client, &mut socket, refused_sql).await;
-        assert_eq!(socket.execute_sql(1, INSERT).await.unwrap_err()["code"], "STREAM_EXPIRED");
-    }
-    assert_eq!(count_items(&client).await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the pooled connection stays unusable")]
-async fn go_client_recovers_after_a_refusal() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let mut socket = open_go_socket(&client).await;
-    send_blocked_statement(&client, &mut socket, INSERT).await;
-    let result = socket.execute_sql(1, INSERT).await;
-    assert!(result.is_ok(), "known issue: the pooled connection stays unusable");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the repair is refused")]
-async fn go_client_repairs_its_transaction_after_a_failed_commit() {
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let mut socket = open_go_socket(&client).await;
-    fail_commit_on_deferred_key(&mut socket).await;
-    let result = socket.execute_sql(1, "INSERT INTO parent VALUES (7)").await;
-    assert!(result.is_ok(), "known issue: the repair is refused");
-}
-
-/// Replays the client: it reports a failed read as a bad connection, and `database/sql` then retries on a new one.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the repeated write runs again")]
-async fn go_client_writes_once_if_its_socket_breaks() {
-    const INSERT: &str = "INSERT INTO items VALUES (1)";
-    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
-    let mut socket = open_go_socket(&client).await;
-    socket.send_request(build_execute(1, INSERT)).await;
-    let check_commit = || async {
-        anyhow::ensure!(count_items(&client).await == 1);
-        Ok(())
-    };
-    wait_until("the write commits", check_commit).await.unwrap();
-    drop(socket);
-    drop(open_go_socket(&client).await.execute_sql(1, INSERT).await);
-    assert_eq!(count_items(&client).await, 1, "known issue: the repeated write runs again");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,7 +9,6 @@ use flotilla_format::{DatabaseId, Receipt, ReceiptKey};
 use flotilla_shard::{DatabaseView, ReceiptError};
 
 use super::attempts::KeyLock;
-use super::request_hash::HashKind;
 use super::{Execution, Executor, Origin};
 use crate::errors::{Failure, report_unknown_outcome};
 use crate::{ErrorCode, NodeError, Operation, Reply};
@@ -20,6 +19,13 @@ const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 pub(super) enum Check<'a> {
     First(KeyLock<'a>),
     Repeated(Receipt),
+}
+
+/// An application's users do not know `database_id`, so they cannot search for two bodies with the same 64 bits.
+fn hash_request(database_id: DatabaseId, body: &[u8]) -> u64 {
+    let (mut hasher, mut hash) = (blake3::Hasher::new(), [0; 8]);
+    hasher.update(&database_id.0.to_le_bytes()).update(body).finalize_xof().fill(&mut hash);
+    u64::from_le_bytes(hash)
 }
 
 impl Execution {
@@ -54,22 +60,16 @@ impl Execution {
         key: String,
     ) -> Result<Check<'a>, Failure> {
         let body = self.request.body.clone();
-        // A stored receipt may have either kind.
-        let compute_hashes = move || {
-            [HashKind::Fast, HashKind::Cryptographic]
-                .map(|kind| kind.hash_request(database_id, &body))
+        let compute_hash = move || hash_request(database_id, &body);
+        let request_hash = match self.request.body.len() {
+            ..=MAX_INLINE_HASH_BYTES => compute_hash(),
+            _ => executor.runtime.run_blocking(compute_hash).await,
         };
-        let hashes = match self.request.body.len() {
-            ..=MAX_INLINE_HASH_BYTES => compute_hashes(),
-            _ => executor.runtime.run_blocking(compute_hashes).await,
-        };
-        self.body_hash = hashes[HashKind::Cryptographic as usize];
-        let kind = executor.hash_selector.select_kind(executor.runtime.get_unix_time());
-        let request_hash = hashes[kind as usize];
+        self.body_hash = request_hash;
         let check =
             self.check_key(executor, ReceiptKey::Client { database_id, key }, request_hash).await?;
         match &check {
-            Check::Repeated(receipt) if !hashes.contains(&receipt.request_hash) => {
+            Check::Repeated(receipt) if receipt.request_hash != request_hash => {
                 self.wait_until_shard_is_visible().await?;
                 let message = "the Idempotency-Key was used before with another request body";
                 Err(NodeError::new(ErrorCode::IdempotencyKeyReused, message).into())
@@ -156,11 +156,11 @@ impl Execution {
         metrics::counter!("flotilla_repeated_requests_total").increment(1);
         self.wait_until_shard_is_visible().await?;
         match self.request.operation {
-            Operation::Pipeline | Operation::Cursor if receipt.response.is_empty() => {
+            Operation::Sql(_) if receipt.response.is_empty() => {
                 Err(report_unknown_outcome("the response of an earlier attempt is discarded")
                     .into())
             }
-            Operation::Pipeline | Operation::Cursor => Ok(Reply::Body(receipt.response)),
+            Operation::Sql(_) => Ok(Reply::Body(receipt.response)),
             Operation::Delete => Ok(Reply::Done),
             _ => self.describe_after_change().await,
         }

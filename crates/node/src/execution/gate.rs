@@ -42,7 +42,7 @@ impl Execution {
     ) -> Result<Reply, Failure> {
         let is_exempt = match &result {
             // `execute_sql` knows from the outcome whether a commit's record has served, or nothing is shown.
-            Ok(_) => matches!(self.request.operation, Operation::Pipeline | Operation::Cursor),
+            Ok(_) => matches!(self.request.operation, Operation::Sql(_)),
             Err(Failure::Refused(error)) => is_independent_of_ownership(error.code),
             Err(Failure::Moved) => true,
         };

@@ -7,7 +7,6 @@ mod duplicates;
 mod gate;
 mod keyed_outcomes;
 mod rate_limiter;
-mod request_hash;
 mod restrictions;
 mod sql;
 mod transfers;
@@ -17,7 +16,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use flotilla_cluster::Cluster;
 use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
@@ -31,7 +29,6 @@ use self::attempts::Attempts;
 use self::deletions::RecentDeletions;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
-use self::request_hash::HashSelector;
 use self::transfers::Transfers;
 pub(crate) use self::volume::create_volume_id;
 use crate::errors::Failure;
@@ -45,7 +42,6 @@ pub(crate) struct Executor {
     peer_address: String,
     request_timeout: Duration,
     attempts: Attempts,
-    hash_selector: HashSelector,
     keyed_outcomes: KeyedOutcomes,
     transfers: Transfers,
     rate_limiter: RateLimiter,
@@ -79,7 +75,7 @@ struct Execution {
     ticket: ConfirmationTicket,
     /// What to log with a change, apart from the response.
     receipt: Option<Receipt>,
-    /// The cryptographic hash of a body with a client's key. The kind of the receipt's hash can differ between attempts.
+    /// The hash of a body with a client's key.
     body_hash: u64,
     /// Cancelled once nobody waits for the reply.
     abandonment: CancellationToken,
@@ -104,12 +100,7 @@ impl Drop for RunningExecution<'_> {
 }
 
 impl Executor {
-    pub fn new(
-        context: Arc<ShardContext>,
-        engine: Arc<Engine>,
-        cluster: &Arc<Cluster>,
-        config: &NodeConfig,
-    ) -> Arc<Self> {
+    pub fn new(context: Arc<ShardContext>, engine: Arc<Engine>, config: &NodeConfig) -> Arc<Self> {
         Arc::new(Self {
             runtime: context.runtime.clone(),
             context,
@@ -117,7 +108,6 @@ impl Executor {
             peer_address: config.peer_address.clone(),
             request_timeout: config.request_timeout,
             attempts: Attempts::default(),
-            hash_selector: HashSelector::new(Arc::downgrade(cluster), config.upgrade_unix_time),
             keyed_outcomes: KeyedOutcomes::default(),
             transfers: Transfers::default(),
             rate_limiter: RateLimiter::default(),
@@ -163,7 +153,6 @@ impl Executor {
 
     /// Frees what idle transfers and finished or sealed senders have left.
     pub fn remove_finished_state(&self, is_sealed: impl Fn(IncarnationId) -> bool) {
-        self.hash_selector.select_kind(self.runtime.get_unix_time());
         self.rate_limiter.remove_idle(self.runtime.get_monotonic_time());
         self.transfers.remove_idle(self.runtime.get_monotonic_time());
         self.attempts.remove_finished(|sender, request_id| {
@@ -193,7 +182,7 @@ impl Execution {
             return Err(NodeError::new(ErrorCode::Forbidden, message).into());
         }
         match self.request.operation {
-            Operation::Pipeline | Operation::Cursor => self.execute_sql(&executor, origin).await,
+            Operation::Sql(_) => self.execute_sql(&executor, origin).await,
             // Boxed, so that these operations do not enlarge the future of each SQL request.
             _ => Box::pin(self.execute_control_operation()).await,
         }
@@ -201,7 +190,7 @@ impl Execution {
 
     async fn execute_control_operation(&mut self) -> Result<Reply, Failure> {
         match self.request.operation {
-            Operation::Pipeline | Operation::Cursor => {
+            Operation::Sql(_) => {
                 unreachable!("`execute_operation` executes SQL requests")
             }
             Operation::Create { max_size_bytes } => {
@@ -238,10 +227,10 @@ impl Execution {
 }
 
 fn is_allowed(request: &Request) -> bool {
-    use Operation::{BeginExport, Cursor, Describe, EndTransfer, Pipeline, ReadExport};
+    use Operation::{BeginExport, Describe, EndTransfer, ReadExport, Sql};
     matches!(request.credential, Credential::Admin)
         || matches!(
             request.operation,
-            Pipeline | Cursor | Describe | BeginExport | ReadExport { .. } | EndTransfer { .. }
+            Sql(_) | Describe | BeginExport | ReadExport { .. } | EndTransfer { .. }
         )
 }

@@ -7,7 +7,7 @@ use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName};
 
 use super::{Execution, Executor, create_volume_id};
 use crate::errors::Failure;
-use crate::{Credential, ErrorCode, NodeError, Operation};
+use crate::{Credential, ErrorCode, NodeError};
 
 /// Counts one request against its database's rate limit, at most once.
 pub(super) struct RateCharge {
@@ -38,13 +38,12 @@ impl Execution {
     /// transaction. A refusal inside one would waste its work, and keep its lock until its timeout.
     pub(super) fn admit_sql_request(
         &self,
+        endpoint: Endpoint,
         database: &DatabaseMetadata,
     ) -> Result<Option<RateCharge>, Failure> {
         self.check_blocks(database, Access::ReadOnly)?;
         let Some(charge) = self.create_rate_charge(database) else { return Ok(None) };
-        if !matches!(self.request.operation, Operation::Cursor)
-            && is_stream_close(Endpoint::Pipeline, &self.request.body)
-        {
+        if is_stream_close(endpoint, &self.request.body) {
             return Ok(None);
         }
         let volume_id = create_volume_id(&self.shard, database.id);

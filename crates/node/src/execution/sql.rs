@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_engine::{
-    Access, Committer, Endpoint, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
+    Access, Committer, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
     continues_transaction,
 };
 use flotilla_format::{DatabaseId, Receipt};
@@ -70,17 +70,18 @@ impl Execution {
             check_access(self).await?;
             return self.release_outcome(database_id, outcome, client_receipt).await;
         }
-        let rate_charge = self.admit_sql_request(&database.metadata)?;
+        let Operation::Sql(options) = &mut self.request.operation else {
+            unreachable!("`execute_operation` passes only SQL requests")
+        };
+        let options = std::mem::take(options);
+        let rate_charge = self.admit_sql_request(options.endpoint, &database.metadata)?;
         // A client that leaves will repeat its keyed request, and needs its transaction for that.
         let abandonment = match client_lock.is_some() && continues_transaction(&self.request.body) {
             true => CancellationToken::new(),
             false => self.abandonment.clone(),
         };
         let request = SqlRequest {
-            endpoint: match self.request.operation {
-                Operation::Cursor => Endpoint::Cursor,
-                _ => Endpoint::Pipeline,
-            },
+            options,
             access: match self.request.credential {
                 Credential::Token { is_read_only: true, .. } => Access::ReadOnly,
                 _ => Access::ReadWrite,

@@ -293,7 +293,7 @@ impl Router {
         let shard = self.destinations.find_local_shard(id);
         if let Some(shard) = shard.filter(|shard| shard.epoch == route.epoch) {
             let body = match operation {
-                Operation::Pipeline | Operation::Cursor => {
+                Operation::Sql(_) => {
                     self.forwarded_bodies.admit_body(&database, body, get_memory_pressure())
                 }
                 _ => Some(body),

@@ -55,8 +55,6 @@ where
             axum::body::Body::new(TrackedBody { body, is_unread: has_unread_body.clone() })
         });
         async {
-            // A browser silently resends a POST if a reused connection ends before the response.
-            let is_browser = request.headers().contains_key(header::ORIGIN);
             let mut response = route_request(state, router, request).await;
             // A client may react to a fenced node's error with a new connection, which only the next incarnation may accept.
             if state.node.is_stopped() {
@@ -70,7 +68,7 @@ where
                     true => Phase::Exporting,
                     false => Phase::Idle,
                 };
-                if has_unread_body || is_browser || state.stop_accepting.is_cancelled() {
+                if has_unread_body || state.stop_accepting.is_cancelled() {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }

@@ -6,27 +6,29 @@ use std::time::Instant;
 use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
 use flotilla_engine::{
-    Endpoint, build_aborting_response, build_rollback_response, build_session_response,
-    find_transaction_baton, force_aborting_response, is_rollback_of_lost_stream, is_stream_close,
+    BatonLoss, Endpoint, SessionState, SqlOptions, build_aborting_response, find_transaction_baton,
+    force_aborting_response, is_stream_close, may_commit_changes,
 };
 use flotilla_format::DatabaseName;
-use flotilla_node::{ErrorCode, NodeError, Operation, Request};
+use flotilla_node::{ErrorCode, Operation, Request};
 
+use super::cors;
 use super::stateless::StatelessEndpoint::{self, Batch, Execute};
 use super::stateless::decode_response;
-use super::{cors, django, go_client};
 use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
+use crate::clients::public_url::infer_origin;
+use crate::clients::{Sender, browser, django, serverless};
 use crate::error::ApiError;
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
 use crate::selection::select_database;
-use crate::state::ServerState;
+use crate::state::{ServerConfig, ServerState};
 use crate::websocket::upgrade_connection;
 
 const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
@@ -85,49 +87,80 @@ pub fn handle_pipeline(
     handle_request(state, SqlRoute::Stream(Endpoint::Pipeline), request)
 }
 
-async fn handle_request(
-    state: &ServerState,
-    mut route: SqlRoute,
-    request: HttpRequest,
-) -> Response {
-    let (interface, operation, content_type) = match route {
-        SqlRoute::Stream(Endpoint::Cursor) => {
-            (Interface::Cursor, Operation::Cursor, "application/x-ndjson")
+impl SqlRoute {
+    fn get_endpoint(self) -> Endpoint {
+        match self {
+            Self::Stream(endpoint) => endpoint,
+            Self::Stateless(_) => Endpoint::Pipeline,
         }
-        _ => (Interface::Pipeline, Operation::Pipeline, "application/json"),
-    };
+    }
+}
+
+/// What the response to a failed request needs from its URL and headers.
+struct RequestHead {
+    database: DatabaseName,
+    has_key: bool,
+    /// The state in the request's URL, and the URL of its database.
+    session: Option<(SessionState, String)>,
+}
+
+impl RequestHead {
+    fn from_parts(state: &ServerState, parts: &Parts) -> Result<Self, ApiError> {
+        let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref())?;
+        let session = parts.extensions.get::<SessionState>();
+        Ok(Self {
+            has_key: !matches!(get_idempotency_key(parts), Ok(None)),
+            session: session
+                .and_then(|session| Some((*session, find_database_url(state, parts, &database)?))),
+            database,
+        })
+    }
+}
+
+fn find_database_url(
+    state: &ServerState,
+    parts: &Parts,
+    database: &DatabaseName,
+) -> Option<String> {
+    let ServerConfig { public_url, tls_acceptor, .. } = &*state.config;
+    let url = public_url.clone().or_else(|| infer_origin(parts, tls_acceptor.is_some()))?;
+    Some(format!("{url}/db/{database}/"))
+}
+
+fn get_idempotency_key(parts: &Parts) -> Result<Option<&str>, ApiError> {
+    let header = parts.headers.get(IDEMPOTENCY_KEY_HEADER).map(HeaderValue::to_str);
+    match header.or_else(|| browser::find_query_key(&parts.uri).map(Ok)) {
+        None => Ok(None),
+        Some(Ok(key)) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Some(key)),
+        Some(_) => Err(ApiError::from_invalid_request(format!(
+            "the header Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} ASCII characters"
+        ))),
+    }
+}
+
+async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpRequest) -> Response {
     let start_time = Instant::now();
     let (parts, body) = request.into_parts();
-    let has_key = parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER);
     let has_origin = parts.headers.contains_key(header::ORIGIN);
     let mut body = SqlBody::new(body);
-    let database = select_database(&parts.uri, &parts.headers, state.config.domain.as_deref());
-    let result = match database.clone() {
-        Ok(database) => {
-            execute_request(state, &mut route, operation, database, parts, &mut body, start_time)
-                .await
-        }
-        Err(error) => Err(error),
+    let head = RequestHead::from_parts(state, &parts);
+    let result = match &head {
+        Ok(head) => execute_request(state, route, &head.database, parts, &mut body).await,
+        Err(error) => Err(error.clone()),
+    };
+    let interface = match route.get_endpoint() {
+        Endpoint::Cursor => Interface::Cursor,
+        Endpoint::Pipeline => Interface::Pipeline,
     };
     state.metrics.record_request(interface, start_time.elapsed(), result.as_ref().err());
     let is_overloaded =
         result.as_ref().is_err_and(|error| error.get_status() == StatusCode::TOO_MANY_REQUESTS);
-    let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
     let response = match (result, route) {
-        (Ok((database, response)), SqlRoute::Stream(_)) => {
-            (headers, get_owner_header(state, &database), response).into_response()
-        }
-        (Ok((database, response)), SqlRoute::Stateless(endpoint)) => {
-            let result =
-                state.process_bytes(response.len(), move || decode_response(endpoint, &response));
-            (headers, get_owner_header(state, &database), result.await).into_response()
-        }
+        (Ok(response), _) => response,
         // Boxed, so that the error path does not enlarge the future of every request.
         (Err(error), SqlRoute::Stream(endpoint)) => {
-            match Box::pin(abort_transaction(state, database.ok(), endpoint, body, has_key, &error))
-                .await
-            {
-                Some(response) => (headers, response).into_response(),
+            match Box::pin(abort_transaction(state, head.ok(), endpoint, body, &error)).await {
+                Some(response) => (get_content_type(endpoint), response).into_response(),
                 None => error.into_response(),
             }
         }
@@ -144,6 +177,14 @@ async fn handle_request(
     if has_origin { (cors::RESPONSE_HEADERS, response).into_response() } else { response }
 }
 
+fn get_content_type(endpoint: Endpoint) -> [(HeaderName, HeaderValue); 1] {
+    let content_type = match endpoint {
+        Endpoint::Cursor => "application/x-ndjson",
+        Endpoint::Pipeline => "application/json",
+    };
+    [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))]
+}
+
 /// Only callers that the owner has accepted learn its address.
 fn get_owner_header(
     state: &ServerState,
@@ -155,63 +196,61 @@ fn get_owner_header(
 
 async fn execute_request(
     state: &ServerState,
-    route: &mut SqlRoute,
-    operation: Operation,
-    database: DatabaseName,
+    route: SqlRoute,
+    database: &DatabaseName,
     parts: Parts,
     body: &mut SqlBody,
-    start_time: Instant,
-) -> Result<(DatabaseName, Bytes), ApiError> {
-    let credential = state.authenticate(get_bearer_token(&parts.headers), &database)?;
-    let idempotency_key = get_idempotency_key(&parts.headers)?;
-    let needs_blob_values =
-        matches!(route, SqlRoute::Stateless(_)) && django::needs_blob_values(&parts.headers);
-    // A receipt has the hash of the adapted body, which must not depend on the version. No stock client sends a key.
-    let adapts_body = idempotency_key.is_none();
-    let is_go_client = adapts_body && go_client::is_go_client(&parts.headers);
-    // The headers share the connection's read buffer, which can be reused once they are dropped.
-    drop(parts);
-    let refusal = state.wait_until_refused(&database, &credential);
-    let body = match (body.read_all(&state.budget, &database, refusal).await, &mut *route) {
+) -> Result<Response, ApiError> {
+    let credential = state.authenticate(get_bearer_token(&parts.headers), database)?;
+    let idempotency_key = get_idempotency_key(&parts)?.map(str::to_owned);
+    let (endpoint, sender) = (route.get_endpoint(), Sender::from_headers(&parts.headers));
+    let refusal = state.wait_until_refused(database, &credential);
+    let body = match (body.read_all(&state.budget, database, refusal).await, route) {
         (Err(error), SqlRoute::Stream(Endpoint::Pipeline))
             if error.0.code == ErrorCode::TooManyRequests =>
         {
             Box::pin(read_stream_close(body)).await.ok_or(error)?
         }
         (Ok(bytes), SqlRoute::Stateless(endpoint)) => {
-            if adapts_body {
-                *endpoint = endpoint.detect_transaction(&bytes);
+            if sender == Sender::Urllib {
+                django::check_request(&bytes)?;
             }
-            let endpoint = *endpoint;
             let pipeline =
                 state.process_bytes(bytes.len(), move || endpoint.encode_pipeline(&bytes));
             body.replace_bytes(Box::pin(pipeline).await?)
         }
-        (Ok(bytes), _) if is_go_client && go_client::is_script(&bytes) => {
-            let pipeline = state.process_bytes(bytes.len(), move || go_client::mark_script(&bytes));
-            body.replace_bytes(Box::pin(pipeline).await)
-        }
         (result, _) => result?,
     };
-    let rollback_body = is_rollback_of_lost_stream(&body).then(|| body.clone());
+    if idempotency_key.is_none() && parts.headers.contains_key(header::ORIGIN) {
+        let bytes = body.clone();
+        if Box::pin(state.process_bytes(bytes.len(), move || may_commit_changes(endpoint, &bytes)))
+            .await
+        {
+            return Ok(browser::redirect_to_new_key(&state.runtime, parts.uri.query()));
+        }
+    }
+    let session = parts.extensions.get::<SessionState>().copied();
+    let client = sender.get_traits(&body, session.is_some());
+    let database_url = (client.baton_loss != BatonLoss::Never)
+        .then(|| find_database_url(state, &parts, database))
+        .flatten();
+    // The headers share the connection's read buffer, which can be reused once they are dropped.
+    drop(parts);
+    let options =
+        SqlOptions { endpoint, client, session: session.unwrap_or_default(), database_url };
+    let operation = Operation::Sql(options);
     let request =
         Request { database: database.clone(), credential, idempotency_key, operation, body };
-    let mut response = match route {
-        SqlRoute::Stateless(StatelessEndpoint::Transaction) => {
-            Box::pin(django::limit_transaction_time(start_time.into(), state.execute_sql(request)))
-                .await?
-        }
-        _ => state.execute_sql(request).await?,
-    };
-    if let Some(body) = rollback_body
-        && memchr::memmem::find(&response, br#"{"type":"error""#).is_some()
-    {
-        response = build_rollback_response(&body).into();
+    let mut response = state.execute_sql(request).await?;
+    let headers = (get_content_type(endpoint), get_owner_header(state, database));
+    if let SqlRoute::Stream(_) = route {
+        return Ok((headers, response).into_response());
     }
-    if needs_blob_values {
-        response = Box::pin(add_blob_values(state, &database, response)).await?;
+    if sender == Sender::Urllib {
+        response = Box::pin(add_blob_values(state, database, response)).await?;
     }
-    Ok((database, response))
+    let response = state.process_bytes(response.len(), move || decode_response(&response));
+    Ok((headers, Box::pin(response).await).into_response())
 }
 
 async fn add_blob_values(
@@ -236,45 +275,37 @@ async fn read_stream_close(body: &mut SqlBody) -> Option<Bytes> {
 /// status 200, if the client needs that.
 async fn abort_transaction(
     state: &ServerState,
-    database: Option<DatabaseName>,
+    head: Option<RequestHead>,
     endpoint: Endpoint,
     mut body: SqlBody,
-    has_key: bool,
     ApiError(error): &ApiError,
 ) -> Option<Vec<u8>> {
-    let (bytes, NodeError { code, message }) = (body.recover_bytes().await, error.clone());
+    let (bytes, error) = (body.recover_bytes().await, error.clone());
     let byte_count = bytes.len();
     let find_baton = {
         let bytes = bytes.clone();
         move || find_transaction_baton(&bytes)
     };
     let baton = state.process_bytes(byte_count, find_baton).await;
-    let is_aborted = match database.zip(baton) {
-        Some((database, baton)) => state.abort_transaction(database, baton).await,
+    let is_aborted = match head.as_ref().zip(baton) {
+        Some((head, baton)) => state.abort_transaction(head.database.clone(), baton).await,
         None => false,
     };
-    if is_rollback_of_lost_stream(&bytes) && code != ErrorCode::BatonInvalid {
-        return Some(build_rollback_response(&bytes));
+    if let Some(RequestHead { session: Some((session, url)), .. }) = &head
+        && let Some(response) = serverless::build_rollback_response(&bytes, *session, url)
+    {
+        return Some(response);
     }
+    let session = head.as_ref().and_then(|head| Some(head.session.as_ref()?.0)).unwrap_or_default();
+    let has_key = head.is_some_and(|head| head.has_key);
     let build_response = if is_aborted { build_aborting_response } else { force_aborting_response };
     let build = move || {
         // Status 200 is final for a request with a key.
-        let response = (!has_key).then(|| build_session_response(endpoint, &bytes, code, &message));
-        response
-            .flatten()
-            .or_else(|| build_response(endpoint, &bytes, has_key, code.get_name(), &message))
+        let response = (!has_key)
+            .then(|| serverless::build_session_response(endpoint, &bytes, session, &error));
+        response.flatten().or_else(|| {
+            build_response(endpoint, &bytes, has_key, error.code.get_name(), &error.message)
+        })
     };
     state.process_bytes(byte_count, build).await
-}
-
-fn get_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, ApiError> {
-    match headers.get(IDEMPOTENCY_KEY_HEADER).map(HeaderValue::to_str) {
-        None => Ok(None),
-        Some(Ok(key)) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => {
-            Ok(Some(key.to_owned()))
-        }
-        Some(_) => Err(ApiError::from_invalid_request(format!(
-            "the header Idempotency-Key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} ASCII characters"
-        ))),
-    }
 }

@@ -3,9 +3,7 @@
 mod admin;
 mod audit;
 mod cors;
-pub mod django;
 mod extract;
-mod go_client;
 mod hrana;
 mod monitoring;
 mod stateless;
@@ -17,6 +15,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
+use flotilla_engine::{SESSION_SEGMENT, SessionState};
 use flotilla_node::ErrorCode;
 use tower::ServiceExt;
 
@@ -36,6 +35,10 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 /// Pipelines bypass `router`, whose layers allocate about ten times for a request.
 pub async fn route_request(state: &ServerState, router: &Router, mut request: Request) -> Response {
     normalize_path(request.uri_mut());
+    if let Some((uri, session)) = split_session_url(request.uri()) {
+        *request.uri_mut() = uri;
+        request.extensions_mut().insert(session);
+    }
     if request.method() == Method::POST && hrana::is_pipeline_path(request.uri().path()) {
         return hrana::handle_pipeline(state, request).await;
     }
@@ -60,6 +63,14 @@ fn normalize_path(uri: &mut Uri) {
             *uri = normalized_uri;
         }
     }
+}
+
+/// Returns the state in `/db/NAME/session/STATE/ROUTE`, and the URI without it.
+fn split_session_url(uri: &Uri) -> Option<(Uri, SessionState)> {
+    let (name, rest) = uri.path_and_query()?.as_str().strip_prefix("/db/")?.split_once('/')?;
+    let (state, route) = rest.strip_prefix(SESSION_SEGMENT)?.strip_prefix('/')?.split_once('/')?;
+    let route = Some(route).filter(|route| route.starts_with("v2/") || route.starts_with("v3/"))?;
+    Some((format!("/db/{name}/{route}").parse().ok()?, state.parse().ok()?))
 }
 
 /// Scripts of other origins may read the error, which can be about the URL of a SQL route.

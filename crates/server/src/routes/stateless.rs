@@ -1,14 +1,11 @@
 //! Version 1 of Hrana over HTTP, in which a request is a pipeline of one request on its own stream.
 
-use std::borrow::Cow;
-
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::django;
 use crate::error::{ApiError, build_error_response};
 use crate::websocket::pipeline::decode_pipeline;
 
@@ -16,18 +13,9 @@ use crate::websocket::pipeline::decode_pipeline;
 pub enum StatelessEndpoint {
     Execute,
     Batch,
-    /// A batch that stops at its first error, and fails with it: see `django::is_transaction`.
-    Transaction,
 }
 
 impl StatelessEndpoint {
-    pub fn detect_transaction(self, body: &[u8]) -> Self {
-        match self {
-            Self::Batch if django::is_transaction(body) => Self::Transaction,
-            _ => self,
-        }
-    }
-
     pub fn encode_pipeline(self, body: &[u8]) -> Result<Vec<u8>, ApiError> {
         #[derive(Deserialize)]
         struct RequestFields<'a> {
@@ -43,54 +31,31 @@ impl StatelessEndpoint {
             serde_json::from_slice(body).map_err(|error| report_error(error.to_string()))?;
         let (request_type, name, value) = match self {
             Self::Execute => ("execute", "stmt", fields.stmt),
-            Self::Batch | Self::Transaction => ("batch", "batch", fields.batch),
+            Self::Batch => ("batch", "batch", fields.batch),
         };
         let value = value.ok_or_else(|| report_error(format!("missing field `{name}`")))?;
-        let value = match self {
-            Self::Transaction => Cow::Owned(django::chain_steps(value).map_err(report_error)?),
-            _ => Cow::Borrowed(value.get()),
-        };
         let start = format!(r#"{{"requests":[{{"type":"{request_type}","{name}":"#);
-        Ok([&*start, &*value, r#"},{"type":"close"}]}"#].concat().into_bytes())
+        Ok([&*start, value.get(), r#"},{"type":"close"}]}"#].concat().into_bytes())
     }
 }
 
 /// Returns the response to the pipeline's first request, whose field `result` is what version 1 defines.
-pub fn decode_response(endpoint: StatelessEndpoint, body: &Bytes) -> Response {
+pub fn decode_response(body: &Bytes) -> Response {
     #[derive(Deserialize)]
     struct ErrorFields {
         code: String,
         message: String,
     }
 
-    #[derive(Deserialize)]
-    struct BatchResponse {
-        result: BatchResult,
-    }
-
-    #[derive(Deserialize)]
-    struct BatchResult {
-        step_errors: Vec<Option<ErrorFields>>,
-    }
-
-    let status = match endpoint {
-        StatelessEndpoint::Transaction => django::TRANSACTION_ERROR_STATUS,
-        _ => StatusCode::BAD_REQUEST,
-    };
     let error = match decode_pipeline(body, 0).map(|outcome| outcome.result) {
-        Some(Ok(response)) if matches!(endpoint, StatelessEndpoint::Transaction) => {
-            let batch = serde_json::from_slice::<BatchResponse>(&response).ok();
-            match batch.map(|batch| batch.result.step_errors.into_iter().flatten().next()) {
-                Some(None) => return response.into_response(),
-                error => error.flatten(),
-            }
-        }
         Some(Ok(response)) => return response.into_response(),
         Some(Err(error)) => serde_json::from_slice(&error.0).ok(),
         None => None,
     };
     match error {
-        Some(ErrorFields { code, message }) => build_error_response(status, &code, &message),
+        Some(ErrorFields { code, message }) => {
+            build_error_response(StatusCode::BAD_REQUEST, &code, &message)
+        }
         None => ApiError::from_unexpected_reply().into_response(),
     }
 }

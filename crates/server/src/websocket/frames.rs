@@ -62,6 +62,7 @@ pub enum Received {
     /// The buffer holds a complete message.
     Message,
     Ping(Vec<u8>),
+    Pong,
 }
 
 pub struct FrameReader<R> {
@@ -133,7 +134,7 @@ impl<R: AsyncBufRead + Unpin> FrameReader<R> {
                     apply_mask(&mut payload, mask);
                     match kind {
                         Control::Ping => return Ok(Received::Ping(payload)),
-                        Control::Pong => {}
+                        Control::Pong => return Ok(Received::Pong),
                         _ => return Err(CloseReason::new(CloseCode::Normal, "")),
                     }
                 }

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, USER_AGENT};
+use axum::http::header::SEC_WEBSOCKET_PROTOCOL;
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::Response;
 use flotilla_format::DatabaseName;
@@ -34,6 +34,7 @@ use tokio::sync::watch;
 use tungstenite::handshake::server::create_response_with_body;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, OpCode};
 
+use crate::clients::SocketClient;
 use crate::error::ApiError;
 use crate::limits::LINGER_TIMEOUT;
 use crate::selection::select_database;
@@ -52,8 +53,9 @@ struct SocketContext {
     /// Set when the client no longer awaits responses. Queued requests are then discarded, so that
     /// they do not run after those of its next socket.
     is_abandoned: AtomicBool,
-    /// `libsql-client-go` keeps one stream for the life of its socket, and awaits each response.
-    is_go_client: bool,
+    client: SocketClient,
+    /// The number of pongs that have arrived.
+    pong_count: watch::Sender<u64>,
     /// The streams that wait for their next request inside a transaction.
     idle_transaction_count: watch::Sender<usize>,
 }
@@ -68,9 +70,7 @@ pub async fn upgrade_connection(
         ))
     })?;
     let subprotocol = select_subprotocol(request.headers())?;
-    let user_agent = request.headers().get(USER_AGENT);
-    let is_go_client = subprotocol.as_ref().is_some_and(|name| name == "hrana1")
-        && user_agent.is_some_and(|value| value.as_bytes().starts_with(b"Go-http-client/"));
+    let client = SocketClient::from_headers(request.headers());
     if let Some(subprotocol) = subprotocol {
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, subprotocol);
     }
@@ -82,7 +82,8 @@ pub async fn upgrade_connection(
             state,
             database,
             is_abandoned: false.into(),
-            is_go_client,
+            client,
+            pong_count: watch::Sender::new(0),
             idle_transaction_count: watch::Sender::new(0),
         };
         if let Err(error) = serve_socket(Arc::new(context), upgrade).await {

@@ -26,7 +26,8 @@ struct SlotGuard {
 struct OutgoingFrame {
     opcode: OpCode,
     payload: JsonText,
-    _guard: SlotGuard,
+    /// `None` for a ping, of which each slot sends at most one.
+    _guard: Option<SlotGuard>,
 }
 
 pub struct Outbox {
@@ -88,13 +89,22 @@ impl ResponseSlot {
         self.send_frame(OpCode::Data(Data::Text), message);
     }
 
+    pub fn send_ping(&self) {
+        let opcode = OpCode::Control(Control::Ping);
+        drop(self.sender.send(OutgoingFrame {
+            opcode,
+            payload: JsonText::default(),
+            _guard: None,
+        }));
+    }
+
     pub fn send_pong(self, payload: Vec<u8>) {
         self.send_frame(OpCode::Control(Control::Pong), bytes::Bytes::from(payload).into());
     }
 
     fn send_frame(self, opcode: OpCode, payload: JsonText) {
         // The receiver is gone if the socket has failed, which ends the session anyway.
-        drop(self.sender.send(OutgoingFrame { opcode, payload, _guard: self.guard }));
+        drop(self.sender.send(OutgoingFrame { opcode, payload, _guard: Some(self.guard) }));
     }
 }
 

@@ -7,7 +7,7 @@ use std::fmt;
 use std::io::Write;
 
 use bytes::Bytes;
-use flotilla_engine::{continues_transaction, ends_transaction};
+use flotilla_engine::{continues_transaction, prepares_later_statements};
 use memchr::memmem;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -15,8 +15,13 @@ use serde_json::value::RawValue;
 use super::messages::{ErrorJson, SqlSource};
 use crate::budget::Reservation;
 
-/// Bounds the message that `is_transaction_end` parses without a memory reservation.
-const MAX_TRANSACTION_END_BYTES: usize = 4096;
+/// Bounds the message that `prepares_later_statements` parses without a memory reservation.
+const MAX_SETUP_BYTES: usize = 4096;
+
+#[derive(Deserialize)]
+struct StatementText {
+    sql: Option<String>,
+}
 
 pub struct SqlWork {
     pub message: Vec<u8>,
@@ -32,17 +37,22 @@ impl SqlWork {
         self.stored_sql.iter().map(|(_, sql)| sql.len()).sum()
     }
 
-    /// Returns whether this is the request of Go's `tx.Commit()`. A string has its quotes escaped, so none matches.
-    pub fn is_go_commit(&self) -> bool {
-        memmem::find(&self.message, br#""sql":"COMMIT""#).is_some()
-    }
-
-    /// Returns whether this executes a COMMIT or ROLLBACK in any spelling.
-    pub fn is_transaction_end(&self) -> bool {
-        self.message.len() <= MAX_TRANSACTION_END_BYTES
-            && serde_json::from_slice::<serde_json::Value>(&self.message).is_ok_and(|message| {
-                message["request"]["stmt"]["sql"].as_str().is_some_and(ends_transaction)
-            })
+    /// Returns whether this is an `execute` or a `sequence` whose effect may end with its stream.
+    pub fn prepares_later_statements(&self) -> bool {
+        let find_text = || {
+            let (name, range) = self.source.fields.first()?;
+            let (name, json) = match self.stored_sql.first() {
+                Some((_, text)) => ("sql", &text[..]),
+                None => (*name, &self.message[range.clone()]),
+            };
+            match name {
+                _ if json.len() > MAX_SETUP_BYTES => None,
+                "sql" => serde_json::from_slice(json).ok(),
+                _ => serde_json::from_slice::<StatementText>(json).ok()?.sql,
+            }
+        };
+        matches!(self.source.request_type, "execute" | "sequence")
+            && find_text().is_some_and(|sql: String| prepares_later_statements(&sql))
     }
 
     /// Returns the body of a cursor request if `is_cursor`, and otherwise of a pipeline.

@@ -1,6 +1,6 @@
 //! Reads a socket's messages in order, and keeps its token, streams and stored SQL.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ use crate::error::ApiError;
 use crate::limits::SOCKET_TIMEOUT;
 
 const MAX_STREAM_COUNT: usize = 256;
+const MAX_REFUSED_STREAM_COUNT: usize = 1024;
 const MAX_STORED_SQL_COUNT: usize = 150;
 /// `@libsql/client` stores 100 texts of up to 5,000 UTF-16 code units, and ignores a failure to store one.
 /// A code unit takes up to 6 bytes in JSON.
@@ -60,6 +61,9 @@ pub struct Session {
     token: Option<Arc<str>>,
     usage: watch::Sender<SocketUsage>,
     streams: HashMap<i32, StreamHandle>,
+    /// The errors of the latest `open_stream` requests that failed. Clients report only the error of the statement
+    /// that they send behind one.
+    refused_streams: VecDeque<(i32, ErrorJson)>,
     stored_sql: HashMap<i32, Bytes>,
 }
 
@@ -69,8 +73,17 @@ impl Session {
         outbox: Outbox,
         new_streams: futures::channel::mpsc::UnboundedSender<NewStream>,
     ) -> Self {
-        let (usage, streams, stored_sql) = Default::default();
-        Self { context, outbox, new_streams, token: None, usage, streams, stored_sql }
+        let (usage, streams, refused_streams, stored_sql) = Default::default();
+        Self {
+            context,
+            outbox,
+            new_streams,
+            token: None,
+            usage,
+            streams,
+            refused_streams,
+            stored_sql,
+        }
     }
 
     pub async fn read_messages(
@@ -116,8 +129,12 @@ impl Session {
         let slot = loop {
             reader.wait_for_input().await?;
             let reception = async {
-                while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
-                    self.reserve_slot().await.send_pong(payload);
+                loop {
+                    match reader.receive_message(&mut buffer).await? {
+                        Received::Message => break,
+                        Received::Ping(payload) => self.reserve_slot().await.send_pong(payload),
+                        Received::Pong => self.context.pong_count.send_modify(|count| *count += 1),
+                    }
                     if !reader.is_in_message() {
                         return Ok(None);
                     }
@@ -144,7 +161,8 @@ impl Session {
         })?;
         match content {
             ClientMessage::Hello { token } => {
-                let result = state.authenticate(&token, database);
+                let result = self.context.client.check_safety();
+                let result = result.and_then(|()| state.authenticate(&token, database));
                 slot.send_message(encode_hello_response(
                     result.clone().map(drop).map_err(Into::into),
                 ));
@@ -207,7 +225,15 @@ impl Session {
             return Ok(Dispatch::Refuse(error.into()));
         }
         Ok(match request {
-            SocketRequest::OpenStream { stream_id } => self.open_stream(stream_id)?,
+            SocketRequest::OpenStream { stream_id } => {
+                let dispatch = self.open_stream(stream_id)?;
+                self.refused_streams.retain(|(id, _)| *id != stream_id);
+                if let Dispatch::Refuse(error) = &dispatch {
+                    self.refused_streams.truncate(MAX_REFUSED_STREAM_COUNT - 1);
+                    self.refused_streams.push_front((stream_id, error.clone()));
+                }
+                dispatch
+            }
             SocketRequest::CloseStream { stream_id } => match self.streams.remove(&stream_id) {
                 Some(stream) => Dispatch::Queue(stream.commands, Action::Close),
                 None => Dispatch::Confirm("close_stream"),
@@ -223,9 +249,10 @@ impl Session {
             }
             SocketRequest::FetchCursor { cursor_id, max_count } => {
                 match self.find_cursor(cursor_id) {
-                    Some(stream) => {
-                        Dispatch::Queue(stream.commands.clone(), Action::FetchCursor { max_count })
-                    }
+                    Some(stream) => Dispatch::Queue(
+                        stream.commands.clone(),
+                        Action::FetchCursor { max_count, token },
+                    ),
                     None => {
                         build_refusal("CURSOR_NOT_OPEN", format!("cursor {cursor_id} is not open"))
                     }
@@ -280,7 +307,10 @@ impl Session {
         token: Arc<str>,
     ) -> Dispatch {
         let Some(stream) = self.streams.get_mut(&stream_id) else {
-            return build_refusal("STREAM_NOT_OPEN", format!("stream {stream_id} is not open"));
+            return match self.refused_streams.iter().find(|(id, _)| *id == stream_id) {
+                Some((_, error)) => Dispatch::Refuse(error.clone()),
+                None => build_refusal("STREAM_NOT_OPEN", format!("stream {stream_id} is not open")),
+            };
         };
         if stream.cursor_id.is_some() {
             return build_refusal("STREAM_BUSY", format!("stream {stream_id} has an open cursor"));

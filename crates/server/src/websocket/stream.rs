@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use flotilla_engine::Endpoint;
 use flotilla_node::{Credential, ErrorCode, Operation, Request};
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use super::SocketContext;
 use super::cursor::Cursor;
@@ -19,12 +20,12 @@ use super::pipeline::{
     find_interruption, is_in_transaction,
 };
 use crate::budget::{Reservation, attach_reservation};
+use crate::clients::SocketClient;
 use crate::error::ApiError;
 use crate::exporter::Interface;
 
-/// The Go client reads messages of up to 16 MiB, with their envelope. It takes a larger one for a broken
-/// connection, and `database/sql` then runs the statement again.
-const MAX_GO_RESULT_BYTES: usize = (16 << 20) - 1024;
+/// Bounds the wait for a client that does not answer a ping.
+const PONG_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Action {
     /// `token` is that of the last `hello` before the request.
@@ -35,6 +36,7 @@ pub enum Action {
     },
     FetchCursor {
         max_count: u32,
+        token: Arc<str>,
     },
     CloseCursor,
     Close,
@@ -54,9 +56,6 @@ pub struct Stream {
     failure: Option<ErrorJson>,
     /// Why the server has refused statements, such as a BEGIN, on which the requests behind them may depend.
     interruption: Option<&'static str>,
-    /// Whether Go's COMMIT failed to end its transaction. `database/sql` then returns the connection to its pool, whose
-    /// next user's writes would succeed and never be committed (journal/bugs/go-websocket-pool.md).
-    has_failed_go_commit: bool,
     cursor: Option<Cursor>,
     has_cursor_timed_out: bool,
     _reservation: Reservation,
@@ -69,7 +68,6 @@ impl Stream {
             baton: None,
             failure: None,
             interruption: None,
-            has_failed_go_commit: false,
             cursor: None,
             has_cursor_timed_out: false,
             _reservation: reservation,
@@ -86,6 +84,10 @@ impl Stream {
             next_command = commands.try_recv().ok();
             match action {
                 Action::Execute { work, token, start_time } => {
+                    if next_command.is_none() && self.may_close_unseen(&work) {
+                        next_command =
+                            Box::pin(self.receive_sent_command(&mut commands, &responder)).await;
+                    }
                     // Clients send `close_stream` without waiting, so one pipeline can do both.
                     let is_last =
                         matches!(next_command, Some(Command { action: Action::Close, .. }));
@@ -93,8 +95,8 @@ impl Stream {
                     let execution = Box::pin(self.execute_work(work, &token, is_last, start_time));
                     responder.send_result(execution.await);
                 }
-                Action::FetchCursor { max_count } => {
-                    responder.send_result(self.fetch_entries(max_count));
+                Action::FetchCursor { max_count, token } => {
+                    responder.send_result(Box::pin(self.fetch_entries(max_count, &token)).await);
                 }
                 Action::CloseCursor => {
                     (self.cursor, self.has_cursor_timed_out) = (None, false);
@@ -110,6 +112,28 @@ impl Stream {
             }
         }
         Box::pin(self.close_on_owner()).await;
+    }
+
+    /// Returns whether `work` must be refused if a `close_stream` is on its way behind it.
+    fn may_close_unseen(&self, work: &SqlWork) -> bool {
+        self.context.client == SocketClient::JavaScript
+            && self.baton.is_none()
+            && work.prepares_later_statements()
+    }
+
+    /// Returns the next command, if the client has sent it without waiting for a response. It then precedes the pong.
+    async fn receive_sent_command(
+        &self,
+        commands: &mut mpsc::UnboundedReceiver<Command>,
+        responder: &Responder,
+    ) -> Option<Command> {
+        let mut pong_count = self.context.pong_count.subscribe();
+        responder.slot.send_ping();
+        tokio::select! {
+            biased;
+            command = commands.recv() => command,
+            _ = timeout(PONG_TIMEOUT, pong_count.changed()) => commands.try_recv().ok(),
+        }
     }
 
     async fn wait_for_command(
@@ -162,16 +186,9 @@ impl Stream {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
-        if self.has_failed_go_commit && !work.is_transaction_end() {
-            let message = "the COMMIT of this connection's transaction failed, so this request was not \
-                           executed; end it with ROLLBACK";
-            return Err(ApiError::new(ErrorCode::StreamExpired, message).into());
-        }
         let is_cursor = work.is_cursor;
         // A cursor request cannot close its stream.
         let closes_stream = closes_stream && !is_cursor;
-        let ends_go_transaction =
-            self.has_failed_go_commit || self.context.is_go_client && work.is_go_commit();
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
@@ -188,25 +205,15 @@ impl Stream {
         if self.baton.is_none() && !closes_stream {
             self.record_failure("the database's owner closed it and rolled back its transaction");
         }
-        self.has_failed_go_commit = ends_go_transaction && self.has_transaction();
         // Any later request may have been sent before its client saw the interruption. An aborted transaction
         // refuses them by itself, and lets its ROLLBACK succeed.
         if let Some(cause) = self.interruption
-            && !self.context.is_go_client
             && !self.has_transaction()
         {
             self.record_failure(cause);
             Box::pin(self.close_on_owner()).await;
         }
         let result = result?;
-        if self.context.is_go_client && result.len() > MAX_GO_RESULT_BYTES {
-            let message = format!(
-                "the request was executed, but its response of {} bytes exceeds what this client \
-                 reads over WebSocket; use an HTTP URL",
-                result.len()
-            );
-            return Err(ApiError::new(ErrorCode::OutcomeUnknown, message).into());
-        }
         if !is_cursor {
             return Ok(result.into());
         }
@@ -244,8 +251,8 @@ impl Stream {
             attach_reservation(body, (work.reservation, sql_reservation))
         };
         let body = state.process_bytes(byte_count, encode).await;
-        let operation = if is_cursor { Operation::Cursor } else { Operation::Pipeline };
-        let body = self.execute_request(credential.clone(), operation, body).await?;
+        let endpoint = if is_cursor { Endpoint::Cursor } else { Endpoint::Pipeline };
+        let body = self.execute_request(credential.clone(), endpoint, body).await?;
         let byte_count = body.len();
         let decode = move || match is_cursor {
             true => (decode_cursor(&body), find_interruption(&body)),
@@ -262,10 +269,11 @@ impl Stream {
     async fn execute_request(
         &self,
         credential: Credential,
-        operation: Operation,
+        endpoint: Endpoint,
         body: Bytes,
     ) -> Result<Bytes, ApiError> {
-        let database = self.context.database.clone();
+        let (database, operation) =
+            (self.context.database.clone(), Operation::Sql(endpoint.into()));
         let request = Request { database, credential, idempotency_key: None, operation, body };
         self.context.state.execute_sql(request).await
     }
@@ -277,7 +285,13 @@ impl Stream {
         Ok(cursor)
     }
 
-    fn fetch_entries(&mut self, max_count: u32) -> RequestResult {
+    /// The entries are on this node, and only the owner knows whether `token` is revoked.
+    async fn fetch_entries(&mut self, max_count: u32, token: &str) -> RequestResult {
+        let SocketContext { state, database, .. } = &*self.context;
+        let credential = state.authenticate(token, database)?;
+        if self.cursor.is_some() && !matches!(credential, Credential::Admin) {
+            state.query_owner(database, &credential).await?;
+        }
         if self.has_cursor_timed_out {
             let message =
                 "the cursor's batch was executed, but its entries were not fetched in time";
@@ -290,7 +304,7 @@ impl Stream {
     async fn close_on_owner(&mut self) {
         if let Some((baton, credential)) = self.baton.take() {
             let body = encode_close_pipeline(&baton);
-            if self.execute_request(credential, Operation::Pipeline, body).await.is_err() {
+            if self.execute_request(credential, Endpoint::Pipeline, body).await.is_err() {
                 self.abort_transaction(&baton).await;
             }
         }

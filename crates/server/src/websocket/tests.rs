@@ -35,10 +35,13 @@ async fn receive_message(
     let mut buffer = RequestBuffer::new(&budget, &database);
     let mut reader = FrameReader::new(BufReader::with_capacity(1001, input));
     let mut pings = Vec::new();
-    while let Received::Ping(payload) = reader.receive_message(&mut buffer).await? {
-        pings.push(payload);
+    loop {
+        match reader.receive_message(&mut buffer).await? {
+            Received::Ping(payload) => pings.push(payload),
+            Received::Pong => {}
+            Received::Message => return Ok((buffer.into_parts().0, pings)),
+        }
     }
-    Ok((buffer.into_parts().0, pings))
 }
 
 fn parse_text(JsonText { prefix, middle, suffix }: JsonText) -> Value {
@@ -132,7 +135,7 @@ proptest! {
                 }
             }
         }
-        let body = writer.finish(baton.as_deref()).into();
+        let body = writer.finish(baton.as_deref(), None).into();
         prop_assert!(decode_pipeline(&body, results.len()).is_none());
         let expected: Value = serde_json::from_slice(&body)?;
         for index in 0..results.len() {

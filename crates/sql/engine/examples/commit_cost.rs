@@ -52,7 +52,7 @@ fn build_transaction(row_count: usize, payload_bytes: usize) -> Bytes {
 
 async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, body: Bytes) {
     let request = SqlRequest {
-        endpoint: Endpoint::Pipeline,
+        options: Endpoint::Pipeline.into(),
         access: Access::ReadWrite,
         body,
         abandonment: Default::default(),

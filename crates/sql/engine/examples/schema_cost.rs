@@ -67,7 +67,7 @@ fn build_schema(scenario: Scenario, database_index: usize) -> String {
 
 async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, request: Value) {
     let request = SqlRequest {
-        endpoint: Endpoint::Pipeline,
+        options: Endpoint::Pipeline.into(),
         access: Access::ReadWrite,
         body: format!(r#"{{"requests":[{request},{{"type":"close"}}]}}"#).into(),
         abandonment: Default::default(),

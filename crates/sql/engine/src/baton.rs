@@ -17,16 +17,13 @@ const MAX_ENCODED_BYTES: usize = 128;
 /// Precedes a baton whose stream has lost a request. A node that does not know the database's id
 /// cannot encode a new baton.
 pub(crate) const ABORT_PREFIX: char = '!';
-/// Precedes a baton whose client has been told that its transaction is rolled back.
+/// Precedes a baton whose client has lost a request, and gives up the stream's transaction but not its pragmas.
 pub(crate) const ROLLBACK_PREFIX: char = '~';
-/// The nonce while a transaction stays aborted after its client's COMMIT has failed. A new field would make the
-/// baton invalid on older nodes.
-pub(crate) const FAILED_COMMIT_NONCE: [u8; 8] = *b"reported";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub stream_id: StreamId,
-    /// Changes with every response, so that a baton runs one request, unless it is `FAILED_COMMIT_NONCE`.
+    /// Changes with every response, so that a baton runs one request.
     pub nonce: [u8; 8],
     pub has_transaction: bool,
     pub has_temporary_objects: bool,
@@ -57,15 +54,6 @@ impl Baton {
     /// Decodes a baton of any database and access level.
     pub fn decode_unchecked(text: &str) -> Option<Self> {
         postcard::from_bytes_exact(&split_checksum(text)?.0).ok()
-    }
-
-    pub fn follows_failed_commit(&self) -> bool {
-        self.nonce == FAILED_COMMIT_NONCE
-    }
-
-    /// Returns whether statements could have another effect on a new stream.
-    pub fn has_settings(&self) -> bool {
-        self.has_temporary_objects || self.session.has_changed_pragmas()
     }
 }
 

@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_sqlite::{MemoryBudget, Reservation, Session};
+use flotilla_sqlite::{MemoryBudget, Reservation};
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Semaphore;
@@ -24,7 +25,8 @@ use crate::plan::Plan;
 use crate::refusal::continues_transaction;
 use crate::stream::{Stream, Transaction};
 use crate::{
-    Access, Committer, EngineConfig, SqlError, SqlOutcome, SqlRequest, Volume, VolumeId, execution,
+    Access, Committer, Endpoint, EngineConfig, SessionState, SqlError, SqlOutcome, SqlRequest,
+    Volume, VolumeId, execution,
 };
 
 /// A larger body is decoded in a blocking job.
@@ -76,35 +78,32 @@ impl Engine {
         committer: Committer,
         on_continuation: impl FnOnce(),
     ) -> Result<SqlOutcome, SqlError> {
-        let SqlRequest { endpoint, access, .. } = request;
-        let abandonment = request.abandonment.clone();
+        let SqlRequest { options, access, body, abandonment } = request;
         let volume_id = volume.get_id();
         let database = self.get_database(volume_id);
         let _expiry_guard = ExpiryGuard { engine: self, volume_id, database: database.clone() };
         let arrival_time = self.runtime.get_monotonic_time();
-        let small_body =
-            (request.body.len() <= MAX_INLINE_BODY_BYTES).then(|| request.body.clone());
-        let (plan, mut reservation) = self.decode(&database, request, arrival_time).await?;
-        let baton = plan.pipeline.baton.as_ref();
-        let client_baton =
-            baton.map(|text| accept_baton(text, &database, volume_id, access)).transpose()?;
-        let baton = client_baton.map(|baton| detach_script(baton, &plan, &database));
+        let small_body = (body.len() <= MAX_INLINE_BODY_BYTES).then(|| body.clone());
+        let (plan, mut reservation) =
+            self.decode(&database, options.endpoint, body, arrival_time).await?;
+        let baton = match &plan.pipeline.baton {
+            Some(text) => Some(accept_baton(text, &database, volume_id, access)?),
+            None => replace_lost_baton(options.session, &database),
+        };
         if baton.is_some_and(|baton| baton.has_transaction) {
             on_continuation();
         }
         let stream = match &baton {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
-            None => Ok(Stream::new(&database, Session::default())),
+            None => Ok(Stream::new(&database, options.session.create_session())),
         };
         let has_lost_stream = !stream
             .as_ref()
             .is_ok_and(|stream| !matches!(stream.transaction, Transaction::Aborted(_)));
-        let job = Job { volume, plan, endpoint, access, baton, has_lost_stream };
+        let job = Job { volume, plan, options, access, baton, has_lost_stream };
         let mut stream = match stream {
             Ok(stream) => stream,
-            Err(error) => {
-                return Job { baton: client_baton, ..job }.reject(self, &database, &error);
-            }
+            Err(error) => return job.reject(self, &database, &error),
         };
         if job.plan.is_stream_close && stream.connection.is_none() {
             // It makes no call into SQLite, so it needs no thread and joins no queue.
@@ -188,10 +187,10 @@ impl Engine {
     async fn decode(
         &self,
         database: &Database,
-        request: SqlRequest,
+        endpoint: Endpoint,
+        body: Bytes,
         arrival_time: Duration,
     ) -> Result<(Plan, Reservation), SqlError> {
-        let SqlRequest { endpoint, body, .. } = request;
         self.check_overload(database, &body)?;
         let mut reservation = database.account.create_queue_reservation();
         if body.len() <= MAX_INLINE_BODY_BYTES {
@@ -214,17 +213,17 @@ impl Engine {
     }
 }
 
-/// Moves a script to a new stream if the client's COMMIT has already failed on its aborted transaction. Python's
-/// `executescript` would hide that error (journal/bugs/script-after-failed-commit.md).
-fn detach_script(baton: Baton, plan: &Plan, database: &Database) -> Baton {
-    if !(baton.follows_failed_commit() && plan.is_script()) {
-        return baton;
-    }
-    let stream = database.streams.lock().remove_state(&baton);
-    drop(stream);
-    // A repetition finds its baton consumed. Another script, which follows a lost response, does not.
-    let stream_id = plan.hash_batch_texts(&baton.stream_id).to_le_bytes();
-    Baton { stream_id, has_transaction: false, has_temporary_objects: false, ..baton }
+/// Returns the baton of an unknown stream, if `state` has more than a new stream can restore. `StreamTable::take`
+/// reports that as lost.
+fn replace_lost_baton(state: SessionState, database: &Database) -> Option<Baton> {
+    let SessionState { has_transaction, has_temporary_objects, .. } = state;
+    (has_transaction || has_temporary_objects).then(|| Baton {
+        stream_id: generate_stream_id(&database.runtime),
+        nonce: Default::default(),
+        has_transaction,
+        has_temporary_objects,
+        session: state.create_session(),
+    })
 }
 
 /// Decodes a baton. For one with `ABORT_PREFIX`, it rolls back the stream and returns the baton of an

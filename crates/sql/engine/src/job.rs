@@ -6,24 +6,31 @@ use bytes::Bytes;
 use flotilla_hrana::{Error, StreamRequest};
 use flotilla_sqlite::Connection;
 
-use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
+use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::plan::Plan;
 use crate::stream::Stream;
-use crate::{Access, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError};
+use crate::{
+    Access, Engine, ErrorCode, SessionState, SqlError, SqlOptions, SqlOutcome, Volume, VolumeError,
+};
 
 pub(crate) struct Job {
     pub volume: Arc<dyn Volume>,
     pub plan: Plan,
-    pub endpoint: Endpoint,
+    pub options: SqlOptions,
     pub access: Access,
-    /// The baton that the request consumed.
+    /// The baton that the request consumed, or that stands for the one which its client has lost.
     pub baton: Option<Baton>,
     /// See `SqlOutcome::has_lost_stream`.
     pub has_lost_stream: bool,
 }
 
 impl Job {
+    /// Returns whether only the request's URL shows that it continues a transaction.
+    pub fn has_lost_baton(&self) -> bool {
+        self.options.session.has_transaction && self.plan.pipeline.baton.is_none()
+    }
+
     /// Predicts whether a request that writes takes a snapshot, and keeps the write lock after its end.
     pub fn begins_write_transaction(&self, stream: &Stream) -> bool {
         !stream.connection.as_ref().is_some_and(Connection::is_pinned)
@@ -77,14 +84,14 @@ impl Job {
         error: &Error,
     ) -> Result<SqlOutcome, SqlError> {
         let requests = &self.plan.pipeline.requests;
-        let mut writer = self.endpoint.create_writer();
-        // The serverless client ignores an error of this request, so the next one must report the lost stream.
+        let mut writer = self.options.endpoint.create_writer();
+        // A client may ignore an error of this request, so the next one must report the lost stream.
         if let Some(baton) = self.baton.filter(|baton| !baton.has_transaction)
             && matches!(requests[..], [StreamRequest::GetAutocommit])
         {
             writer.write_autocommit(true);
             let baton = baton.encode(self.volume.get_id().database_id, self.access);
-            return Ok(self.create_outcome(Ok(writer.finish(Some(&baton)).into())));
+            return Ok(self.create_outcome(Ok(writer.finish(Some(&baton), None).into())));
         }
         for _ in requests {
             writer.write_error(error);
@@ -92,14 +99,18 @@ impl Job {
                 return Err(SqlError::refuse(ErrorCode::ResponseTooLarge, &*error.message));
             }
         }
-        // Also after `close`, whose failure leaves the Rust and Python clients inside their transaction.
+        // Also after `close`, whose failure leaves a client inside its transaction.
         let baton = self.baton.filter(|baton| baton.has_transaction).map(|baton| {
-            let nonce =
-                if self.plan.is_closing_commit() { FAILED_COMMIT_NONCE } else { baton.nonce };
-            let baton = Baton { stream_id: generate_stream_id(&database.runtime), nonce, ..baton };
+            let baton = Baton { stream_id: generate_stream_id(&database.runtime), ..baton };
             baton.encode(self.volume.get_id().database_id, self.access)
         });
-        Ok(self.create_outcome(Ok(writer.finish(baton.as_deref()).into())))
+        // The error reports the loss of the temporary objects, so the next request may run.
+        let SqlOptions { session, database_url, .. } = &self.options;
+        let base_url = database_url
+            .as_ref()
+            .filter(|_| baton.is_none() && session.has_temporary_objects)
+            .map(|url| SessionState { has_temporary_objects: false, ..*session }.format_url(url));
+        Ok(self.create_outcome(Ok(writer.finish(baton.as_deref(), base_url.as_deref()).into())))
     }
 
     /// Returns an outcome that shows no state of the database.

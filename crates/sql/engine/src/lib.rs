@@ -17,7 +17,7 @@ mod job;
 mod plan;
 mod refusal;
 mod request;
-mod serverless;
+mod session_url;
 mod sql;
 mod stored_sql;
 mod stream;
@@ -32,9 +32,13 @@ pub use flotilla_hrana::ErrorCode;
 pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
 pub use plan::is_stream_close;
 pub use refusal::{
-    build_aborting_response, continues_transaction, find_transaction_baton, force_aborting_response,
+    BatonSummary, BodySummary, build_aborting_response, continues_transaction,
+    find_transaction_baton, force_aborting_response, may_commit_changes, starts_with_commit,
+    write_errors,
 };
-pub use request::{Access, Endpoint, SqlError, SqlOutcome, SqlRequest};
-pub use serverless::{build_rollback_response, build_session_response, is_rollback_of_lost_stream};
-pub use sql::ends_transaction;
+pub use request::{
+    Access, BatonLoss, ClientTraits, Endpoint, SqlError, SqlOptions, SqlOutcome, SqlRequest,
+};
+pub use session_url::{SESSION_SEGMENT, SessionState};
+pub use sql::prepares_later_statements;
 pub use volume::{Committer, Volume, VolumeId};

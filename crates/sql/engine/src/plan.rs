@@ -1,13 +1,10 @@
 //! A decoded request, and what it needs before it can run.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::Hash;
 
 use flotilla_hrana::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };
-use flotilla_sqlite::lexer::Lexer;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
@@ -87,58 +84,12 @@ impl Plan {
         last_change.unwrap_or(is_in_transaction)
     }
 
-    /// Returns whether this is the COMMIT of the Rust and Python clients.
-    pub fn is_closing_commit(&self) -> bool {
+    /// Returns whether this wraps a batch in BEGIN and a conditional ROLLBACK, and then closes its stream. That ROLLBACK
+    /// would end the transaction in which the BEGIN has failed (journal/bugs/hidden-rollback-in-scripts.md).
+    pub fn is_closing_transaction(&self) -> bool {
         use StreamRequest::{Batch, Close, GetAutocommit};
         matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit, Close]
-            if steps.len() == 1 && classify_first_step(steps) == Some(StatementKind::Commit))
-    }
-
-    /// Returns whether this has the form of Python's `executescript`, and does not start by ending a transaction or a savepoint.
-    /// That client's `execute` requests rows. Rust's does not, and differs only if it has arguments.
-    pub fn is_script(&self) -> bool {
-        use StreamRequest::{Batch, Close, GetAutocommit};
-        matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit] | [Batch(steps), GetAutocommit, Close]
-            if steps.iter().all(is_script_step)
-                && steps.first().is_some_and(can_begin_script))
-    }
-
-    /// Returns a hash of `seed` and the statements of the batches, without their arguments.
-    pub fn hash_batch_texts(&self, seed: &[u8]) -> u128 {
-        let mut hasher = Xxh3::new();
-        hasher.update(seed);
-        for request in &self.pipeline.requests {
-            let StreamRequest::Batch(steps) = request else { continue };
-            for step in steps {
-                match &step.statement.sql {
-                    SqlSource::Text(text) => text.hash(&mut hasher),
-                    SqlSource::Stored(sql_id) => sql_id.hash(&mut hasher),
-                }
-            }
-        }
-        hasher.digest128()
-    }
-
-    /// Returns whether this is a script without `close` that ends as many transactions as it begins.
-    pub fn is_balanced_script(&self) -> bool {
-        use StatementKind::{BeginDeferred, BeginReadOnly, BeginWrite, Commit, Rollback};
-        let get_depth_change = |step| match classify_step(step) {
-            Some(BeginDeferred | BeginWrite | BeginReadOnly) => 1,
-            Some(Commit | Rollback) => -1,
-            _ => 0,
-        };
-        self.is_script()
-            && matches!(&self.pipeline.requests[..], [StreamRequest::Batch(steps), _]
-                if steps.iter().map(get_depth_change).sum::<i64>() == 0)
-    }
-
-    /// See [`Pipeline::aborts_on_step_error`]. It also applies to Rust's `execute_transactional_batch`, whose ROLLBACK
-    /// would end the transaction in which its BEGIN has failed (journal/bugs/hidden-rollback-in-scripts.md).
-    pub fn aborts_on_step_error(&self) -> bool {
-        use StreamRequest::{Batch, Close, GetAutocommit};
-        self.pipeline.aborts_on_step_error == Some(true)
-            || matches!(&self.pipeline.requests[..], [Batch(steps), GetAutocommit, Close]
-                if is_transactional_batch(steps))
+            if is_transactional_batch(steps))
     }
 
     pub fn starts_with_rollback(&self) -> bool {
@@ -175,33 +126,11 @@ pub(crate) fn find_last_transaction_end(steps: &[BatchStep], is_savepoint: bool)
     })
 }
 
-fn is_script_step(BatchStep { statement, .. }: &BatchStep) -> bool {
-    !statement.returns_rows
-        && statement.arguments.is_empty()
-        && statement.named_arguments.is_empty()
-}
-
-fn can_begin_script(step: &BatchStep) -> bool {
-    matches!(&step.statement.sql, SqlSource::Text(text)
-        if !Lexer::new(text).accept(&["COMMIT", "END", "RELEASE", "ROLLBACK"]))
-}
-
 fn is_transactional_batch(steps: &[BatchStep]) -> bool {
     let [first_step, .., last_step] = steps else { return false };
     matches!(&first_step.statement.sql, SqlSource::Text(text) if &**text == "BEGIN TRANSACTION")
         && matches!(&last_step.statement.sql, SqlSource::Text(text) if &**text == "ROLLBACK")
         && matches!(last_step.condition, Some(Condition::Not(_)))
-}
-
-fn classify_first_step(steps: &[BatchStep]) -> Option<StatementKind> {
-    classify_step(steps.first()?)
-}
-
-fn classify_step(step: &BatchStep) -> Option<StatementKind> {
-    match &step.statement.sql {
-        SqlSource::Text(text) => Some(StatementKind::classify(text)),
-        SqlSource::Stored(_) => None,
-    }
 }
 
 fn is_closing_pipeline(pipeline: &Pipeline) -> bool {

@@ -9,14 +9,15 @@ use std::sync::LazyLock;
 
 use flotilla_hrana::{ResponseWriter, SqlSource, StreamRequest};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_sqlite::Session;
 use memchr::memmem::Finder;
 use serde::de::{DeserializeSeed, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserializer, Serialize};
 
-use crate::Endpoint;
-use crate::baton::{decode_transaction_baton, mark_transaction_as_aborted};
+use crate::baton::{ABORT_PREFIX, Baton, decode_transaction_baton, mark_transaction_as_aborted};
 use crate::plan::{Plan, decode_pipeline};
 use crate::sql::{StatementKind, split_statements};
+use crate::{Endpoint, SessionState};
 
 /// No further result is written past this size, since the sender may have no token.
 const MAX_RESPONSE_BYTES: usize = 64 << 10;
@@ -54,11 +55,11 @@ pub fn force_aborting_response(
     {
         return None;
     }
-    Some(write_errors(endpoint, summary.request_count, code, message).finish(Some(&baton)))
+    Some(write_errors(endpoint, summary.request_count, code, message).finish(Some(&baton), None))
 }
 
 /// Starts a response with the error as the result of `request_count` requests.
-pub(crate) fn write_errors(
+pub fn write_errors(
     endpoint: Endpoint,
     request_count: usize,
     code: &str,
@@ -112,8 +113,21 @@ fn starts_with_transaction_end(endpoint: Endpoint, body: &[u8]) -> bool {
     matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
 }
 
+pub fn starts_with_commit(endpoint: Endpoint, body: &[u8]) -> bool {
+    classify_first_statement(endpoint, body) == Some(StatementKind::Commit)
+}
+
+/// Returns whether the request `body` may commit a change, and so must not run twice.
+pub fn may_commit_changes(endpoint: Endpoint, body: &[u8]) -> bool {
+    if continues_transaction(body) {
+        return may_commit(endpoint, body);
+    }
+    body.len() > MAX_DECODED_BYTES
+        || Plan::decode(endpoint, body).is_ok_and(|plan| plan.may_write())
+}
+
 /// Returns `None` for a long `body`. `close` counts as a ROLLBACK.
-pub(crate) fn classify_first_statement(endpoint: Endpoint, body: &[u8]) -> Option<StatementKind> {
+fn classify_first_statement(endpoint: Endpoint, body: &[u8]) -> Option<StatementKind> {
     if body.len() > MAX_TRANSACTION_END_BYTES {
         return None;
     }
@@ -131,20 +145,13 @@ pub(crate) fn classify_first_statement(endpoint: Endpoint, body: &[u8]) -> Optio
     split_statements(text).next().map(StatementKind::classify)
 }
 
-/// Returns whether a request inside a transaction may commit. Any second statement may, since a
-/// conflict clause can end the transaction before it.
+/// Returns whether a request inside a transaction may commit. Any second statement may, since the
+/// first can end the transaction.
 fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
     let decode_body = || decode_pipeline(endpoint, body).ok();
     let Some(pipeline) = (body.len() <= MAX_DECODED_BYTES).then(decode_body).flatten() else {
         return true;
     };
-    // See `detach_script`: it autocommits on a new stream.
-    let baton = pipeline.baton.as_deref().and_then(decode_transaction_baton);
-    if baton.is_some_and(|baton| baton.follows_failed_commit())
-        && Plan::decode(endpoint, body).is_ok_and(|plan| plan.is_script())
-    {
-        return true;
-    }
     let mut sources = pipeline.requests.iter().flat_map(|request| match request {
         StreamRequest::Execute(statement) => vec![&statement.sql],
         StreamRequest::Sequence(source) => vec![source],
@@ -162,9 +169,42 @@ fn may_commit(endpoint: Endpoint, body: &[u8]) -> bool {
     }
 }
 
+/// What a baton shows to a node that cannot verify it.
+pub struct BatonSummary {
+    pub has_transaction: bool,
+    /// Whether a statement could have another effect or result on a new stream.
+    pub has_session: bool,
+    /// Continues the stream after a request that failed, and may have consumed the baton.
+    pub next_baton: Option<String>,
+}
+
+impl BatonSummary {
+    /// Describes a stream of which only the URL is left.
+    pub fn from_session(state: SessionState) -> Self {
+        let has_session = state != SessionState::default();
+        Self { has_transaction: state.has_transaction, has_session, next_baton: None }
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let text = text.trim_start_matches(ABORT_PREFIX);
+        let Baton { has_transaction, has_temporary_objects, session, .. } =
+            Baton::decode_unchecked(text)?;
+        let has_counters = !has_transaction && session != Session::default();
+        Some(Self {
+            has_transaction,
+            has_session: has_temporary_objects || session.has_changed_pragmas() || has_counters,
+            // Only temporary objects need the stream itself.
+            next_baton: Some(match has_temporary_objects && !has_transaction {
+                true => text.to_owned(),
+                false => format!("{ABORT_PREFIX}{text}"),
+            }),
+        })
+    }
+}
+
 /// What a body shows before its first syntax error or its end.
 #[derive(Default)]
-pub(crate) struct BodySummary {
+pub struct BodySummary {
     pub baton: Option<String>,
     pub is_truncated: bool,
     /// Includes a request that is incomplete.
@@ -235,7 +275,6 @@ mod tests {
 
     use super::*;
     use crate::Access;
-    use crate::baton::{Baton, FAILED_COMMIT_NONCE};
 
     #[test]
     fn search_misses_no_spelling_of_a_baton() {
@@ -316,21 +355,6 @@ mod tests {
             &["RELEASE outermost"],
         ] {
             assert!(!is_aborted(&build_body(&baton, statements)), "{statements:?}");
-        }
-    }
-
-    #[test]
-    fn keyed_script_after_a_failed_commit_keeps_its_status() {
-        let baton = Baton::decode_unchecked(&create_baton(true)).unwrap();
-        let step = json!({"stmt": {"sql": "DELETE FROM t", "want_rows": false}});
-        let requests =
-            json!([{"type": "batch", "batch": {"steps": [step]}}, {"type": "get_autocommit"}]);
-        for (nonce, is_abort_expected) in [(baton.nonce, true), (FAILED_COMMIT_NONCE, false)] {
-            let baton = Baton { nonce, ..baton }.encode(7, Access::ReadWrite);
-            let body = json!({"baton": baton, "requests": requests}).to_string();
-            let response =
-                build_aborting_response(Endpoint::Pipeline, body.as_bytes(), true, "A", "b");
-            assert_eq!(response.is_some(), is_abort_expected);
         }
     }
 

@@ -2,19 +2,21 @@ use bytes::Bytes;
 use flotilla_hrana::ResponseWriter;
 use flotilla_runtime::CancellationToken;
 use flotilla_sqlite::MemoryLimitError;
+use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, VolumeError};
+use crate::{ErrorCode, SessionState, VolumeError};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Endpoint {
     /// `v2/pipeline` and `v3/pipeline`. The response is one JSON object.
+    #[default]
     Pipeline,
     /// `v3/cursor`. The response is newline-delimited JSON.
     Cursor,
 }
 
 impl Endpoint {
-    pub(crate) fn create_writer(self) -> ResponseWriter {
+    pub fn create_writer(self) -> ResponseWriter {
         match self {
             Self::Pipeline => ResponseWriter::for_pipeline(),
             Self::Cursor => ResponseWriter::for_cursor(),
@@ -28,8 +30,50 @@ pub enum Access {
     ReadWrite,
 }
 
-pub struct SqlRequest {
+/// When a client continues without its baton and does not tell its application. Such a client keeps `base_url`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatonLoss {
+    #[default]
+    Never,
+    /// It closes its stream with each statement outside a transaction.
+    AtClose,
+    /// Its pool closes the stream between calls, unless the application has reserved the connection.
+    BetweenCalls,
+    /// It drops its baton after a network error or an HTTP error.
+    AfterError,
+}
+
+/// What the entry node knows about the sender. A trait can cause an error or a `base_url`, and never gives a
+/// statement another meaning.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ClientTraits {
+    pub baton_loss: BatonLoss,
+    /// It ends each batch with a conditional ROLLBACK that its application cannot see. A batch without one is a
+    /// part of a script from which it has removed the transaction statements.
+    pub rewrites_scripts: bool,
+    /// It sends large integers as floats.
+    pub rounds_integers: bool,
+}
+
+/// The parts of a request beside its body.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SqlOptions {
     pub endpoint: Endpoint,
+    pub client: ClientTraits,
+    /// The state in the request's URL.
+    pub session: SessionState,
+    /// The URL at which the client reaches the database, with a final slash, if it needs one and the node knows it.
+    pub database_url: Option<String>,
+}
+
+impl From<Endpoint> for SqlOptions {
+    fn from(endpoint: Endpoint) -> Self {
+        Self { endpoint, ..Self::default() }
+    }
+}
+
+pub struct SqlRequest {
+    pub options: SqlOptions,
     pub access: Access,
     /// The HTTP request body.
     pub body: Bytes,

@@ -11,6 +11,8 @@ use crate::EngineConfig;
 use crate::database::{CounterGuard, Database, WriteLock};
 use crate::stored_sql::StoredSql;
 
+pub(crate) const ABORTED_CODE: &str = "TRANSACTION_ABORTED";
+
 /// The durable state on which a transaction's responses were the same as on its own snapshot.
 #[derive(Clone)]
 pub(crate) struct ReplayBase {
@@ -27,9 +29,23 @@ pub(crate) enum Transaction {
         replay_base: Option<ReplayBase>,
         _counter_guard: CounterGuard,
     },
-    /// Rolled back by the server. Statements fail with this error until the client sends ROLLBACK, so
-    /// that the rest of the transaction does not run in autocommit mode.
-    Aborted(Error),
+    /// Ended without a successful COMMIT, a ROLLBACK or a close. Statements fail until the client sends
+    /// ROLLBACK, so that the rest of the transaction does not run in autocommit mode.
+    Aborted(Abort),
+}
+
+#[derive(Clone)]
+pub(crate) struct Abort {
+    pub error: Error,
+    /// Whether BEGIN ends the transaction too. In SQLite none is open after a conflict clause or a failed BEGIN,
+    /// so a retry loop sends no ROLLBACK.
+    pub accepts_begin: bool,
+}
+
+impl Transaction {
+    pub fn from_error(error: Error) -> Self {
+        Self::Aborted(Abort { error, accepts_begin: false })
+    }
 }
 
 pub(crate) struct Stream {
@@ -65,6 +81,13 @@ impl Stream {
         matches!(self.transaction, Transaction::None)
     }
 
+    pub fn get_abort_error(&self) -> Option<&Error> {
+        match &self.transaction {
+            Transaction::Aborted(abort) => Some(&abort.error),
+            _ => None,
+        }
+    }
+
     pub fn has_open_transaction(&self) -> bool {
         matches!(self.transaction, Transaction::Open { .. })
     }
@@ -90,7 +113,16 @@ impl Stream {
 
     pub fn abort_transaction(&mut self, code: &'static str, reason: &str) {
         let message = format!("the transaction was rolled back ({reason}); end it with ROLLBACK");
-        self.transaction = Transaction::Aborted(Error::new(code, message));
+        self.transaction = Transaction::from_error(Error::new(code, message));
+    }
+
+    /// Like `abort_transaction`, for an error after which SQLite itself has no transaction.
+    pub fn abort_until_retry(&mut self, reason: &str) {
+        let message = format!(
+            "the transaction was rolled back ({reason}); end it with ROLLBACK or a new BEGIN"
+        );
+        let error = Error::new(ABORTED_CODE, message);
+        self.transaction = Transaction::Aborted(Abort { error, accepts_begin: true });
     }
 
     /// Aborts a transaction that has passed a time limit. Returns its connection for the caller to drop.

@@ -68,7 +68,7 @@ impl StreamTable {
                 stream.has_temporary_objects = baton.has_temporary_objects;
                 let message = "the stream expired, failed or moved to another node, so its transaction \
                                cannot continue; end it with ROLLBACK";
-                stream.transaction = Transaction::Aborted(Error::new("STREAM_EXPIRED", message));
+                stream.transaction = Transaction::from_error(Error::new("STREAM_EXPIRED", message));
                 stream
             }
             None if baton.has_temporary_objects => return Err(create_temporary_objects_error()),

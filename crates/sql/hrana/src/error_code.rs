@@ -50,6 +50,7 @@ pub enum ErrorCode {
     Blocked,
     RateLimited,
     SqliteConstraint,
+    UnsafeRequest,
 }
 
 impl ErrorCode {

@@ -13,9 +13,6 @@ const MAX_STORED_TEXT_COUNT: usize = 256;
 pub struct Pipeline {
     pub baton: Option<String>,
     pub requests: Vec<StreamRequest>,
-    /// Not part of Hrana: a step that fails in the transaction of an earlier pipeline, or in one that its batch would leave
-    /// open, aborts it, and ends that batch.
-    pub aborts_on_step_error: Option<bool>,
 }
 
 impl Pipeline {
@@ -34,7 +31,7 @@ impl Pipeline {
         }
         requests.push(StreamRequest::Batch(batch.steps));
         requests.append(&mut close_requests);
-        Ok(Self { baton, requests, aborts_on_step_error: None })
+        Ok(Self { baton, requests })
     }
 }
 

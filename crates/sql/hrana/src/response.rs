@@ -232,17 +232,20 @@ impl ResponseWriter {
         self.output.truncate(self.statement_start);
     }
 
-    /// Returns the body. `base_url` is always null, because any node accepts any baton.
-    pub fn finish(mut self, baton: Option<&str>) -> Vec<u8> {
+    /// Returns the body. Without a `base_url`, the client keeps its present URL.
+    pub fn finish(mut self, baton: Option<&str>, base_url: Option<&str>) -> Vec<u8> {
         if self.is_cursor {
             let mut header = br#"{"baton":"#.to_vec();
             encode_json(&mut header, &baton);
-            header.extend_from_slice(b",\"base_url\":null}\n");
+            header.extend_from_slice(br#","base_url":"#);
+            encode_json(&mut header, &base_url);
+            header.extend_from_slice(b"}\n");
             self.output.splice(..0, header);
         } else {
             self.close_array();
             self.write_field(r#","baton":"#, &baton);
-            self.write(r#","base_url":null}"#);
+            self.write_field(r#","base_url":"#, &base_url);
+            self.write("}");
         }
         self.output.shrink_to_fit();
         self.output

@@ -38,7 +38,7 @@ fn encode_row<'a>(values: impl IntoIterator<Item = ValueRef<'a>>) -> serde_json:
     writer.end_row();
     writer.end_statement(&Default::default());
     writer.end_execute(result_start, None);
-    let mut body: serde_json::Value = serde_json::from_slice(&writer.finish(None)).unwrap();
+    let mut body: serde_json::Value = serde_json::from_slice(&writer.finish(None, None)).unwrap();
     body["results"][0]["response"]["result"]["rows"][0].take()
 }
 
@@ -149,7 +149,7 @@ proptest! {
             writer.end_step((!is_success).then_some(&error));
         }
         writer.end_batch();
-        let body: serde_json::Value = serde_json::from_slice(&writer.finish(Some("b"))).unwrap();
+        let body: serde_json::Value = serde_json::from_slice(&writer.finish(Some("b"), None)).unwrap();
         for (field, expected_outcome) in [("step_results", true), ("step_errors", false)] {
             let entries = body["results"][0]["response"]["result"][field].as_array().unwrap();
             let expected = outcomes.iter().map(|outcome| *outcome == Some(expected_outcome));

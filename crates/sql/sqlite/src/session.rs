@@ -20,6 +20,10 @@ pub(crate) const SETTING_NAMES: &[&str] = &[
 /// The first three settings are on by default.
 pub(crate) const DEFAULT_SETTINGS: u16 = 0b111;
 
+/// All but `automatic_index`, `trusted_schema`, `read_uncommitted` and `reverse_unordered_selects`, whose loss changes
+/// no effect and no defined result.
+const SIGNIFICANT_SETTINGS: u16 = 0b01_0111_1001;
+
 pub(crate) const FOREIGN_KEYS: u16 = 1;
 pub(crate) const CASE_SENSITIVE_LIKE: u16 = 1 << 3;
 /// The bit of `Session::settings` that is set once the stream has assigned `PRAGMA foreign_keys`.
@@ -66,6 +70,25 @@ impl Session {
     pub fn has_changed_pragmas(&self) -> bool {
         self.settings != DEFAULT_SETTINGS || self.connection_pragmas != 0
     }
+
+    /// Returns a pragma in `mask` that differs from its default, and on which a statement's effect or result depends.
+    pub fn find_changed_setting(&self, mask: u16) -> Option<&'static str> {
+        let changes = self.encode_pragmas() as u16 & mask;
+        SETTING_NAMES.get(changes.trailing_zeros() as usize).copied()
+    }
+
+    /// Returns the pragmas that `find_changed_setting` knows, as bits that are 0 for a new stream.
+    pub fn encode_pragmas(&self) -> u64 {
+        ((self.settings ^ DEFAULT_SETTINGS) & SIGNIFICANT_SETTINGS).into()
+    }
+
+    /// Returns a new stream's session with the result of `encode_pragmas`. Other bits are ignored.
+    pub fn from_pragmas(bits: u64) -> Self {
+        let changes = bits as u16 & SIGNIFICANT_SETTINGS;
+        let has_disabled_keys = changes & get_setting_mask("foreign_keys") != 0;
+        let explicit_keys = if has_disabled_keys { EXPLICIT_FOREIGN_KEYS } else { 0 };
+        Self { settings: (DEFAULT_SETTINGS ^ changes) | explicit_keys, ..Self::default() }
+    }
 }
 
 /// `commit_count` and `connection_pragmas` share a variable-length integer with `settings`, so the batons of
@@ -105,6 +128,11 @@ impl From<EncodedSession> for Session {
 pub fn get_default_setting(name: &str) -> Option<bool> {
     let index = SETTING_NAMES.iter().position(|setting| *setting == name)?;
     Some(DEFAULT_SETTINGS >> index & 1 == 1)
+}
+
+/// Returns the bit of the pragma `name` in `Session::settings`, or 0 if it has none.
+pub fn get_setting_mask(name: &str) -> u16 {
+    SETTING_NAMES.iter().position(|setting| *setting == name).map_or(0, |index| 1 << index)
 }
 
 pub(crate) fn build_setting_query(name: &str) -> String {

@@ -45,7 +45,7 @@ impl Stream {
             let actual = decode_result(&result["response"]["result"], &result["error"]);
             compare_results(sql, &self.reference.execute(sql), &actual)?;
             self.reference.end_implicit_transaction()?;
-            if INTEGRITY_CHECKS.contains(&sql.as_str()) {
+            if INTEGRITY_CHECKS.contains(&sql.as_str()) && !self.reference.is_aborted() {
                 let rows = &result["response"]["result"]["rows"];
                 ensure!(*rows == json!([[{"type": "text", "value": "ok"}]]), "{sql}: {result}");
             }

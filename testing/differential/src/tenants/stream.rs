@@ -35,7 +35,7 @@ impl ReferenceStream {
             error_count += usize::from(actual.is_err());
             self.has_changed_statistics |=
                 sql.starts_with("ANALYZE") || sql.contains("sqlite_stat");
-            if sql.contains(ENDLESS_QUERY) {
+            if sql.contains(ENDLESS_QUERY) && !self.reference.is_aborted() {
                 // The stream ends here, which rolls back its transaction on both sides.
                 ensure!(error["code"] == "STATEMENT_TIMEOUT", "{sql} returned {actual:?}");
             } else if sql.starts_with("EXPLAIN")

@@ -194,7 +194,11 @@ pub(super) async fn execute_sql(
     sql: &str,
 ) -> Result<Vec<Value>, String> {
     let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]});
-    let request = create_request(&name.to_string(), Operation::Pipeline, body.to_string().into());
+    let request = create_request(
+        &name.to_string(),
+        Operation::Sql(Default::default()),
+        body.to_string().into(),
+    );
     let reply = cluster.send_request(Target::Any, random::generate_u64() as usize, request).await;
     let Ok(Reply::Body(body)) = reply else { return Err(format!("{reply:?}")) };
     let response: Value = serde_json::from_slice(&body).expect("the response is JSON");

@@ -64,7 +64,7 @@ pub async fn run_deletion_before_repeat() -> Result<(), Failure> {
         };
         send_to_owner(Operation::Create { max_size_bytes: None }).await?;
         let reply = hold_next_reply(cluster, &owner);
-        let mut write = create_request("deleted", Operation::Pipeline, BODY.into());
+        let mut write = create_request("deleted", Operation::Sql(Default::default()), BODY.into());
         write.idempotency_key = Some("key".to_owned());
         let delete_meanwhile = async {
             wait_for_match(&reply).await?;

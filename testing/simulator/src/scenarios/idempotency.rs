@@ -144,7 +144,8 @@ async fn execute_sql(cluster: &Cluster, key: Option<usize>, sql: &str) -> Result
     let statements = sql.split(';').map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}));
     let requests: Value = statements.chain([json!({"type": "close"})]).collect();
     let body = json!({"requests": requests});
-    let mut request = create_request(DATABASE, Operation::Pipeline, body.to_string().into());
+    let mut request =
+        create_request(DATABASE, Operation::Sql(Default::default()), body.to_string().into());
     request.idempotency_key = key.map(|key| format!("key-{key}"));
     let selector = random::generate_integer(0..cluster.machines.len());
     match cluster.send_request(Target::Any, selector, request).await? {

@@ -80,7 +80,8 @@ pub(super) async fn execute_request(
     sql: &str,
 ) -> Result<Value, String> {
     let body = json!({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]});
-    let request = create_request(database, Operation::Pipeline, body.to_string().into());
+    let request =
+        create_request(database, Operation::Sql(Default::default()), body.to_string().into());
     let reply =
         cluster.send_request(Target::Any, 0, request).await.map_err(|error| error.message)?;
     let Reply::Body(body) = reply else { panic!("a pipeline returned {reply:?}") };

@@ -104,12 +104,19 @@ async fn tokens_are_limited_to_their_database_and_access() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the client skips the COMMIT")]
 async fn commit_fails_after_a_conflict_clause() {
     let connection = create_migrated_database().await.connect().await;
     let transaction = connection.transaction().await.unwrap();
     let conflict = "INSERT OR ROLLBACK INTO authors SELECT * FROM authors";
     assert_error(transaction.execute(conflict, ()).await, "UNIQUE");
     drop(transaction.execute("DELETE FROM authors WHERE 0", ()).await);
-    assert!(transaction.commit().await.is_err(), "known issue: the client skips the COMMIT");
+    assert!(transaction.commit().await.is_err());
+}
+
+#[tokio::test]
+async fn pragma_applies_to_the_later_statements_of_its_connection() {
+    let connection = create_migrated_database().await.connect().await;
+    connection.execute("PRAGMA foreign_keys = OFF", ()).await.unwrap();
+    let query = "SELECT CAST(foreign_keys AS TEXT) FROM pragma_foreign_keys";
+    assert_eq!(query_strings(&connection, query).await, ["0"]);
 }

@@ -1,11 +1,32 @@
 //! Binds a request's arguments to a statement's parameters.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use flotilla_hrana::{Error, NamedArgument, Value};
+use flotilla_hrana::{Error, NamedArgument, Statement as StatementRequest, Value};
 use flotilla_sqlite::{Statement, ValueRef};
 
+use super::continuity::create_refusal;
 use super::failure::Failure;
+
+/// The magnitudes of the 64-bit integers that a float may have rounded.
+const ROUNDED_INTEGERS: RangeInclusive<f64> = (1u64 << 53) as f64..=(1u64 << 63) as f64;
+
+/// Refuses an argument that may be an integer without its last digits.
+pub(super) fn check_float_arguments(request: &StatementRequest) -> Result<(), Error> {
+    let named_values = request.named_arguments.iter().map(|argument| &argument.value);
+    for value in request.arguments.iter().chain(named_values) {
+        if let Value::Float(float) = value
+            && ROUNDED_INTEGERS.contains(&float.abs())
+        {
+            return Err(create_refusal(format!(
+                "the argument {float:e} may have lost digits, because this client sends large integers as floats; \
+                 pass it as text with CAST(? AS INTEGER) or CAST(? AS REAL), or use the package flotilla_db"
+            )));
+        }
+    }
+    Ok(())
+}
 
 /// A named argument matches with or without its prefix character, and overrides a positional one.
 pub(super) fn bind_arguments<'a>(

@@ -55,8 +55,9 @@ impl Engine {
         // statements from counting as those of the real one.
         let runtime = CancelOnDrop(database.runtime.create_child());
         let database = self.create_database(runtime.0.clone(), &self.dry_run_budget);
-        if let Ok(plan) = Plan::decode(job.endpoint, &body) {
-            let (engine, job) = (self.clone(), Job { volume: job.volume.clone(), plan, ..*job });
+        if let Ok(plan) = Plan::decode(job.options.endpoint, &body) {
+            let (volume, options) = (job.volume.clone(), job.options.clone());
+            let (engine, job) = (self.clone(), Job { volume, plan, options, ..*job });
             self.runtime.spawn_blocking(Box::new(move || {
                 if !database.runtime.is_cancelled() {
                     run_and_discard(&engine, &database, &job, session);

@@ -3,9 +3,9 @@
 mod alter_column;
 mod arguments;
 mod closing;
+mod continuity;
 mod dry_run;
 mod failure;
-mod large_script;
 mod output;
 mod replay;
 mod restart;
@@ -22,18 +22,20 @@ use flotilla_hrana::{BatchStep, Error, SqlSource, Statement, StreamRequest};
 use flotilla_runtime::JobInterruption;
 use flotilla_sqlite::{Connection, Snapshot};
 
+use self::continuity::{PendingSetup, create_refusal};
 pub(crate) use self::dry_run::{DRY_RUN_MEMORY_LIMITS, MAX_DRY_RUNS, MAX_DRY_RUNS_PER_DATABASE};
 use self::failure::{Failure, separate_failure};
 use self::output::Output;
 use self::replay::{ReplayStart, Response};
 use self::restart::RestartPoint;
-use crate::baton::{Baton, FAILED_COMMIT_NONCE, generate_stream_id};
+use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
 use crate::job::Job;
 use crate::plan::find_last_transaction_end;
-use crate::stream::{Stream, Transaction};
+use crate::stream::{ABORTED_CODE, Stream, Transaction};
 use crate::{
-    Access, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOutcome, Volume, VolumeError, sql,
+    Access, ClientTraits, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOptions, SqlOutcome,
+    Volume, VolumeError, sql,
 };
 
 struct Execution<'a> {
@@ -50,12 +52,15 @@ struct Execution<'a> {
     last_error: Option<Error>,
     /// The kind of the statement that began the stream's latest transaction, if it is of this request.
     begin_kind: Option<sql::StatementKind>,
-    /// See `FAILED_COMMIT_NONCE`. The client assumes a transaction, even if a script has got a new stream.
-    follows_failed_commit: bool,
-    /// Whether this is a script that would close its stream if its client did not assume a transaction.
-    omits_close: bool,
-    /// See `Plan::aborts_on_step_error`.
+    setup: PendingSetup,
+    client: ClientTraits,
+    /// Whether the request's URL carries a transaction.
+    has_url_transaction: bool,
+    /// Whether a step that fails in the transaction of an earlier pipeline, or in one that its batch would leave open,
+    /// aborts it and ends that batch. The client's own ROLLBACK would end that transaction unseen.
     aborts_on_step_error: bool,
+    /// Whether a batch is running.
+    is_in_batch: bool,
     output: Output,
     deadline: Duration,
     statement_count: usize,
@@ -153,9 +158,9 @@ impl<'a> Execution<'a> {
         stream: Stream,
         now: Duration,
     ) -> Self {
-        let Job { ref volume, endpoint, access, .. } = *job;
+        let Job { ref volume, access, .. } = *job;
+        let SqlOptions { endpoint, client, session, .. } = job.options;
         let tracks_reads = stream.write_lock.is_some() && job.begins_write_transaction(&stream);
-        let follows_failed_commit = job.baton.is_some_and(|baton| baton.follows_failed_commit());
         Self {
             engine,
             database,
@@ -168,9 +173,11 @@ impl<'a> Execution<'a> {
             is_cancelled: false,
             last_error: None,
             begin_kind: None,
-            follows_failed_commit,
-            omits_close: follows_failed_commit && job.plan.is_balanced_script(),
-            aborts_on_step_error: job.plan.aborts_on_step_error(),
+            setup: PendingSetup::default(),
+            client,
+            has_url_transaction: session.has_transaction,
+            aborts_on_step_error: client.rewrites_scripts || job.plan.is_closing_transaction(),
+            is_in_batch: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
             deadline: now + engine.config.statement_timeout,
             statement_count: 0,
@@ -188,7 +195,7 @@ impl<'a> Execution<'a> {
                 connection.roll_back().map_err(failure::convert_to_request_error)?;
             }
         }
-        let was_in_transaction = !self.stream.is_autocommit() || self.follows_failed_commit;
+        let was_in_transaction = !self.stream.is_autocommit();
         for (index, request) in requests.iter().enumerate() {
             if matches!(requests[index..], [StreamRequest::GetAutocommit, StreamRequest::Close])
                 && !self.is_closed
@@ -222,7 +229,12 @@ impl<'a> Execution<'a> {
             }
             // The client takes the error of a stored text for that of the whole cursor.
             StreamRequest::Batch(_) if self.is_cursor && self.last_error.is_some() => {}
-            StreamRequest::Batch(steps) => self.run_batch(steps)?,
+            StreamRequest::Batch(steps) => {
+                self.check_script_is_whole(steps)?;
+                self.is_in_batch = true;
+                self.run_batch(steps)?;
+                self.is_in_batch = false;
+            }
             StreamRequest::Sequence(source) => {
                 self.with_text(source, |execution, text| {
                     sql::split_statements(text)
@@ -254,9 +266,6 @@ impl<'a> Execution<'a> {
         self.output.writer.begin_batch();
         let mut step_outcomes = Vec::with_capacity(steps.len());
         let mut has_aborted = false;
-        // A smaller script ends in a conditional ROLLBACK.
-        let is_large_script =
-            self.aborts_on_step_error && steps.last().is_some_and(|step| step.condition.is_none());
         // Each search runs at most once, since any number of steps can fail.
         let last_end_indexes = [false, true].map(|is_savepoint| {
             LazyCell::new(move || {
@@ -265,17 +274,13 @@ impl<'a> Execution<'a> {
         });
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
             let is_autocommit = self.stream.is_autocommit();
-            let continues_transaction = !is_autocommit && self.begin_kind.is_none();
             if !has_aborted
                 && condition
                     .as_ref()
                     .is_none_or(|condition| condition.evaluate(&step_outcomes, is_autocommit))
             {
                 self.output.writer.begin_step(index);
-                let error = separate_failure(match is_large_script && continues_transaction {
-                    true => self.execute_large_script_step(statement),
-                    false => self.execute(statement),
-                })?;
+                let error = separate_failure(self.execute(statement))?;
                 self.output.writer.end_step(error.as_ref());
                 step_outcomes.push(Some(error.is_none()));
                 // The client's own last step must not end a transaction that its application expects to continue.
@@ -288,7 +293,7 @@ impl<'a> Execution<'a> {
                             .is_none_or(|end_index| end_index < index)
                     })
                 {
-                    self.abort_after_step_error(error)?;
+                    self.abort_after_error(error)?;
                     has_aborted = true;
                 }
                 self.last_error = error.or(self.last_error.take());
@@ -299,16 +304,31 @@ impl<'a> Execution<'a> {
             self.output.check_total_size()?;
         }
         self.output.writer.end_batch();
-        if self.omits_close && self.last_error.is_some() {
-            self.stream.transaction = Transaction::None;
-            self.roll_back_connection()?;
-        }
         Ok(())
     }
 
-    fn abort_after_step_error(&mut self, error: &Error) -> Result<(), SqlError> {
-        if !matches!(self.stream.transaction, Transaction::Aborted(_)) {
-            self.stream.abort_transaction(error.code, &error.message);
+    /// Refuses a part of a script whose own transaction statements are missing: it would commit what they undo.
+    fn check_script_is_whole(&mut self, steps: &[BatchStep]) -> Result<(), Failure> {
+        let is_part = self.client.rewrites_scripts
+            && !self.stream.is_autocommit()
+            && steps.last().is_some_and(|step| step.condition.is_none());
+        if !is_part {
+            return Ok(());
+        }
+        let error = create_refusal(
+            "this client removes BEGIN, COMMIT and ROLLBACK from a script of over 20 MiB; split the script, or              load it with `flotilla db import`"
+                .to_owned(),
+        );
+        self.abort_after_error(&error)?;
+        Err(error.into())
+    }
+
+    /// Leaves the stream's transaction aborted until ROLLBACK.
+    fn abort_after_error(&mut self, error: &Error) -> Result<(), SqlError> {
+        if self.stream.get_abort_error().is_none() {
+            // With SQLite's code, a later statement would seem to have violated a constraint itself.
+            let code = if error.code.starts_with("SQLITE_") { ABORTED_CODE } else { error.code };
+            self.stream.abort_transaction(code, &error.message);
         }
         self.roll_back_connection()
     }
@@ -333,9 +353,10 @@ impl<'a> Execution<'a> {
             SqlSource::Text(text) => function(self, text),
             SqlSource::Stored(sql_id) => {
                 let text =
-                    match (self.stream.stored_sql.get_text(*sql_id), &self.stream.transaction) {
+                    match (self.stream.stored_sql.get_text(*sql_id), self.stream.get_abort_error())
+                    {
                         // The text may have been lost with the transaction.
-                        (Err(_), Transaction::Aborted(error)) => return Err(error.clone().into()),
+                        (Err(_), Some(error)) => return Err(error.clone().into()),
                         (result, _) => result?,
                     };
                 // A short request can refer to a long text many times.
@@ -354,16 +375,24 @@ impl<'a> Execution<'a> {
         committer: Committer,
         replay_start: Option<ReplayStart>,
     ) -> Result<SqlOutcome, SqlError> {
-        self.is_closed |= self.omits_close && self.stream.is_autocommit();
         self.check_committed_drops()?;
         self.save_stream_state()?;
+        let base_url = match self.select_base_url(job) {
+            Ok(base_url) => base_url,
+            // Dropping the connection discards what it has committed.
+            Err(error) => {
+                let outcome = job.reject(self.engine, self.database, &error)?;
+                return Ok(self.shown_state.apply_to_failure(outcome));
+            }
+        };
         let (database, access) = (self.database, self.access);
         let baton = (!self.is_closed).then(|| self.create_baton(job));
         let baton_text = baton.map(|baton| baton.encode(self.volume.get_id().database_id, access));
         let Self { engine, volume, mut stream, output, .. } = self;
         let changes = stream.connection.as_ref().and_then(|connection| connection.take_changes());
         // The node keeps the response of a commit as its receipt, in memory of its own.
-        let (body, _reservation) = output.finish(baton_text.as_deref(), changes.is_none());
+        let (body, _reservation) =
+            output.finish(baton_text.as_deref(), base_url.as_deref(), changes.is_none());
         let mut outcome = self.shown_state.apply_to_success(job.create_outcome(Ok(body.clone())));
         if database.runtime.is_cancelled() {
             return Err(VolumeError::Closed.into());
@@ -393,6 +422,7 @@ impl<'a> Execution<'a> {
             let response = Response {
                 body: &body,
                 baton: baton_text.as_deref(),
+                base_url: base_url.as_deref(),
                 session: stream.session,
                 shown_id: outcome.transaction_id,
             };
@@ -413,6 +443,9 @@ impl<'a> Execution<'a> {
         let stream = &mut self.stream;
         let Some(connection) = &stream.connection else { return Ok(()) };
         if self.is_closed {
+            if connection.is_writing() {
+                metrics::counter!("flotilla_sql_abandoned_transactions_total").increment(1);
+            }
             connection.roll_back().map_err(failure::convert_to_request_error)?;
         }
         stream.session = connection.save_session().map_err(failure::convert_to_request_error)?;
@@ -443,10 +476,7 @@ impl<'a> Execution<'a> {
             stream_id: job
                 .baton
                 .map_or_else(|| generate_stream_id(runtime), |baton| baton.stream_id),
-            nonce: match self.is_abort_reported(&job.plan) {
-                true => FAILED_COMMIT_NONCE,
-                false => runtime.generate_random_u64().to_le_bytes(),
-            },
+            nonce: runtime.generate_random_u64().to_le_bytes(),
             has_transaction: !self.stream.is_autocommit(),
             has_temporary_objects: self.stream.has_temporary_objects,
             session: self.stream.session,

@@ -106,9 +106,10 @@ impl Output {
     pub fn finish(
         mut self,
         baton: Option<&str>,
+        base_url: Option<&str>,
         keeps_reservation: bool,
     ) -> (Bytes, Option<Reservation>) {
-        let body = self.writer.finish(baton);
+        let body = self.writer.finish(baton, base_url);
         if !keeps_reservation || body.len() <= CHUNK_BYTES {
             return (body.into(), Some(self.reservation));
         }

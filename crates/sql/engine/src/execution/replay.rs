@@ -28,6 +28,7 @@ pub(super) struct ReplayStart {
 pub(super) struct Response<'a> {
     pub body: &'a [u8],
     pub baton: Option<&'a str>,
+    pub base_url: Option<&'a str>,
     /// The baton shows it.
     pub session: Session,
     /// The commit for which it waits without a replay.
@@ -94,7 +95,7 @@ impl ReplayStart {
             connection.is_writing() && connection.save_session().ok()? == response.session;
         connection.roll_back().ok()?;
         engine.pool.release_connection(database.pool_key, connection, now);
-        let (body, _reservation) = output.finish(response.baton, false);
+        let (body, _reservation) = output.finish(response.baton, response.base_url, false);
         let is_equal =
             is_same_stream && split_at_durations(&body).eq(split_at_durations(response.body));
         let result = if is_equal { "equal" } else { "different" };

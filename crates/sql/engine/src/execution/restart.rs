@@ -1,16 +1,16 @@
 //! Undoes what a discarded run has done to its stream.
 
-use flotilla_hrana::{Error, StreamRequest};
+use flotilla_hrana::StreamRequest;
 use flotilla_sqlite::Session;
 
 use crate::job::Job;
 use crate::stored_sql::SavedTexts;
-use crate::stream::{Stream, Transaction};
+use crate::stream::{Abort, Stream, Transaction};
 
 /// The state of a stream without a connection, before a request.
 pub(super) struct RestartPoint {
     session: Session,
-    abort_error: Option<Error>,
+    abort: Option<Abort>,
     has_temporary_objects: bool,
     has_write_lock: bool,
     /// `None` if the request does not change them.
@@ -19,10 +19,10 @@ pub(super) struct RestartPoint {
 
 impl RestartPoint {
     pub fn from_stream(stream: &Stream, job: &Job) -> Option<Self> {
-        let abort_error = match &stream.transaction {
+        let abort = match &stream.transaction {
             _ if stream.connection.is_some() => return None,
             Transaction::Open { .. } => return None,
-            Transaction::Aborted(error) => Some(error.clone()),
+            Transaction::Aborted(abort) => Some(abort.clone()),
             Transaction::None => None,
         };
         let changes_texts = job.plan.pipeline.requests.iter().any(|request| {
@@ -30,7 +30,7 @@ impl RestartPoint {
         });
         Some(Self {
             session: stream.session,
-            abort_error,
+            abort,
             has_temporary_objects: stream.has_temporary_objects,
             has_write_lock: stream.write_lock.is_some(),
             stored_texts: changes_texts.then(|| stream.stored_sql.save_texts()),
@@ -47,7 +47,7 @@ impl RestartPoint {
         Some(Stream {
             session: self.session,
             stored_sql: stream.stored_sql,
-            transaction: self.abort_error.map_or(Transaction::None, Transaction::Aborted),
+            transaction: self.abort.map_or(Transaction::None, Transaction::Aborted),
             has_temporary_objects: self.has_temporary_objects,
             has_written: false,
             connection: None,

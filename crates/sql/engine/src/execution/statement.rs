@@ -3,7 +3,7 @@
 use flotilla_hrana::{Error, Statement, StatementSummary};
 use flotilla_sqlite::{Connection, Error as SqliteError, Preparation};
 
-use super::arguments::bind_arguments;
+use super::arguments::{bind_arguments, check_float_arguments};
 use super::failure::{Failure, convert_to_request_error};
 use super::output::{self, Output};
 use super::schema_change::run_schema_change;
@@ -15,8 +15,10 @@ use crate::{ErrorCode, SqlError, VolumeError};
 
 /// The length up to which a text is examined after the deadline, in case it is a ROLLBACK.
 pub(super) const MAX_ROLLBACK_BYTES: usize = 256;
-/// The serverless client learns from this statement that its transaction has ended, so a rate limit spares it.
+/// A cursor has no `get_autocommit`, so clients send this under the condition `is_autocommit`. A rate limit spares it.
 const AUTOCOMMIT_PROBE: &str = "SELECT 1";
+/// The errors of a BEGIN that its client cannot foresee.
+const TRANSIENT_CODES: [&str; 3] = ["SQLITE_BUSY", "STATEMENT_CANCELLED", "STATEMENT_TIMEOUT"];
 /// Short statements never reach SQLite's progress handler.
 const STATEMENTS_PER_YIELD: usize = 16;
 
@@ -28,16 +30,49 @@ impl Execution<'_> {
         request: Option<&Statement>,
     ) -> Result<(), Failure> {
         let kind = StatementKind::classify(sql);
+        if let Transaction::Aborted(abort) = &self.stream.transaction {
+            // A client that has lost its baton may never send ROLLBACK. In a batch, it may have added the BEGIN itself.
+            let accepts_begin = abort.accepts_begin && !self.aborts_on_step_error
+                || self.has_url_transaction && !self.is_in_batch;
+            if kind == StatementKind::Rollback {
+                self.stream.transaction = Transaction::None;
+                write_empty_result(&mut self.output, request);
+                return Ok(());
+            } else if !(accepts_begin && kind.is_begin()) {
+                let error = abort.error.clone();
+                self.check_progress()?;
+                return Err(error.into());
+            }
+            self.stream.transaction = Transaction::None;
+        }
+        let result = self.run_and_track(sql, kind, request);
+        match &result {
+            Ok(()) => self.setup.record_statement(kind, sql, request.is_none()),
+            // The statements behind a BEGIN that the node has given up must not autocommit.
+            Err(Failure::Statement(error))
+                if self.stream.is_autocommit()
+                    && kind.may_begin(sql)
+                    && TRANSIENT_CODES.contains(&error.code) =>
+            {
+                self.stream.abort_until_retry(&error.message);
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// Runs `sql` on a stream whose transaction is not aborted, and updates that transaction.
+    fn run_and_track(
+        &mut self,
+        sql: &str,
+        kind: StatementKind,
+        request: Option<&Statement>,
+    ) -> Result<(), Failure> {
         if kind != StatementKind::Rollback {
             self.check_progress()?;
         }
-        if let Transaction::Aborted(error) = &self.stream.transaction {
-            if kind != StatementKind::Rollback {
-                return Err(error.clone().into());
-            }
-            self.stream.transaction = Transaction::None;
-            write_empty_result(&mut self.output, request);
-            return Ok(());
+        if let Some(request) = request.filter(|_| self.client.rounds_integers) {
+            check_float_arguments(request)?;
         }
         if self.stream.is_autocommit() && kind != StatementKind::Rollback && sql != AUTOCOMMIT_PROBE
         {

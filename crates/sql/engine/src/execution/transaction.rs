@@ -181,15 +181,18 @@ impl Execution<'_> {
             };
             return;
         }
-        // SQLite rolls back the transaction after some errors. The client expects that only of its own conflict clauses.
+        // SQLite rolls back the transaction after some errors, and the client may have sent its next statements already.
         self.stream.transaction = Transaction::None;
         match failure {
             Some(Failure::Statement(error)) => {
                 self.stream.abort_transaction(error.code, &error.message)
             }
             Some(Failure::Sqlite(error))
-                if !error.is_constraint_violation() || !kind.changes_rows() =>
+                if error.is_constraint_violation() && kind.changes_rows() =>
             {
+                self.stream.abort_until_retry(&error.to_string());
+            }
+            Some(Failure::Sqlite(error)) => {
                 self.stream.abort_transaction(error.get_code_name(), &error.to_string());
             }
             _ => {}

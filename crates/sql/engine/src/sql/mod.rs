@@ -8,14 +8,17 @@ mod tests;
 
 pub(crate) use column_definition::{ColumnAlteration, replace_column_definition};
 pub(crate) use flotilla_sqlite::lexer::{quote_identifier, split_statements};
-pub(crate) use statement_kind::StatementKind;
+pub(crate) use statement_kind::{StatementKind, find_assigned_pragma};
 
 /// Returns whether any statement of `sql` writes.
 pub(crate) fn contains_write(sql: &str) -> bool {
     split_statements(sql).any(|statement| StatementKind::classify(statement).is_write())
 }
 
-pub fn ends_transaction(statement: &str) -> bool {
-    let kind = split_statements(statement).next().map(StatementKind::classify);
-    matches!(kind, Some(StatementKind::Commit | StatementKind::Rollback))
+/// Returns whether a statement of `sql` begins a transaction, assigns a pragma or creates a temporary object.
+pub fn prepares_later_statements(sql: &str) -> bool {
+    split_statements(sql).any(|text| {
+        let kind = StatementKind::classify(text);
+        kind.configures_stream(text) || kind.creates_temporary_object(text)
+    })
 }

@@ -73,11 +73,27 @@ impl StatementKind {
         matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Commit | Rollback | Savepoint)
     }
 
+    pub fn is_begin(self) -> bool {
+        matches!(self, Self::BeginDeferred | Self::BeginWrite | Self::BeginReadOnly)
+    }
+
+    /// Returns whether `statement`, which has this kind, can begin a transaction.
+    pub fn may_begin(self, statement: &str) -> bool {
+        self.is_begin() || self == Self::Savepoint && Lexer::new(statement).accept(&["SAVEPOINT"])
+    }
+
+    pub fn creates_temporary_object(self, statement: &str) -> bool {
+        let mut lexer = Lexer::new(statement);
+        self == Self::OtherWrite
+            && lexer.accept(&["CREATE"])
+            && lexer.accept(&["TEMP", "TEMPORARY"])
+    }
+
     /// Returns whether `statement`, which has this kind, may change how later statements run.
     pub fn configures_stream(self, statement: &str) -> bool {
-        use StatementKind::*;
-        matches!(self, BeginDeferred | BeginWrite | BeginReadOnly | Savepoint)
-            || self == Other && is_pragma_assignment(statement)
+        self.is_begin()
+            || self == Self::Savepoint
+            || find_assigned_pragma(self, statement).is_some()
     }
 
     /// Returns whether a compiled statement of this kind may run again.
@@ -164,15 +180,16 @@ fn classify_rollback(lexer: Lexer) -> StatementKind {
     if is_valid { StatementKind::Rollback } else { StatementKind::Other }
 }
 
-/// `PRAGMA name(value)` assigns too, unless the pragma checks or describes the schema's objects.
-fn is_pragma_assignment(statement: &str) -> bool {
+/// Returns the lowercase name of the pragma that `statement` assigns without a write. `PRAGMA name(value)` assigns
+/// too, unless the pragma checks or describes the schema's objects.
+pub(crate) fn find_assigned_pragma(kind: StatementKind, statement: &str) -> Option<String> {
     let mut lexer = Lexer::new(statement);
-    lexer.accept(&["PRAGMA"])
-        && lexer.parse_qualified_name().is_some_and(|(_, name)| {
-            let name = name.get_name().to_ascii_lowercase();
-            let is_query = ["_check", "info", "_list"].iter().any(|suffix| name.ends_with(suffix));
-            lexer.next().is_some_and(|token| token.is("=") || token.is("(") && !is_query)
-        })
+    if kind != StatementKind::Other || !lexer.accept(&["PRAGMA"]) {
+        return None;
+    }
+    let name = lexer.parse_qualified_name()?.1.get_name().to_ascii_lowercase();
+    let is_query = ["_check", "info", "_list"].iter().any(|suffix| name.ends_with(suffix));
+    lexer.next().filter(|token| token.is("=") || token.is("(") && !is_query).map(|_| name)
 }
 
 fn classify_pragma(mut lexer: Lexer) -> StatementKind {

@@ -4,6 +4,7 @@ mod activity;
 mod cancellation;
 mod closing;
 mod connection_reuse;
+mod continuity;
 mod deferred_keys;
 mod dependencies;
 mod differential;

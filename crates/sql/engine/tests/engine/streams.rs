@@ -98,10 +98,9 @@ fn no_state_leaks_to_the_next_stream() {
         "CREATE TRIGGER temp.scratch AFTER INSERT ON main.items BEGIN SELECT 1; END",
         "ANALYZE temp",
     ] {
-        let response = client
-            .open_stream()
-            .send(json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]));
-        format_rows(&response.results[0]);
+        let mut requests = build_requests(&[sql, "SELECT 1"]);
+        requests.as_array_mut().unwrap().push(json!({"type": "close"}));
+        format_rows(&client.open_stream().send(requests).results[0]);
         assert_eq!(read_state(), initial_state, "{sql}");
     }
 }

@@ -108,10 +108,10 @@ fn query_stops_at_its_timeout_after_a_commit_of_its_own() {
 /// The Rust client sends these requests for a statement that was prepared before its transaction began.
 #[test]
 fn close_that_would_silently_end_a_transaction_aborts_it() {
-    for statements in [
-        &[INSERT][..],
-        &["ROLLBACK", "SAVEPOINT point", INSERT],
-        &["ROLLBACK", "BEGIN", INSERT, "SELECT * FROM missing"],
+    for (statements, expected_code) in [
+        (&[INSERT][..], "STREAM_EXPIRED"),
+        (&["ROLLBACK", "SAVEPOINT point", INSERT], "STREAM_EXPIRED"),
+        (&["ROLLBACK", "BEGIN", INSERT, "SELECT * FROM missing"], "TRANSACTION_ABORTED"),
     ] {
         let mut client = Client::with_table();
         client.execute_all(&["BEGIN", INSERT]);
@@ -122,44 +122,14 @@ fn close_that_would_silently_end_a_transaction_aborts_it() {
             assert_eq!(client.send(requests).results.last().unwrap()["type"], "error");
         }
         client.open_stream().execute("INSERT INTO items VALUES (2)");
-        assert_transaction_is_aborted(&mut client, "STREAM_EXPIRED");
+        assert_transaction_is_aborted(&mut client, expected_code);
         assert_eq!(client.execute("SELECT * FROM items"), "2");
-    }
-}
-
-/// `@libsql/client` sends these batches.
-#[test]
-fn conflict_clause_in_a_batch_returns_to_autocommit_mode_at_once() {
-    let build_batch = |statements: &[&str]| {
-        let steps = statements.iter().enumerate().map(|(index, sql)| {
-            let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
-            json!({"condition": condition, "stmt": {"sql": sql}})
-        });
-        json!({"type": "batch", "batch": {"steps": Vec::from_iter(steps)}})
-    };
-    let conflict = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1)";
-    for (pipelines, expected_rows) in [
-        (vec![json!([build_batch(&["BEGIN", INSERT, conflict])])], "2"),
-        (
-            vec![
-                json!([build_batch(&["BEGIN", INSERT])]),
-                json!([build_batch(&[conflict]), build_batch(&["INSERT INTO items VALUES (3)"])]),
-            ],
-            "3;2",
-        ),
-    ] {
-        let mut client = Client::with_table();
-        for requests in pipelines {
-            client.send(requests);
-        }
-        client.execute("INSERT INTO items VALUES (2)");
-        assert_eq!(client.open_stream().execute("SELECT * FROM items"), expected_rows);
     }
 }
 
 /// The Rust and Python clients send a statement with RETURNING this way.
 #[test]
-fn conflict_clause_of_a_single_statement_cursor_returns_to_autocommit_mode() {
+fn conflict_clause_of_a_single_statement_cursor_aborts_the_transaction() {
     let mut client = Client::with_table();
     client.execute_all(&["BEGIN", INSERT]);
     let sql = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1) RETURNING rowid";
@@ -169,8 +139,35 @@ fn conflict_clause_of_a_single_statement_cursor_returns_to_autocommit_mode() {
     let mut entries =
         serde_json::Deserializer::from_slice(&response).into_iter::<serde_json::Value>();
     client.baton = entries.next().unwrap().unwrap()["baton"].take();
-    client.execute("INSERT INTO items VALUES (2)");
-    assert_eq!(client.open_stream().execute("SELECT * FROM items"), "2");
+    assert_transaction_is_aborted(&mut client, "TRANSACTION_ABORTED");
+    assert_eq!(client.execute(COUNT), "0");
+}
+
+#[test]
+fn conflict_clause_aborts_the_transaction_until_rollback_or_begin() {
+    let conflict = "INSERT OR ROLLBACK INTO items(rowid) VALUES (1)";
+    for start in ["BEGIN", "SAVEPOINT point"] {
+        let mut client = Client::with_table();
+        let results = client.send_statements(&[start, INSERT, conflict, INSERT]).results;
+        assert_starts_with(format_error(&results[3]), "TRANSACTION_ABORTED");
+        assert_transaction_is_aborted(&mut client, "TRANSACTION_ABORTED");
+        client.send_statements(&[start, INSERT, conflict]);
+        client.execute_all(&["BEGIN", "INSERT INTO items VALUES (2)", "COMMIT"]);
+        // Outside a transaction it fails only its statement.
+        assert_starts_with(client.execute_error(conflict), "SQLITE_CONSTRAINT");
+        assert_eq!(client.execute("SELECT * FROM items"), "2");
+    }
+}
+
+#[test]
+fn begin_that_times_out_leaves_an_aborted_transaction() {
+    let statement_timeout = std::time::Duration::ZERO;
+    let config = flotilla_engine::EngineConfig { statement_timeout, ..Default::default() };
+    let mut client = Client::with_config(config);
+    assert_starts_with(client.execute_error("BEGIN"), "STATEMENT_TIMEOUT");
+    let results = client.send(json!([{"type": "get_autocommit"}])).results;
+    assert_eq!(results[0]["response"]["is_autocommit"], false);
+    client.execute("ROLLBACK");
 }
 
 #[test]

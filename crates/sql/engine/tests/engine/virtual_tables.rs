@@ -28,6 +28,9 @@ fn create_rtree_database() -> Client {
 fn send_failing_request(client: &mut Client, statements: &[&str]) {
     let results = client.send_statements(statements).results;
     assert_starts_with(format_error(results.last().unwrap()), "SQLITE_CONSTRAINT");
+    if statements[0] == "BEGIN" {
+        client.execute("ROLLBACK");
+    }
 }
 
 #[test]

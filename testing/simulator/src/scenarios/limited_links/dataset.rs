@@ -162,7 +162,11 @@ async fn execute_statement(
     let statement = format!(r#"{{"sql":"{sql}","args":[{}]}}"#, arguments.join(","));
     let body =
         format!(r#"{{"requests":[{{"type":"execute","stmt":{statement}}},{{"type":"close"}}]}}"#);
-    let request = create_request(&format_database_name(database), Operation::Pipeline, body.into());
+    let request = create_request(
+        &format_database_name(database),
+        Operation::Sql(Default::default()),
+        body.into(),
+    );
     let reply = cluster.send_request(target, random::generate_u64() as usize, request).await?;
     let Reply::Body(body) = reply else { panic!("a pipeline returned {reply:?}") };
     let response: Value = serde_json::from_slice(&body).expect("the response is JSON");

@@ -8,7 +8,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use flotilla_engine::{Access, Endpoint, Engine, EngineConfig, SqlError, SqlOutcome, SqlRequest};
+use flotilla_engine::{
+    Access, Endpoint, Engine, EngineConfig, SqlError, SqlOptions, SqlOutcome, SqlRequest,
+};
 use flotilla_runtime::{CancellationToken, Runtime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -28,6 +30,7 @@ pub struct Client {
     pub engine: Arc<Engine>,
     pub volume: Arc<MemoryVolume>,
     pub access: Access,
+    pub options: SqlOptions,
     pub baton: Value,
     pub abandonment: CancellationToken,
     pub continuation_count: Arc<AtomicUsize>,
@@ -53,6 +56,7 @@ impl Client {
             platform,
             volume: MemoryVolume::new(1, 4096),
             access: Access::ReadWrite,
+            options: SqlOptions::default(),
             abandonment: CancellationToken::new(),
             baton: Value::Null,
             continuation_count: Arc::default(),
@@ -91,7 +95,8 @@ impl Client {
         body: String,
     ) -> BoxFuture<'static, Result<SqlOutcome, SqlError>> {
         let Self { engine, volume, access, abandonment, continuation_count, .. } = self.clone();
-        let request = SqlRequest { endpoint, access, body: body.into(), abandonment };
+        let options = SqlOptions { endpoint, ..self.options.clone() };
+        let request = SqlRequest { options, access, body: body.into(), abandonment };
         let on_continuation = move || _ = continuation_count.fetch_add(1, Relaxed);
         let mut future = async move {
             engine

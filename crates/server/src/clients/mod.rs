@@ -1,0 +1,96 @@
+//! Recognizes the clients that can lose a write without an error. A client's identity can cause a refusal, a
+//! `base_url` or another form of an error, and never gives a request another meaning (journal/session-url.md).
+
+pub mod browser;
+pub mod django;
+pub mod public_url;
+pub mod serverless;
+
+use axum::http::HeaderMap;
+use axum::http::header::{SEC_WEBSOCKET_PROTOCOL, USER_AGENT};
+use flotilla_engine::{BatonLoss, ClientTraits};
+use flotilla_node::ErrorCode;
+
+use crate::error::ApiError;
+
+const VERSION_HEADER: &str = "x-libsql-client-version";
+
+/// What the headers of a request show of its sender.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sender {
+    /// `libsql-client-go`.
+    Go,
+    /// Python's `libsql`, which wraps the Rust crate.
+    PythonLibsql,
+    /// The crate `libsql`, and its other wrappers.
+    RustLibsql,
+    /// Python's standard library, as in `django-libsql-backend` and `turso-serverless`.
+    Urllib,
+    /// Our own clients, which keep their baton or report its loss.
+    Flotilla,
+    Unknown,
+}
+
+impl Sender {
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        let get_text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
+        match (get_text(VERSION_HEADER), get_text(USER_AGENT.as_str())) {
+            (Some(version), _) if version.starts_with("libsql-remote-go-") => Self::Go,
+            (Some(version), _) if version.contains("libsql-python-rpc") => Self::PythonLibsql,
+            (Some(version), _) if version.starts_with("libsql-remote-") => Self::RustLibsql,
+            (_, Some(agent)) if agent.starts_with("Python-urllib/") => Self::Urllib,
+            (_, Some(agent)) if agent.starts_with("flotilla") => Self::Flotilla,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// `has_session_url` tells whether the client has followed a `base_url` with a state.
+    pub fn get_traits(self, body: &[u8], has_session_url: bool) -> ClientTraits {
+        let baton_loss = match self {
+            Self::Go => BatonLoss::BetweenCalls,
+            Self::PythonLibsql | Self::RustLibsql => BatonLoss::AtClose,
+            _ if has_session_url => BatonLoss::AfterError,
+            Self::Urllib | Self::Unknown if serverless::is_serverless_body(body) => {
+                BatonLoss::AfterError
+            }
+            _ => BatonLoss::Never,
+        };
+        ClientTraits {
+            baton_loss,
+            rewrites_scripts: self == Self::Go,
+            rounds_integers: self == Self::PythonLibsql,
+        }
+    }
+}
+
+/// What the handshake of a WebSocket shows of its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SocketClient {
+    /// `libsql-client-go`.
+    Go,
+    /// `@libsql/client`, which sends `close_stream` behind a statement without waiting for its result.
+    JavaScript,
+    Unknown,
+}
+
+impl SocketClient {
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        let get_text = |name| headers.get(name).and_then(|value| value.to_str().ok());
+        let offers = get_text(SEC_WEBSOCKET_PROTOCOL).unwrap_or_default().replace(' ', "");
+        let is_go = get_text(USER_AGENT).is_some_and(|agent| agent.starts_with("Go-http-client/"));
+        match &*offers {
+            "hrana1" if is_go => Self::Go,
+            "hrana2,hrana1" => Self::JavaScript,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Returns the error of `hello` for a client that cannot use a WebSocket safely.
+    pub fn check_safety(self) -> Result<(), ApiError> {
+        let message = "libsql-client-go runs a write again if its WebSocket breaks; use an http:// or https:// URL";
+        match self {
+            Self::Go => Err(ApiError::new(ErrorCode::UnsafeRequest, message)),
+            _ => Ok(()),
+        }
+    }
+}
