@@ -156,8 +156,16 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/clients/run", description=__doc__)
     parser.add_argument("binary", type=Path, help="the flotilla executable")
     parser.add_argument("suites", nargs="*", help=f"any of: {', '.join(SUITES | BENCHMARKS)}")
+    parser.add_argument(
+        "--group",
+        choices=["concurrent", "exclusive"],
+        help="only the suites that tolerate other work on the machine, or only the others",
+    )
     arguments = parser.parse_args()
     names: list[str] = arguments.suites or list(SUITES)
+    if arguments.group:
+        is_exclusive = arguments.group == "exclusive"
+        names = [name for name in names if (name in EXCLUSIVE_SUITES) == is_exclusive]
     if not arguments.binary.is_file():
         parser.error(f"{arguments.binary} does not exist")
     if unknown_names := set(names) - set(SUITES | BENCHMARKS):
