@@ -189,7 +189,9 @@ def test_classification_ignores_comments_literals_and_letter_case():
         "ROLLBACK": "ROLLBACK",
         "END": "COMMIT",
         'PRAGMA main . "user_version" = 1': "OTHER",
-        "PRAGMA foreign_keys = OFF": "PRAGMA",
+        "PRAGMA foreign_keys = OFF": "FOREIGN_KEYS",
+        "PRAGMA foreign_keys ; PRAGMA user_version = 1": "PRAGMA",
+        "PRAGMA table_info ( optimize )": "PRAGMA",
         "PRAGMA optimize": "MAINTENANCE",
     }
     separators = [" ", "\r\n", "\t\ufeff", "/* insert ' ( :a */", "-- to ) :b\n"]

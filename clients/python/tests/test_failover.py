@@ -4,6 +4,8 @@ import contextlib
 import os
 import random
 import signal
+import ssl
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -64,6 +66,36 @@ def test_owner_of_another_cluster_gets_no_statement(database, proxy, request):
         for _ in range(50):
             connection.execute("SELECT 1")
         assert not any(b"SELECT" in request.body for request in foreign_node.requests)
+
+
+def test_tls_is_verified_and_never_dropped(database, proxy, tmp_path):
+    certificate = tmp_path / "certificate.pem"
+    command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test"
+    options = [
+        "-addext",
+        "subjectAltName=IP:127.0.0.1",
+        "-out",
+        certificate,
+        "-keyout",
+        certificate,
+    ]
+    subprocess.run([*command.split(), *options], check=True, capture_output=True)
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    server_context.load_cert_chain(certificate)
+    tls_proxy = FaultProxy(database.urls[0])
+    tls_proxy.socket = server_context.wrap_socket(tls_proxy.socket, server_side=True)
+    tls_proxy.owner_urls = {database.urls[-1].partition("/db/")[0]: proxy.origin}
+    with tls_proxy:
+        url = tls_proxy.url.replace("http", "https")
+        with pytest.raises(flotilla_db.OperationalError, match="certificate") as error:
+            flotilla_db.connect(url, database.token).executescript("CREATE TABLE t (x)")
+        assert not isinstance(error.value, flotilla_db.OutcomeUnknownError)
+        client_context = ssl.create_default_context(cafile=certificate)
+        connection = flotilla_db.connect(url, database.token, ssl_context=client_context)
+        for index in range(50):
+            assert connection.execute("SELECT ?", [index]).fetchone() == (index,)
+        connection.close()
+    assert proxy.requests == []
 
 
 def test_commit_leaves_a_frozen_owner(private_cluster):

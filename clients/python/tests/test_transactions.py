@@ -53,6 +53,12 @@ def test_begin_may_follow_queries_but_no_write(connection):
         connection.execute("BEGIN")
 
 
+def test_foreign_keys_pragma_after_a_query_takes_effect(connection):
+    connection.execute("SELECT count(*) FROM items")
+    connection.execute("PRAGMA foreign_keys = OFF")
+    assert connection.execute("PRAGMA foreign_keys").fetchone() == (0,)
+
+
 def test_conflict_rollback_aborts_the_rest(connection, read_values):
     connection.execute("INSERT INTO items VALUES (1, 'first')")
     with pytest.raises(flotilla_db.IntegrityError):

@@ -7,6 +7,8 @@ from .values import JsonObject, Row, decode_blob, decode_row
 
 _ROW_START = b'{"type":"row","row":['
 _ROW_END = b"}]}"
+#: One call of the parser is faster for a shorter response.
+_MIN_REWRITE_BYTES = 1024
 # No pattern can match inside a JSON string, because each has unescaped quotes around a word.
 #: From the end of a value to the start of the next. The groups are an integer and a NULL.
 _VALUE_SEPARATOR = re.compile(
@@ -17,9 +19,9 @@ _BLOB = re.compile(rb'\{"type":"blob","base64":("[^"]*")')
 
 
 def parse_entries(lines: bytes) -> list[JsonObject]:
-    """Parses lines of at most one step with rows. These become one entry of the type `rows`."""
+    """Parses lines of at most one step with rows. Decoded rows are entries of the type `rows`."""
     start = lines.find(_ROW_START)
-    if start < 0:
+    if start < 0 or len(lines) < _MIN_REWRITE_BYTES:
         return [_parse_entry(entry) for entry in _parse_lines(lines)]
     end = lines.find(b"\n", lines.rfind(_ROW_START))
     end = len(lines) if end < 0 else end
@@ -40,13 +42,15 @@ def _parse_lines(lines: bytes) -> list[JsonObject]:
 def _parse_rows(lines: bytes) -> list[Row]:
     """Removes the object around each value, which would take most of the parser's time."""
     cells = b"}," + lines[len(_ROW_START) : -len(_ROW_END)]
-    cells, blob_count = _BLOB.subn(rb'{"type":"text","value":[\1]', cells)
+    has_blob = b'"base64":' in cells
+    if has_blob:
+        cells = _BLOB.sub(rb'{"type":"text","value":[\1]', cells)
     try:
         values = json.loads(b"[%b]" % b",".join(filter(None, _VALUE_SEPARATOR.split(cells))))
     except ValueError:
         # A value has another field, as an infinite float does.
         return [decode_row(entry["row"]) for entry in _parse_lines(lines)]
-    if blob_count:
+    if has_blob:
         values = [decode_blob(value[0]) if type(value) is list else value for value in values]
     column_count = len(values) // (lines.count(b"\n") + 1)
     return list(zip(*[iter(values)] * column_count, strict=True))

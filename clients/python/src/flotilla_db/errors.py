@@ -10,6 +10,9 @@ class Warning(Exception):
 class Error(Exception):
     """The base class. `code` is the server's error code, or `None` for an error of the driver."""
 
+    #: SQLite's extended code, such as `SQLITE_CONSTRAINT_UNIQUE`, if the server sent one.
+    extended_code: str | None = None
+
     def __init__(self, message: str = "", code: str | None = None) -> None:
         super().__init__(message)
         self.code = code
@@ -71,4 +74,6 @@ _ERROR_CLASSES: dict[str, type[DatabaseError]] = {
 def create_error(fields: Mapping[str, str]) -> DatabaseError:
     """Converts an error object of the server, which has `message` and `code`."""
     code = fields["code"]
-    return _ERROR_CLASSES.get(code, OperationalError)(fields["message"], code)
+    error = _ERROR_CLASSES.get(code, OperationalError)(fields["message"], code)
+    error.extended_code = fields.get("extended_code")
+    return error

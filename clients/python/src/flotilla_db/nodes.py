@@ -27,9 +27,34 @@ _current_request = threading.local()
 
 
 class _WatchedHttpConnection(HTTPConnection):
-    """Stops waiting for a response once the node is frozen, but not if it is only slow."""
+    _unsent_parts: list[bytes] | None = None
+
+    def connect(self) -> None:
+        """Reports any failure as a `ConnectTimeoutError`, which proves that nothing was sent."""
+        try:
+            super().connect()
+        except TimeoutError as error:
+            raise urllib3.exceptions.ConnectTimeoutError("the TLS handshake timed out") from error
+        except OSError as error:
+            raise urllib3.exceptions.NewConnectionError(self, str(error)) from error
+
+    def request(self, *arguments: Any, **options: Any) -> None:
+        """Sends the headers and the body in one write, which wakes the server only once."""
+        parts = self._unsent_parts = []
+        try:
+            super().request(*arguments, **options)
+        finally:
+            self._unsent_parts = None
+        self.send(b"".join(parts))
+
+    def send(self, data: Any) -> None:
+        if self._unsent_parts is None:
+            super().send(data)
+        else:
+            self._unsent_parts.append(data)
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        """Stops waiting once the node is frozen, but not if it is only slow."""
         is_frozen: Callable[[], bool] | None = vars(_current_request).pop("is_frozen", None)
         if is_frozen is not None and self.sock is not None and isinstance(self.timeout, float):
             deadline = time.monotonic() + self.timeout

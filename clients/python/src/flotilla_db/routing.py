@@ -60,7 +60,7 @@ class Router:
         origin, self._path = split_url(url)
         origins = [origin, *(split_url(fallback_url)[0] for fallback_url in fallback_urls)]
         self._entry_nodes = [get_node(origin, ssl_context) for origin in origins]
-        self._headers = {"Content-Type": "application/json", "User-Agent": "flotilla-db"}
+        self._headers = {"Content-Type": "application/json", "User-Agent": "flotilla-db/python"}
         if auth_token is not None:
             token = auth_token.strip()
             if not (token.isascii() and token.isprintable()):
@@ -129,11 +129,7 @@ class Router:
             content = None if is_streamed and response.status == 200 else response.read()
         except urllib3.exceptions.HTTPError as error:
             node.mark_unreachable()
-            cause = error.args[0] if error.args else None
-            is_sent = not (
-                isinstance(error, urllib3.exceptions.ConnectTimeoutError)
-                or isinstance(cause, ssl.SSLCertVerificationError)
-            )
+            is_sent = not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
             failure = OperationalError(f"the request to {node.origin} failed: {error}")
             raise AttemptError(failure, is_sent=is_sent, may_have_run=is_sent) from error
         if response.status != 200:

@@ -17,16 +17,25 @@ from .statements import StatementKind, classify_statement
 from .stream import Stream
 from .values import JsonObject, Parameters, encode_arguments, encode_json
 
-_KINDS_WITHOUT_IMPLICIT_BEGIN = {
+#: The kinds that fail or have no effect inside a transaction.
+_NON_TRANSACTIONAL_KINDS = {
     StatementKind.BEGIN,
-    StatementKind.COMMIT,
-    StatementKind.ROLLBACK,
-    StatementKind.RELEASE,
-    StatementKind.ROLLBACK_TO,
-    StatementKind.PRAGMA,
+    StatementKind.FOREIGN_KEYS,
     StatementKind.MAINTENANCE,
 }
-_KINDS_WITHOUT_WRITE = {StatementKind.BEGIN, StatementKind.SAVEPOINT, StatementKind.PRAGMA}
+_KINDS_WITH_IMPLICIT_BEGIN = {
+    StatementKind.QUERY,
+    StatementKind.INSERT,
+    StatementKind.UPDATE_OR_DELETE,
+    StatementKind.SAVEPOINT,
+    StatementKind.OTHER,
+}
+_KINDS_WITHOUT_WRITE = {
+    StatementKind.BEGIN,
+    StatementKind.SAVEPOINT,
+    StatementKind.PRAGMA,
+    StatementKind.FOREIGN_KEYS,
+}
 #: The kinds that may leave a pragma or a temporary object on the server.
 _STATEFUL_KINDS = {StatementKind.PRAGMA, StatementKind.MAINTENANCE, StatementKind.OTHER}
 
@@ -79,7 +88,7 @@ class Session:
                 raise ProgrammingError("execute() takes one statement; use executescript()")
             self.commit(sql) if kind is StatementKind.COMMIT else self.rollback()
             return Result()
-        if kind is StatementKind.BEGIN:
+        if kind in _NON_TRANSACTIONAL_KINDS:
             self._end_implicit_queries()
         if kind is StatementKind.QUERY:
             self._begin_implicitly(kind)
@@ -117,7 +126,7 @@ class Session:
 
     def execute_script(self, sql: str) -> None:
         """Runs `sql` as it is written, inside the transaction if there is one."""
-        if classify_statement(sql) is StatementKind.BEGIN:
+        if classify_statement(sql) in _NON_TRANSACTIONAL_KINDS:
             self._end_implicit_queries()
         if self._prepare_request() is not None:
             self._run_statements([], [], StatementKind.OTHER)
@@ -132,12 +141,12 @@ class Session:
     def _begin_implicitly(self, kind: StatementKind) -> None:
         if self.in_transaction or self.implicit_begin_sql is None:
             return
-        if kind not in _KINDS_WITHOUT_IMPLICIT_BEGIN:
+        if kind in _KINDS_WITH_IMPLICIT_BEGIN:
             self.begin(self.implicit_begin_sql)
             self._is_implicit = True
 
     def _end_implicit_queries(self) -> None:
-        """Lets BEGIN follow queries, as in `sqlite3`, where they begin no transaction."""
+        """In `sqlite3` queries begin no transaction, so programs follow them with BEGIN or VACUUM."""
         if self._is_implicit and self._has_only_queries:
             self.rollback()
 

@@ -29,8 +29,10 @@ class StatementKind(enum.Enum):
     SAVEPOINT = enum.auto()
     RELEASE = enum.auto()
     ROLLBACK_TO = enum.auto()
-    #: A pragma that commits nothing. Some have no effect inside a transaction.
+    #: A pragma that commits nothing.
     PRAGMA = enum.auto()
+    #: An assignment of `PRAGMA foreign_keys`, which has no effect inside a transaction.
+    FOREIGN_KEYS = enum.auto()
     #: It commits, and begins no transaction, because `VACUUM` fails inside one.
     MAINTENANCE = enum.auto()
     #: A schema change, or an invalid statement.
@@ -53,8 +55,13 @@ _KINDS_BY_KEYWORD = {
     "RELEASE": StatementKind.RELEASE,
     "VACUUM": StatementKind.MAINTENANCE,
 }
-_TRANSACTIONAL_PRAGMAS = {"USER_VERSION", "APPLICATION_ID", "DEFER_FOREIGN_KEYS"}
-_MAINTENANCE_PRAGMAS = {"AUTO_VACUUM", "INCREMENTAL_VACUUM", "OPTIMIZE"}
+_KINDS_BY_ASSIGNED_PRAGMA = {
+    "APPLICATION_ID": StatementKind.OTHER,
+    "AUTO_VACUUM": StatementKind.MAINTENANCE,
+    "DEFER_FOREIGN_KEYS": StatementKind.OTHER,
+    "FOREIGN_KEYS": StatementKind.FOREIGN_KEYS,
+    "USER_VERSION": StatementKind.OTHER,
+}
 
 
 def _cache_short_sql(analyze: Callable[[str], _T]) -> Callable[[str], _T]:
@@ -78,6 +85,19 @@ def _find_main_keyword(tokens: Iterator[str]) -> str:
     return "WITH"
 
 
+def _classify_pragma(tokens: Iterator[str]) -> StatementKind:
+    name = next_token = ""
+    for next_token in tokens:
+        if next_token in ("=", "(", ";"):
+            break
+        name = next_token.strip("'\"`[]")
+    if name in ("INCREMENTAL_VACUUM", "OPTIMIZE"):
+        return StatementKind.MAINTENANCE
+    if next_token in ("=", "("):
+        return _KINDS_BY_ASSIGNED_PRAGMA.get(name, StatementKind.PRAGMA)
+    return StatementKind.PRAGMA
+
+
 @_cache_short_sql
 def classify_statement(sql: str) -> StatementKind:
     """Returns the kind of the first statement of `sql`."""
@@ -88,10 +108,7 @@ def classify_statement(sql: str) -> StatementKind:
     elif keyword == "ROLLBACK":
         return StatementKind.ROLLBACK_TO if "TO" in tokens else StatementKind.ROLLBACK
     elif keyword == "PRAGMA":
-        names = {token.strip("'\"`[]") for token in tokens}
-        if names & _TRANSACTIONAL_PRAGMAS:
-            return StatementKind.OTHER
-        return StatementKind.MAINTENANCE if names & _MAINTENANCE_PRAGMAS else StatementKind.PRAGMA
+        return _classify_pragma(tokens)
     return _KINDS_BY_KEYWORD.get(keyword, StatementKind.OTHER)
 
 

@@ -57,14 +57,14 @@ class Stream:
         if self._baton is not None:
             self._baton = _RESET_PREFIX + self._baton.lstrip(_RESET_PREFIX + _ABORT_PREFIX)
 
-    def finish_response(self) -> None:
+    def finish_response(self, *, keeps_transaction: bool = True) -> None:
         """Receives the rest of an open cursor. If that fails, the transaction is lost."""
         body, self._open_body = self._open_body, None
         if body is not None:
-            body.release_stream(can_interrupt=not self.has_transaction)
+            body.release_stream(can_interrupt=not (self.has_transaction and keeps_transaction))
 
     def rollback(self) -> None:
-        self.finish_response()
+        self.finish_response(keeps_transaction=False)
         if self.has_transaction:
             with contextlib.suppress(DatabaseError):
                 self.run_pipeline([_ROLLBACK_REQUEST], timeout=_ROLLBACK_TIMEOUT_SECONDS)

@@ -104,6 +104,6 @@ class DatabaseWrapper(sqlite_backend.DatabaseWrapper):
 
     def _start_transaction_under_autocommit(self) -> None:
         """Takes the write lock first, since a write after a read fails if another has committed."""
-        mode = self.transaction_mode or "IMMEDIATE"
-        with debug_transaction(self, f"BEGIN {mode}"), self.wrap_database_errors:
-            self.connection.begin(mode)
+        logged_sql = f"BEGIN {self.transaction_mode or ''}".rstrip()
+        with debug_transaction(self, logged_sql), self.wrap_database_errors:
+            self.connection.begin(self.transaction_mode or "IMMEDIATE")
