@@ -1,6 +1,6 @@
 """Conversions between Python values and Hrana's JSON."""
 
-import base64
+import binascii
 import datetime
 import decimal
 import json
@@ -61,7 +61,7 @@ def encode_value(parameter: object) -> JsonObject:
     if value is None:
         return {"type": "null"}
     if isinstance(value, bytes):
-        return {"type": "blob", "base64": base64.b64encode(value).decode()}
+        return {"type": "blob", "base64": binascii.b2a_base64(value, newline=False).decode()}
     if math.isinf(value):
         return {"type": "float", "value": "Infinity" if value > 0 else "-Infinity"}
     return {"type": "float", "value": value}
@@ -84,11 +84,6 @@ def encode_arguments(sql: str, parameters: Parameters) -> JsonObject:
     return {"named_args": arguments}
 
 
-def decode_blob(text: str) -> bytes:
-    """The server omits the padding."""
-    return base64.b64decode(text + "==")
-
-
 def decode_row(cells: list[JsonObject]) -> Row:
     values: list[SqlValue] = []
     for cell in cells:
@@ -103,5 +98,5 @@ def decode_row(cells: list[JsonObject]) -> Row:
         elif cell_type == "float":
             values.append(cell["value"])
         else:
-            values.append(decode_blob(cell["base64"]))
+            values.append(binascii.a2b_base64(cell["base64"] + "=="))
     return tuple(values)
