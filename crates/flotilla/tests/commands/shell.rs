@@ -25,6 +25,7 @@ async fn script_prints_tables_json_and_the_schema() {
     let script = "\u{feff}CREATE TABLE t(name, amount); CREATE TRIGGER d AFTER INSERT ON t BEGIN\r
   SELECT 1;
 END;
+.dbconfig defensive off
 INSERT INTO t VALUES ('a;' || char(27), 9007199254740993), (x'00ff', 1.5), (NULL, NULL);
 .tables
 .schema t

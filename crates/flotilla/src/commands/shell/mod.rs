@@ -223,20 +223,14 @@ impl Shell {
     }
 
     async fn run_line(&mut self, line: &str) -> Result<()> {
-        let is_command =
-            self.splitter.get_pending_statement().is_none() && line.trim_start().starts_with('.');
-        if is_command {
-            let result = self.run_command(line).await;
-            self.handle_result(result, self.splitter.get_line_number())?;
-            self.check_interruption().await?;
-        }
-        // The splitter counts the lines of commands too.
-        let text = format!("{}\n", if is_command { "" } else { line });
-        self.splitter.append_text(text.as_bytes());
+        self.splitter.append_text(format!("{line}\n").as_bytes());
         while let Some(Statement { sql, line_number, .. }) = self.splitter.split_statement() {
             let sql = str::from_utf8(sql)?.to_owned();
             self.is_dump |= sql == DUMP_FIRST_STATEMENT;
-            let result = self.run_statement(&sql).await;
+            let result = match sql.starts_with('.') {
+                true => self.run_command(&sql).await,
+                false => self.run_statement(&sql).await,
+            };
             self.handle_result(result, line_number)?;
             self.check_interruption().await?;
         }
@@ -294,6 +288,8 @@ impl Shell {
             [".tables"] | [".tables", _] => ("name", "type IN ('table', 'view') ORDER BY name"),
             [".indexes"] | [".indexes", _] => ("name", "type = 'index' ORDER BY name"),
             [".schema"] | [".schema", _] => ("sql || ';'", "sql NOT NULL ORDER BY rowid"),
+            // The output of sqlite3's `.recover` starts with this.
+            [".dbconfig", "defensive", _] => return Ok(()),
             [".help"] => return print_line(HELP),
             [".mode", mode @ ("table" | "json")] => {
                 self.is_json = mode == "json";

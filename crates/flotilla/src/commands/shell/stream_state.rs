@@ -32,9 +32,8 @@ fn is_lasting_assignment(mut lexer: Lexer, is_in_transaction: bool) -> Option<bo
     lexer.accept(&["PRAGMA"]).then_some(())?;
     let name = lexer.parse_qualified_name()?.1.get_name().to_ascii_lowercase();
     lexer.accept(&["=", "("]).then_some(())?;
-    Some(match (&*name, &*lexer.next()?.get_name().to_ascii_lowercase()) {
-        ("foreign_keys", "suspend" | "resume") => true,
-        ("foreign_keys", _) => !is_in_transaction,
+    Some(match &*name {
+        "foreign_keys" => !is_in_transaction,
         _ => get_default_setting(&name).is_some() || CONNECTION_PRAGMAS.contains(&&*name),
     })
 }
