@@ -151,6 +151,17 @@ paths:
           description: The database. A later failure closes the connection before the body's end.
           content: *database_content
         default: *error
+  /dump:
+    get: &dump
+      tags: [Hrana]
+      summary: Download the database as SQL, as from sqld
+      security: [{ adminToken: [] }, { databaseToken: [] }]
+      responses:
+        "200":
+          description: The dump. A later failure closes the connection before the body's end.
+          content: { application/sql: {} }
+        default: *error
+  /db/{name}/dump: { parameters: *name, get: *dump }
   /v1/namespaces/{name}/fork/{target}:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -244,6 +255,14 @@ paths:
       summary: Get the version of the node
       security: []
       responses: *text
+  /db/{name}/health:
+    parameters: *name
+    get: &alias
+      tags: [Monitoring]
+      summary: The same as without the prefix, for tools that append the path to a database's URL
+      security: []
+      responses: *text
+  /db/{name}/version: { parameters: *name, get: *alias }
 
   # Without the prefix /db/{name}, the header x-namespace or the host selects the database.
   /v2/pipeline: &pipeline_path

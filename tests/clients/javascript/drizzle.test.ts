@@ -4,10 +4,11 @@ import { tmpdir } from "node:os";
 import { join, relative } from "node:path";
 import { type TestContext, test } from "node:test";
 
-import { eq } from "drizzle-orm";
+import { eq, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
 import { migrate } from "drizzle-orm/libsql/migrator";
 
+import { fetchWithExtendedCodes } from "../../../deploy/clients/constraint-errors.mts";
 import * as schema from "./drizzle/schema-2.ts";
 import { type Database, SCHEMES, createDatabase, createObserver } from "./fixture.ts";
 import { getConfig, queryColumn, runProgram } from "./fixture.ts";
@@ -104,3 +105,13 @@ for (const scheme of SCHEMES) {
     assert.deepEqual(remainingBooks, []);
   });
 }
+
+test("a duplicate key has the code by which Payload recognizes it", async () => {
+  const connection = { ...getConfig(await createDatabase()), fetch: fetchWithExtendedCodes };
+  const database = drizzle({ connection });
+  await database.run(sql`CREATE TABLE items (name UNIQUE)`);
+  await assert.rejects(
+    database.run(sql`INSERT INTO items VALUES ('a'), ('a')`),
+    (error: { cause: { code: string } }) => error.cause.code === "SQLITE_CONSTRAINT_UNIQUE",
+  );
+});

@@ -3,6 +3,7 @@ import { type TestContext, test } from "node:test";
 
 import { PrismaLibSql } from "@prisma/adapter-libsql";
 
+import { addRawCodes } from "../../../deploy/clients/constraint-errors.mts";
 import { SCHEMES, type Scheme, createDatabase, createObserver } from "./fixture.ts";
 import { getConfig, runProgram } from "./fixture.ts";
 import { PrismaClient } from "./prisma/generated/client.ts";
@@ -22,12 +23,22 @@ const MIGRATIONS = [
   ),
 ];
 
-async function createMigratedClient(context: TestContext, scheme: Scheme): Promise<PrismaClient> {
+class PrismaFlotilla extends PrismaLibSql {
+  createClient(config: Parameters<PrismaLibSql["createClient"]>[0]) {
+    return addRawCodes(super.createClient(config));
+  }
+}
+
+async function createMigratedClient(
+  context: TestContext,
+  scheme: Scheme,
+  adapterClass = PrismaLibSql,
+): Promise<PrismaClient> {
   const database = await createDatabase();
   for (const migration of MIGRATIONS) {
     await createObserver(database).executeMultiple(migration);
   }
-  const prisma = new PrismaClient({ adapter: new PrismaLibSql(getConfig(database, scheme)) });
+  const prisma = new PrismaClient({ adapter: new adapterClass(getConfig(database, scheme)) });
   context.after(() => prisma.$disconnect());
   return prisma;
 }
@@ -55,6 +66,19 @@ for (const scheme of SCHEMES) {
     assert.deepEqual(rows, [{ isActive: false, createdAt }]);
     await prisma.author.delete({ where: { name: "b" } });
     assert.equal(await prisma.book.count(), 0);
+  });
+
+  test(`constraint errors have Prisma's codes over ${scheme}`, async (context) => {
+    const prisma = await createMigratedClient(context, scheme, PrismaFlotilla);
+    const duplicate = { data: { name: "a" } };
+    await assert.rejects(prisma.author.create(duplicate), { code: "P2002" });
+    const insertion = prisma.$transaction((transaction) => transaction.author.create(duplicate));
+    await assert.rejects(insertion, { code: "P2002" });
+    await assert.rejects(prisma.book.create({ data: { title: "x", authorId: 7 } }), {
+      code: "P2003",
+    });
+    await prisma.$transaction((transaction) => transaction.author.create({ data: { name: "b" } }));
+    assert.equal(await prisma.author.count(), 2);
   });
 
   test(`transactions over ${scheme}`, async (context) => {

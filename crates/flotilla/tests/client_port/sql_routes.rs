@@ -97,3 +97,12 @@ async fn replication_and_sync_are_reported_as_unsupported() {
     assert_eq!(response.headers["grpc-status"], "12");
     assert!(response.headers["grpc-message"].to_str().unwrap().contains("embedded replicas"));
 }
+#[tokio::test(flavor = "multi_thread")]
+async fn dump_route_returns_sql_that_sqlite_restores() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    client.execute_sql("app", &["INSERT INTO items VALUES (7)"]).await.unwrap();
+    let response = client.send_request("GET", "/db/app/dump?preserve_row_ids=false", &[], "").await;
+    let connection = rusqlite::Connection::open_in_memory().unwrap();
+    connection.execute_batch(&response.unwrap().require_success().unwrap().get_text()).unwrap();
+    assert_eq!(connection.query_row("SELECT value FROM items", [], |row| row.get(0)), Ok(7));
+}

@@ -23,7 +23,12 @@ impl AuditEntry {
         let (method, uri) = (request.method(), request.uri());
         let is_drain = method == Method::POST && uri.path() == "/v1/drain";
         let is_admin_route = uri.path().starts_with("/v1/namespaces/") || is_drain;
-        if !is_admin_route || method.is_safe() && !uri.path().ends_with("/export") {
+        let is_change = is_admin_route && !method.is_safe();
+        let is_export = match is_admin_route {
+            true => uri.path().ends_with("/export"),
+            false => uri.path().ends_with("/dump"),
+        };
+        if !is_change && !is_export {
             return Ok(None);
         }
         let token = get_bearer_token(request.headers());

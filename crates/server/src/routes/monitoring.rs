@@ -17,6 +17,9 @@ use crate::state::ServerState;
 pub fn build_routes() -> Router<Arc<ServerState>> {
     Router::new()
         .route("/health", get(check_health))
+        // Tools for sqld append the path to a database's URL.
+        .route("/db/{name}/health", get(check_health))
+        .route("/db/{name}/version", get(get_version))
         .route("/metrics", get(render_metrics))
         .route("/version", get(get_version))
 }

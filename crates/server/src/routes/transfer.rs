@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, Request, State};
-use axum::http::header;
+use axum::http::{HeaderMap, Uri, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
+use flotilla_node::Credential;
 use flotilla_transfer::{ExportFormat, ImportOptions, ImportResult};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
@@ -19,6 +20,7 @@ use super::extract::{Admin, Disabled, NamePath, NoOptions, Options, QueryOptions
 use crate::auth::get_bearer_token;
 use crate::error::ApiError;
 use crate::responses::{ImportedNamespace, Namespace};
+use crate::selection::select_database;
 use crate::state::ServerState;
 
 pub fn build_routes() -> Router<Arc<ServerState>> {
@@ -26,6 +28,8 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
         .route("/v1/namespaces/{name}/import", post(import_database))
         .route("/v1/namespaces/{name}/export", get(export_database))
         .route("/v1/namespaces/{name}/fork/{target}", post(fork_database))
+        .route("/dump", get(dump_database))
+        .route("/db/{name}/dump", get(dump_database))
 }
 
 #[derive(Deserialize)]
@@ -73,7 +77,26 @@ async fn export_database(
 ) -> Result<Response, ApiError> {
     let credential = state.authenticate(get_bearer_token(request.headers()), &database)?;
     let options = Options::<NoOptions, ExportOptions>::from_request(request, &()).await?;
-    let format = options.query.format;
+    send_export(&state, credential, database, options.query.format).await
+}
+
+/// sqld's route, which selects its database as the SQL routes do.
+async fn dump_database(
+    State(state): State<Arc<ServerState>>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let database = select_database(&uri, &headers, state.config.domain.as_deref())?;
+    let credential = state.authenticate(get_bearer_token(&headers), &database)?;
+    send_export(&state, credential, database, ExportFormat::Sql).await
+}
+
+async fn send_export(
+    state: &ServerState,
+    credential: Credential,
+    database: DatabaseName,
+    format: ExportFormat,
+) -> Result<Response, ApiError> {
     let (content_type, file_name) = match format {
         ExportFormat::Sqlite => ("application/vnd.sqlite3", format!("{database}.db")),
         ExportFormat::Sql => ("application/sql", format!("{database}.sql")),

@@ -15,6 +15,9 @@ const MAX_MESSAGE_BYTES: usize = 2048;
 pub struct Error {
     pub message: String,
     pub code: &'static str,
+    /// Not part of Hrana, but Turso's clients read it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub extended_code: Option<&'static str>,
 }
 
 impl Error {
@@ -24,7 +27,7 @@ impl Error {
         if message.len() > MAX_MESSAGE_BYTES {
             message = format!("{}...", &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
         }
-        Self { message, code }
+        Self { message, code, extended_code: None }
     }
 }
 

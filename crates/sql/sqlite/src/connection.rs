@@ -534,6 +534,9 @@ impl Connection {
         unsafe { extension::flotilla_clear_interrupt(self.get_handle()) };
         // SAFETY: The handle is open. The message is a C string, valid until the next call.
         let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.get_handle())) };
+        // SAFETY: The handle is open.
+        let extended_code = unsafe { ffi::sqlite3_extended_errcode(self.get_handle()) };
+        let code = if extended_code & 0xff == code { extended_code } else { code };
         Err(cause.unwrap_or_else(|| Error::new(code, message.to_string_lossy())))
     }
 

@@ -4,7 +4,7 @@ use crate::{MemoryLimitError, VolumeError};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// `code` is a primary result code.
+    /// `code` is a primary or an extended result code.
     #[error("{message}")]
     Sqlite { code: i32, message: String },
     /// The statement had no effect, and can run again after `Connection::set_writable`.
@@ -21,13 +21,13 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn new(code: i32, message: impl Into<String>) -> Self {
-        Self::Sqlite { code: code & 0xff, message: message.into() }
+        Self::Sqlite { code, message: message.into() }
     }
 
     /// Returns the corresponding primary result code.
     pub(crate) fn get_code(&self) -> i32 {
         match self {
-            Self::Sqlite { code, .. } => *code,
+            Self::Sqlite { code, .. } => code & 0xff,
             Self::WriteLockRequired => ffi::SQLITE_BUSY,
             Self::Timeout => ffi::SQLITE_INTERRUPT,
             Self::MemoryLimit(_) => ffi::SQLITE_NOMEM,
@@ -61,7 +61,23 @@ impl Error {
 
     /// Returns whether a constraint failed. `ON CONFLICT ROLLBACK` then ends the transaction.
     pub fn is_constraint_violation(&self) -> bool {
-        matches!(self, Self::Sqlite { code: ffi::SQLITE_CONSTRAINT, .. })
+        self.get_code() == ffi::SQLITE_CONSTRAINT
+    }
+
+    /// Returns the name of the extended code of a constraint violation.
+    pub fn get_constraint_name(&self) -> Option<&'static str> {
+        let Self::Sqlite { code, .. } = self else { return None };
+        Some(match *code {
+            ffi::SQLITE_CONSTRAINT_CHECK => "SQLITE_CONSTRAINT_CHECK",
+            ffi::SQLITE_CONSTRAINT_DATATYPE => "SQLITE_CONSTRAINT_DATATYPE",
+            ffi::SQLITE_CONSTRAINT_FOREIGNKEY => "SQLITE_CONSTRAINT_FOREIGNKEY",
+            ffi::SQLITE_CONSTRAINT_NOTNULL => "SQLITE_CONSTRAINT_NOTNULL",
+            ffi::SQLITE_CONSTRAINT_PRIMARYKEY => "SQLITE_CONSTRAINT_PRIMARYKEY",
+            ffi::SQLITE_CONSTRAINT_ROWID => "SQLITE_CONSTRAINT_ROWID",
+            ffi::SQLITE_CONSTRAINT_TRIGGER => "SQLITE_CONSTRAINT_TRIGGER",
+            ffi::SQLITE_CONSTRAINT_UNIQUE => "SQLITE_CONSTRAINT_UNIQUE",
+            _ => return None,
+        })
     }
 }
 

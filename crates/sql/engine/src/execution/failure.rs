@@ -39,7 +39,11 @@ pub(super) fn separate_failure(result: Result<(), Failure>) -> Result<Option<Err
         Ok(()) => Ok(None),
         Err(Failure::Statement(error)) => Ok(Some(error)),
         Err(Failure::Sqlite(error)) => {
-            Ok(Some(Error::new(error.get_code_name(), error.to_string())))
+            let extended_code = error.get_constraint_name();
+            Ok(Some(Error {
+                extended_code,
+                ..Error::new(error.get_code_name(), error.to_string())
+            }))
         }
         Err(Failure::Request(error)) => Err(error),
     }

@@ -327,3 +327,23 @@ fn malformed_request_runs_nothing() {
     }
     assert_eq!(client.volume.get_transaction_id(), 1);
 }
+
+#[test]
+fn constraint_violation_has_its_extended_code() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE items(id INTEGER PRIMARY KEY, name NOT NULL UNIQUE, parent_id REFERENCES items)",
+        "INSERT INTO items VALUES (1, 'a', NULL)",
+    ]);
+    for (values, kind) in [
+        ("1, 'b', 1", "PRIMARYKEY"),
+        ("2, 'a', 1", "UNIQUE"),
+        ("2, NULL, 1", "NOTNULL"),
+        ("2, 'b', 7", "FOREIGNKEY"),
+    ] {
+        let results =
+            client.send_statements(&[&format!("INSERT INTO items VALUES ({values})")]).results;
+        assert_eq!(results[0]["error"]["code"], "SQLITE_CONSTRAINT");
+        assert_eq!(results[0]["error"]["extended_code"], format!("SQLITE_CONSTRAINT_{kind}"));
+    }
+}
