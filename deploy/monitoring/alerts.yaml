@@ -30,6 +30,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The store throttles {{ $labels.instance }}, so its commits and reads take longer."
+      - alert: FlotillaLogBucketDown
+        expr: flotilla_warning{cause="log_bucket_down"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A log bucket does not work for {{ $labels.instance }}. A second failure would stop commits."
       - alert: FlotillaSlowNode
         expr: flotilla_warning{cause="slow_node"} == 1
         for: 5m

@@ -26,6 +26,7 @@ impl Transport for RefusingTransport {
 pub async fn start_node(runtime: &Runtime) -> Arc<Node> {
     let store = MemoryStore::create_backends([]);
     let services = NodeServices {
+        log_buckets: None,
         runtime: runtime.clone(),
         cluster: open_cluster(runtime, &store, 2).await.unwrap(),
         store,

@@ -1,9 +1,12 @@
 //! Configures the object store from the command line and the `AWS_*` environment variables.
 
 use std::ffi::OsString;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use flotilla_store::{S3Credentials, S3Settings, StoreBackends, StoreUrl, create_s3_backends};
+use anyhow::{Context, Result, ensure};
+use flotilla_store::{
+    LogBucketSettings, S3Credentials, S3Settings, StoreBackends, StoreUrl, create_s3_backends,
+};
 
 /// Returns the value of an environment variable. An empty value counts as unset.
 pub fn read_variable(name: &str) -> Option<String> {
@@ -15,7 +18,67 @@ fn read_endpoint() -> Option<String> {
     read_variable("AWS_ENDPOINT_URL_S3").or_else(|| read_variable("AWS_ENDPOINT_URL"))
 }
 
-pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result<StoreBackends> {
+/// The options that name a cluster's stores.
+#[derive(clap::Args)]
+pub struct StoreArguments {
+    /// Location of the cluster. The parameters ?endpoint=URL&region=NAME override the environment
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    store: String,
+
+    /// A bucket for the log, with the parameters of --store and &zone=NAME. Give it three times to survive
+    /// the loss of a zone, or once for a fast log beside a slow --store. Commands other than `node` need
+    /// it only to override a recorded endpoint
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    log_store: Vec<String>,
+
+    /// Use the machine's or pod's AWS role instead of AWS_ACCESS_KEY_ID
+    #[arg(long)]
+    instance_credentials: bool,
+}
+
+impl StoreArguments {
+    /// Returns the clients of the main bucket, and the means to reach the log buckets. Sends no request.
+    pub fn connect_stores(&self) -> Result<(StoreBackends, LogBucketSettings)> {
+        let settings = read_settings(self.instance_credentials)?;
+        let backends = create_s3_backends(&self.store, &settings)?;
+        let urls = self.log_store.iter().map(|text| text.parse().context("cannot use --log-store"));
+        let urls: Vec<StoreUrl> = urls.collect::<Result<_>>()?;
+        let mut names = vec![self.store.parse::<StoreUrl>()?.get_name()];
+        for (index, url) in urls.iter().enumerate() {
+            let name = url.get_name();
+            ensure!(
+                !names.contains(&name),
+                "{name} is named twice by --store and --log-store; another endpoint does not make it another store"
+            );
+            names.push(name);
+            if let Some(zone) = &url.zone {
+                let is_unique = urls[..index].iter().all(|other| other.zone != url.zone);
+                ensure!(
+                    is_unique,
+                    "two --log-store are in zone {zone}, whose loss would lose commits"
+                );
+            }
+        }
+        let connector = Arc::new(settings);
+        Ok((
+            backends,
+            LogBucketSettings { connector, urls, zone: None, abandoned_names: Vec::new() },
+        ))
+    }
+
+    /// Names the main bucket in a message.
+    pub fn describe_store(&self) -> String {
+        let Ok(url) = self.store.parse::<StoreUrl>() else { return "an invalid URL".to_owned() };
+        let (name, endpoint) = (url.get_name(), url.endpoint.or_else(read_endpoint));
+        // The part before an `@` could be a password.
+        match endpoint.as_deref().and_then(|endpoint| endpoint.rsplit('@').next()) {
+            Some(endpoint) => format!("{name} at the endpoint {endpoint}"),
+            None => format!("{name} on AWS (AWS_ENDPOINT_URL is not set)"),
+        }
+    }
+}
+
+fn read_settings(uses_instance_credentials: bool) -> Result<S3Settings> {
     let require_variable = |name| {
         read_variable(name).with_context(|| {
             format!(
@@ -45,17 +108,5 @@ pub fn connect_store(store_url: &str, uses_instance_credentials: bool) -> Result
     let uses_virtual_host = read_variable("AWS_VIRTUAL_HOSTED_STYLE_REQUEST")
         .map_or(Ok(false), |value| value.parse())
         .context("AWS_VIRTUAL_HOSTED_STYLE_REQUEST must be true or false")?;
-    let settings = S3Settings { endpoint, region, credentials, ca_bundle, uses_virtual_host };
-    Ok(create_s3_backends(store_url, &settings)?)
-}
-
-/// Names the store in an error message.
-pub fn describe_store(store_url: &str) -> String {
-    let Ok(url) = store_url.parse::<StoreUrl>() else { return "an invalid URL".to_owned() };
-    let (store_url, endpoint) = (url.get_name(), url.endpoint.or_else(read_endpoint));
-    // The part before an `@` could be a password.
-    match endpoint.as_deref().and_then(|endpoint| endpoint.rsplit('@').next()) {
-        Some(endpoint) => format!("{store_url} at the endpoint {endpoint}"),
-        None => format!("{store_url} on AWS (AWS_ENDPOINT_URL is not set)"),
-    }
+    Ok(S3Settings { endpoint, region, credentials, ca_bundle, uses_virtual_host })
 }

@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join_all};
 const SHARD_COUNT_RANGE: RangeInclusive<u32> = 1..=1 << 20;
 const MANIFESTS_PER_STEP: usize = 128;
 /// Ten heartbeat intervals.
-const HEARTBEAT_OBSERVATION_TIME: Duration = Duration::from_secs(2);
+pub(crate) const HEARTBEAT_OBSERVATION_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]

@@ -9,7 +9,7 @@ use flotilla_pages::{CacheConfig, CacheDevice, PageStore};
 use flotilla_peer::Transport;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::{OwnedShards, ShardConfig, ShardContext};
-use flotilla_store::{Store, StoreBackends, TrafficClass};
+use flotilla_store::{LogBuckets, Store, StoreBackends, TrafficClass};
 use parking_lot::Mutex;
 
 use crate::execution::Executor;
@@ -25,6 +25,7 @@ const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct NodeServices {
     pub runtime: Runtime,
     pub store: StoreBackends,
+    pub log_buckets: Option<Arc<LogBuckets>>,
     pub transport: Arc<dyn Transport>,
     pub cache_device: Arc<dyn CacheDevice>,
     pub cluster: ClusterRecord,
@@ -54,7 +55,8 @@ impl Node {
     /// background. Pass peer messages to the result from then on.
     pub async fn start(services: NodeServices, config: NodeConfig) -> Arc<Self> {
         let runtime = services.runtime.create_child();
-        let store = Store::new(runtime.clone(), &services.store);
+        let store =
+            Store::new(runtime.clone(), &services.store).with_log_buckets(services.log_buckets);
         let log_config = LogConfig {
             peer_address: config.peer_address.clone(),
             batch_interval: config.batch_interval,

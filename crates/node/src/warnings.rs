@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use flotilla_format::Lsn;
+use flotilla_store::LogBucketState;
 
 use crate::Node;
 
@@ -39,11 +40,16 @@ impl Node {
             self.context.store.has_deletion_backlog().then_some(start_time);
 
         let is_overdue = |time| now > time + MAX_LAG_PERIODS * self.config.snapshot_period;
+        let log_buckets =
+            self.context.store.get_log_buckets().map(|known| known.list_current_buckets());
+        let has_failed_log_bucket =
+            log_buckets.iter().flatten().any(|bucket| bucket.get_state() != LogBucketState::Up);
         let previous_causes = std::mem::take(&mut monitor.causes);
         for (cause, is_active) in [
             ("requests_stalled", self.cluster.is_impaired()),
             ("unloadable_shards", self.has_unloadable_shard()),
-            ("store_throttling", self.context.store.is_throttled()),
+            ("store_throttling", self.context.store.is_throttled() || log.is_throttled()),
+            ("log_bucket_down", has_failed_log_bucket),
             ("slow_node", self.cluster.own.get_capacity().is_limited()),
             ("checkpoints_behind", is_overdue(monitor.checkpoint_target.1)),
             ("deletions_behind", monitor.deletion_backlog_start_time.is_some_and(is_overdue)),

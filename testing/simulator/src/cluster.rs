@@ -1,21 +1,26 @@
 //! The machines, store, network and checked workload of one run.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_checker::{Workload, WorkloadConfig, get_database_name};
-use flotilla_format::keys::{format_manifest_key, format_node_key};
-use flotilla_format::{DatabaseName, IncarnationId, Manifest, NodeRecord, ShardId, StoredFormat};
+use flotilla_format::keys::{LOG_BUCKETS_KEY, format_manifest_key, format_node_key};
+use flotilla_format::{
+    DatabaseName, IncarnationId, LogBucketRegistry, Manifest, NodeRecord, ShardId, StoredFormat,
+};
 use flotilla_node::{NodeConfig, NodeError};
 use flotilla_runtime::Runtime;
+use flotilla_store::LogBuckets;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
 use crate::copies::DatabaseCopy;
 use crate::environment::{
     Effect, Interception, LinkProfile, Network, Phase, SimulatedPlatform, Store, StoreRequest,
+    ZONE_COUNT,
 };
 use crate::executor::{ProcessId, random, wait_until};
 use crate::failure::{Failure, require};
@@ -33,6 +38,8 @@ pub struct ClusterConfig {
     pub shard_count: u32,
     pub node: NodeConfig,
     pub workload: WorkloadConfig,
+    /// The numbers of the first log buckets. `None` if the run never has any.
+    pub log_bucket_numbers: Option<Vec<usize>>,
 }
 
 impl ClusterConfig {
@@ -44,7 +51,11 @@ impl ClusterConfig {
             ..WorkloadConfig::new(random::generate_u64(), database_count)
         };
         let node = NodeConfig::new(String::new());
-        Self { machine_count, shard_count, node, workload }
+        Self { machine_count, shard_count, node, workload, log_bucket_numbers: None }
+    }
+
+    pub fn with_zones(self) -> Self {
+        Self { log_bucket_numbers: Some((0..ZONE_COUNT).collect()), ..self }
     }
 }
 
@@ -62,6 +73,8 @@ pub struct Cluster {
     pub copies: RefCell<Vec<DatabaseCopy>>,
     /// No fault damages the store, so no client may get status 500.
     pub first_server_error: OnceCell<NodeError>,
+    /// Each log bucket that has lost its objects, and the outage of one that never answers again.
+    pub destroyed_buckets: RefCell<BTreeMap<usize, Option<Interception>>>,
     pending_operations: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
 }
 
@@ -70,6 +83,7 @@ impl Cluster {
     pub fn new(config: ClusterConfig) -> Rc<Self> {
         tracing::info!("{config:?}");
         let (store, network): (Arc<Store>, Arc<Network>) = Default::default();
+        store.log_buckets.lock().configured_numbers = config.log_bucket_numbers.clone();
         let create_machine = |index| {
             let node_config = config.node.clone();
             Machine::new(index, node_config, config.shard_count, store.clone(), network.clone())
@@ -87,6 +101,7 @@ impl Cluster {
             repair_findings: RepairFindings::default(),
             copies: RefCell::default(),
             first_server_error: OnceCell::new(),
+            destroyed_buckets: RefCell::default(),
             pending_operations: RefCell::default(),
         })
     }
@@ -127,7 +142,15 @@ impl Cluster {
         let runtime = Runtime::new(Arc::new(SimulatedPlatform::new(process)));
         let backends = self.store.connect(TOOL_MACHINE, process);
         let store = flotilla_store::Store::new(runtime, &backends);
-        run_in_process(process, tool(store)).await.expect("no fault kills a tool")
+        let settings = self.store.create_log_bucket_settings(TOOL_MACHINE, process);
+        let current = self.read_log_bucket_registry().unwrap_or_default().current;
+        let log_buckets = settings.map(|settings| {
+            LogBuckets::connect(store.get_runtime().clone(), settings, &current)
+                .expect("the URLs are valid")
+        });
+        run_in_process(process, tool(store.with_log_buckets(log_buckets)))
+            .await
+            .expect("no fault kills a tool")
     }
 
     /// Intercepts the store requests that match `filter`.
@@ -178,6 +201,10 @@ impl Cluster {
 
     pub fn read_node_record(&self, incarnation: IncarnationId) -> Option<NodeRecord> {
         self.read_value(&format_node_key(incarnation))
+    }
+
+    pub fn read_log_bucket_registry(&self) -> Option<LogBucketRegistry> {
+        self.read_value(LOG_BUCKETS_KEY)
     }
 
     fn read_value<T: StoredFormat>(&self, key: &str) -> Option<T> {

@@ -6,11 +6,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_format::IncarnationId;
-use flotilla_node::{Node, NodeConfig, NodeServices, open_cluster};
+use flotilla_node::{Node, NodeConfig, NodeServices, StartError, open_cluster, open_log_buckets};
 use flotilla_runtime::Runtime;
 use tokio::sync::{RwLock, oneshot};
 
-use crate::environment::{Disk, Network, SimulatedPlatform, Store};
+use crate::environment::{Disk, Network, SimulatedPlatform, Store, format_zone_name};
 use crate::executor::{self, ProcessId};
 use crate::statistics::count_event;
 
@@ -153,9 +153,16 @@ impl Machine {
 
     async fn supervise_node(self: Rc<Self>, process: Rc<NodeProcess>) {
         let store = self.store.connect(self.index, process.id);
-        let cluster = loop {
-            match open_cluster(&process.runtime, &store, self.shard_count).await {
-                Ok(cluster) => break cluster,
+        let open_store = async || {
+            let cluster = open_cluster(&process.runtime, &store, self.shard_count).await?;
+            let settings = self.store.create_log_bucket_settings(self.index, process.id);
+            let Some(settings) = settings else { return Ok((cluster, None)) };
+            let log_buckets = open_log_buckets(&process.runtime, &store, settings, true).await?;
+            Ok::<_, StartError>((cluster, Some(log_buckets)))
+        };
+        let (cluster, log_buckets) = loop {
+            match open_store().await {
+                Ok(opened) => break opened,
                 Err(error) => tracing::warn!("cannot open the cluster: {error}"),
             }
             count_event("node.start_error");
@@ -164,12 +171,14 @@ impl Machine {
         let services = NodeServices {
             runtime: process.runtime.clone(),
             store,
+            log_buckets,
             transport: self.network.connect(self.index, process.id),
             cache_device: self.disk.clone(),
             cluster,
         };
         loop {
-            let config = self.config.borrow().clone();
+            let zone = services.log_buckets.as_ref().map(|_| format_zone_name(self.index));
+            let config = NodeConfig { zone, ..self.config.borrow().clone() };
             let node = Node::start(services.clone(), config).await;
             count_event("node.incarnation");
             self.network.set_listener(self.index, Some((process.id, node.clone())));

@@ -52,6 +52,28 @@ define_mutation_tests! {
         RecoverPastGap in StalledUpload violates Availability,
     deleting_seals_is_caught:
         DeleteSeals in PausedOwner violates P1Durability,
+    acknowledging_one_copy_is_caught:
+        AcknowledgeOneCopy in SingleBatchCopy violates P1Durability,
+    advancing_the_window_on_one_copy_is_caught:
+        AdvanceWindowOnOneCopy in WindowInOneBucket violates P1Durability,
+    storing_a_blob_once_is_caught:
+        StoreBlobOnce in SingleBlobCopy violates Integrity,
+    sealing_one_bucket_is_caught:
+        SealOneBucket in SealerWithLaggingBucket violates P1Durability,
+    sealing_a_range_per_bucket_is_caught:
+        SealRangePerBucket in LagBeyondTheWindow violates P1Durability,
+    fencing_one_bucket_is_caught:
+        FenceOneBucket in DelayedFence violates P2Serializability,
+    confirming_by_one_get_is_caught:
+        ConfirmByOneGet in GetFromUnsealedBucket violates P2Serializability,
+    confirming_by_one_upload_is_caught:
+        ConfirmByOneUpload in PutToUnsealedBucket violates P2Serializability,
+    skipping_the_connection_check_is_caught:
+        SkipConnectionCheck in EmptyRestartAfterSeal violates P1Durability,
+    skipping_the_sealers_identity_check_is_caught:
+        SkipSealerIdentityCheck in BucketEmptiedDuringSeal violates P1Durability,
+    overwriting_a_sealed_record_is_caught:
+        OverwriteSealedRecord in SealersWithDifferentTails violates Integrity,
     ignoring_the_manifest_epoch_is_caught:
         IgnoreManifestEpoch in PausedOwner violates P1Durability,
     dropping_inherited_logs_is_caught:

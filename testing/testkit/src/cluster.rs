@@ -1,5 +1,4 @@
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -8,14 +7,13 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tempfile::TempDir;
-use tokio::net::TcpStream;
 
+use crate::store_process::format_zone_name;
 use crate::{
-    CacheState, ChildProcess, Client, ClusterConfig, Node, PeerNetwork, S3Endpoint, Subnet,
-    wait_until,
+    CacheState, Client, ClusterConfig, LogStore, Node, PeerNetwork, S3Endpoint, STORE_PREFIX,
+    StoreProcess, Subnet, wait_until,
 };
 
-const STORE_SUBCOMMAND: &str = "test-store";
 const STORE_LOG_NAME: &str = "store.log";
 const PRINTED_LOG_LINE_COUNT: usize = 60;
 /// The permitted deviation of a node's shard count from the mean.
@@ -28,8 +26,10 @@ pub struct Cluster {
     config: ClusterConfig,
     nodes: Mutex<Vec<Arc<Node>>>,
     network: Option<PeerNetwork>,
-    store: Option<ControlClient>,
-    _store_process: Option<ChildProcess>,
+    store: Option<StoreProcess>,
+    log_stores: Arc<Mutex<Vec<Arc<LogStore>>>>,
+    /// The replaced ones keep running.
+    all_log_stores: Mutex<Vec<Arc<LogStore>>>,
     directory: PathBuf,
     // Declared last, so that both outlive the processes.
     subnet: Subnet,
@@ -67,38 +67,64 @@ impl Cluster {
             config,
             nodes: Mutex::default(),
             store: None,
-            _store_process: None,
+            log_stores: Arc::default(),
+            all_log_stores: Mutex::default(),
             directory,
             subnet: Subnet::reserve()?,
             _temporary_directory: temporary_directory,
         };
         if cluster.config.external_store.is_none() {
-            let process = cluster.spawn_test_store().await.inspect_err(|_| cluster.print_logs())?;
-            cluster._store_process = Some(process);
-            cluster.store = Some(ControlClient::new(&cluster.get_store_endpoint("").url));
+            let (config, address) = (&cluster.config, cluster.subnet.get_store_address());
+            let log_path = cluster.directory.join(STORE_LOG_NAME);
+            let store = StoreProcess::new(config, address, &config.store_flags, &log_path);
+            store.start().await.inspect_err(|_| cluster.print_logs())?;
+            cluster.store = Some(store);
+        }
+        for zone in 0..cluster.config.log_store_count {
+            cluster.replace_log_store(zone).await?;
         }
         Ok(cluster)
     }
 
-    async fn spawn_test_store(&self) -> Result<ChildProcess> {
-        let address = self.subnet.get_store_address();
-        let mut command =
-            Command::new(self.config.store_binary.as_ref().unwrap_or(&self.config.binary));
-        command.args([STORE_SUBCOMMAND, "--listen", &address.to_string()]);
-        command.args(&self.config.store_flags);
-        let log_path = self.directory.join(STORE_LOG_NAME);
-        let cpu_list = self.config.store_cpu_list.as_deref();
-        let process = Mutex::new(ChildProcess::spawn(&command, &log_path, cpu_list)?);
-        let get_exit_status = || async {
-            let exit_status = process.lock().get_exit_status();
-            if exit_status.is_none() {
-                TcpStream::connect(address).await?;
-            }
-            Ok(exit_status)
-        };
-        let exit_status = wait_until("the store listens", get_exit_status).await?;
-        ensure!(exit_status.is_none(), "the store exited with {exit_status:?}");
-        Ok(process.into_inner())
+    /// Starts a log store with a new name, which nodes get from their next start on. `zone` is that of a log
+    /// store, or the next one.
+    pub async fn replace_log_store(&self, zone: usize) -> Result<()> {
+        let number = self.all_log_stores.lock().len();
+        let (address, bucket) =
+            (self.subnet.get_log_store_address(number), format!("log-{number}"));
+        let log_path = self.directory.join(format!("{bucket}.log"));
+        let process =
+            StoreProcess::new(&self.config, address, &self.config.log_store_flags, &log_path);
+        process.start().await?;
+        let zone_name = format_zone_name(zone);
+        let url =
+            format!("s3://{bucket}/{STORE_PREFIX}?endpoint=http://{address}&zone={zone_name}");
+        let store = Arc::new(LogStore { url, bucket, process });
+        self.all_log_stores.lock().push(store.clone());
+        let mut stores = self.log_stores.lock();
+        match stores.get_mut(zone) {
+            Some(previous) => *previous = store,
+            None => stores.push(store),
+        }
+        Ok(())
+    }
+
+    /// Returns those that a starting node gets, by zone.
+    pub fn get_log_stores(&self) -> Vec<Arc<LogStore>> {
+        self.log_stores.lock().clone()
+    }
+
+    pub fn get_log_store(&self, zone: usize) -> Arc<LogStore> {
+        self.log_stores.lock()[zone].clone()
+    }
+
+    pub fn set_log_stores(&self, stores: Vec<Arc<LogStore>>) {
+        *self.log_stores.lock() = stores;
+    }
+
+    /// Forgets a node that has refused to start.
+    pub fn remove_last_node(&self) {
+        self.nodes.lock().pop();
     }
 
     /// Starts a further node, without waiting for its health check.
@@ -115,6 +141,7 @@ impl Cluster {
                 store,
                 &self.directory,
                 network,
+                self.log_stores.clone(),
             )));
             nodes[index].clone()
         };
@@ -133,7 +160,7 @@ impl Cluster {
     }
 
     pub fn get_store(&self) -> &ControlClient {
-        self.store.as_ref().expect("ClusterConfig::external_store must be None")
+        &self.store.as_ref().expect("ClusterConfig::external_store must be None").control
     }
 
     /// Adds a separate store fault for the requests of each node. Other callers are not affected.

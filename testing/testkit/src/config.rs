@@ -24,6 +24,10 @@ pub struct ClusterConfig {
     pub store_binary: Option<PathBuf>,
     /// Further arguments of the test store.
     pub store_flags: Vec<String>,
+    /// The number of log buckets, each with a test store of its own.
+    pub log_store_count: usize,
+    /// Their arguments, in place of `store_flags`.
+    pub log_store_flags: Vec<String>,
     /// Replaces the test store.
     pub external_store: Option<S3Endpoint>,
     /// Routes peer connections through proxies in this process, which `PeerNetwork` can cut.
@@ -45,6 +49,8 @@ impl ClusterConfig {
             node_environment: Vec::new(),
             store_binary: None,
             store_flags: Vec::new(),
+            log_store_count: 0,
+            log_store_flags: Vec::new(),
             external_store: None,
             has_peer_proxies: false,
             node_cpu_lists: Vec::new(),

@@ -7,6 +7,7 @@ mod config;
 mod network;
 mod node;
 mod process;
+mod store_process;
 mod subnet;
 mod wait;
 
@@ -18,5 +19,6 @@ pub use config::{ADMIN_TOKEN, ClusterConfig, S3Endpoint};
 pub use network::{LinkState, PeerNetwork};
 pub use node::{CacheState, Node, STORE_PREFIX};
 pub use process::ChildProcess;
+pub use store_process::{LogStore, StoreProcess, ZONE_COUNT};
 pub use subnet::Subnet;
 pub use wait::{WAIT_TIMEOUT, wait_until};

@@ -1,15 +1,18 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::process::copy_command;
+use crate::store_process::format_zone_name;
 use crate::subnet::{CLIENT_PORT, PEER_PORT, PROXY_PORT};
 use crate::{
-    ADMIN_TOKEN, ChildProcess, Client, ClusterConfig, PeerNetwork, S3Endpoint, wait_until,
+    ADMIN_TOKEN, ChildProcess, Client, ClusterConfig, LogStore, PeerNetwork, S3Endpoint, wait_until,
 };
 
 /// The key prefix of the cluster in its bucket.
@@ -37,6 +40,7 @@ pub struct Node {
     command: Command,
     cpu_list: Option<String>,
     network: Option<PeerNetwork>,
+    log_stores: Arc<Mutex<Vec<Arc<LogStore>>>>,
     process: Mutex<Option<ChildProcess>>,
     proxy: Mutex<Option<AbortOnDropHandle<()>>>,
 }
@@ -49,6 +53,7 @@ impl Node {
         store: S3Endpoint,
         directory: &Path,
         network: Option<PeerNetwork>,
+        log_stores: Arc<Mutex<Vec<Arc<LogStore>>>>,
     ) -> Self {
         let client_address = SocketAddr::from((ip, CLIENT_PORT));
         let advertised_port = if network.is_some() { PROXY_PORT } else { PEER_PORT };
@@ -87,6 +92,7 @@ impl Node {
             command,
             cpu_list: config.node_cpu_lists.get(index).cloned(),
             network,
+            log_stores,
             process: Mutex::default(),
             proxy: Mutex::default(),
         }
@@ -103,7 +109,13 @@ impl Node {
             let start_proxy = || async { Ok(network.start_proxy(self.ip).await?) };
             *self.proxy.lock() = Some(wait_until("the proxy port is free", start_proxy).await?);
         }
-        let process = ChildProcess::spawn(&self.command, &self.log_path, self.cpu_list.as_deref())?;
+        let mut command = copy_command(&self.command, Command::new(self.command.get_program()));
+        let log_stores = self.log_stores.lock().clone();
+        if !log_stores.is_empty() {
+            command.args(["--zone", &format_zone_name(self.index)]);
+            command.args(log_stores.iter().flat_map(|store| ["--log-store", &store.url]));
+        }
+        let process = ChildProcess::spawn(&command, &self.log_path, self.cpu_list.as_deref())?;
         *self.process.lock() = Some(process);
         Ok(())
     }

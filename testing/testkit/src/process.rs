@@ -21,6 +21,18 @@ static SPAWNER: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
     sender
 });
 
+/// Adds the arguments and the environment of `source` to `target`.
+pub(crate) fn copy_command(source: &Command, mut target: Command) -> Command {
+    target.args(source.get_args());
+    for (name, value) in source.get_envs() {
+        match value {
+            Some(value) => target.env(name, value),
+            None => target.env_remove(name),
+        };
+    }
+    target
+}
+
 /// A process that is killed when this value is dropped or the parent process dies.
 pub struct ChildProcess(Child);
 
@@ -34,13 +46,8 @@ impl ChildProcess {
         if let Some(cpu_list) = cpu_list {
             wrapper.args(["taskset", "--cpu-list", cpu_list]);
         }
-        wrapper.arg(command.get_program()).args(command.get_args());
-        for (name, value) in command.get_envs() {
-            match value {
-                Some(value) => wrapper.env(name, value),
-                None => wrapper.env_remove(name),
-            };
-        }
+        wrapper.arg(command.get_program());
+        let mut wrapper = copy_command(command, wrapper);
         let log = File::options().create(true).append(true).open(log_path)?;
         wrapper.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
 

@@ -47,8 +47,8 @@ impl DataDirectory {
         load_secret(&mut open_private_file(&self.path.join("peer-secret"))?)
     }
 
-    pub fn get_store_path(&self) -> PathBuf {
-        self.path.join("store")
+    pub fn get_store_path(&self, store_name: &str) -> PathBuf {
+        self.path.join(store_name)
     }
 
     pub fn get_cache_path(&self, node_name: &str) -> PathBuf {

@@ -24,6 +24,7 @@ use crate::store_arguments::read_variable;
 const FIRST_DATABASE: &str = "demo";
 /// Few shards make starting and stopping quick.
 const SHARD_COUNT: &str = "64";
+const ZONE_NAMES: [&str; 3] = ["a", "b", "c"];
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -42,6 +43,10 @@ pub struct DevArguments {
     /// Directory for the store, the logs and the token, which survive a restart
     #[arg(long, value_name = "DIR", default_value = "flotilla-data")]
     data_dir: PathBuf,
+
+    /// 3 spreads the nodes over three zones, each with a log store in a process of its own
+    #[arg(long, value_name = "COUNT", default_value = "1", value_parser = ["1", "3"])]
+    zones: String,
 
     /// Further options for each node, as in `-- --domain localhost`
     #[arg(last = true, value_name = "NODE_OPTIONS")]
@@ -65,18 +70,32 @@ pub async fn run_dev(arguments: DevArguments) -> Result<()> {
     let token = read_variable(ADMIN_TOKEN_VARIABLE).map_or_else(|| directory.load_token(), Ok)?;
     let mut signals = StopSignals::register()?;
 
-    let mut store_command = Command::new(std::env::current_exe()?);
-    store_command.args(["test-store", "--latency", "none", "--no-control", "--data-dir"]);
-    store_command.arg(directory.get_store_path());
-    let store = ChildProcess::spawn("store".to_owned(), store_command, &directory)?;
+    let spawn_store = |name: String| {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["test-store", "--latency", "none", "--no-control", "--data-dir"]);
+        command.arg(directory.get_store_path(&name));
+        ChildProcess::spawn(name, command, &directory)
+    };
+    let log_store_names = ZONE_NAMES.map(|zone| format!("log-store-{zone}"));
+    let has_zones = arguments.zones == "3";
+    ensure!(
+        has_zones || !log_store_names.iter().any(|name| directory.get_store_path(name).exists()),
+        "--data-dir {} has log stores: pass --zones 3",
+        arguments.data_dir.display()
+    );
+    let store = spawn_store("store".to_owned())?;
+    let log_stores = log_store_names.into_iter().filter(|_| has_zones).map(spawn_store);
+    let log_stores = log_stores.collect::<Result<_>>()?;
     let token = token.trim().to_owned();
-    let mut cluster = DevCluster { arguments, directory, token, store, nodes: Vec::new() };
+    let mut cluster =
+        DevCluster { arguments, directory, token, store, log_stores, nodes: Vec::new() };
     let result = tokio::select! {
         result = cluster.serve() => result,
         () = signals.wait_for_signal() => Ok(()),
     };
     join_all(cluster.nodes.iter_mut().map(|node| node.stop(STOP_TIMEOUT))).await;
-    cluster.store.stop(STOP_TIMEOUT).await;
+    let stores = cluster.log_stores.iter_mut().chain([&mut cluster.store]);
+    join_all(stores.map(|store| store.stop(STOP_TIMEOUT))).await;
     result
 }
 
@@ -85,11 +104,13 @@ struct DevCluster {
     directory: DataDirectory,
     token: String,
     store: ChildProcess,
+    /// One for each of `ZONE_NAMES`, or none.
+    log_stores: Vec<ChildProcess>,
     nodes: Vec<ChildProcess>,
 }
 
 impl DevCluster {
-    /// Runs until the store or the last node ends. Users may kill nodes to watch a takeover.
+    /// Runs until the store or the last node ends. Users may kill nodes and log stores to watch a takeover.
     async fn serve(&mut self) -> Result<()> {
         let log_path = self.directory.get_log_path();
         let start = tokio::time::timeout(START_TIMEOUT, self.start_nodes()).await;
@@ -110,8 +131,13 @@ impl DevCluster {
     /// Returns the nodes' URLs once they are ready and the first database exists.
     async fn start_nodes(&mut self) -> Result<Vec<String>> {
         let endpoint = self.store.read_url().await?;
+        let mut log_urls = Vec::new();
+        for (store, zone) in self.log_stores.iter_mut().zip(ZONE_NAMES) {
+            let endpoint = store.read_url().await?;
+            log_urls.push(format!("s3://flotilla-log-{zone}/dev?endpoint={endpoint}&zone={zone}"));
+        }
         for index in 0..self.arguments.nodes {
-            let node = self.spawn_node(index, &endpoint)?;
+            let node = self.spawn_node(index, &endpoint, &log_urls)?;
             self.nodes.push(node);
         }
         let mut urls = Vec::new();
@@ -126,7 +152,7 @@ impl DevCluster {
         Ok(urls)
     }
 
-    fn spawn_node(&self, index: u16, endpoint: &str) -> Result<ChildProcess> {
+    fn spawn_node(&self, index: u16, endpoint: &str, log_urls: &[String]) -> Result<ChildProcess> {
         let name = format!("node-{index}");
         let port = if self.arguments.port == 0 { 0 } else { self.arguments.port + index };
         let peer_secret = read_variable(PEER_SECRET_VARIABLE)
@@ -137,6 +163,8 @@ impl DevCluster {
             .args(["--listen", &format!("127.0.0.1:{port}"), "--peer-listen", "127.0.0.1:0"])
             .arg("--cache-dir")
             .arg(self.directory.get_cache_path(&name))
+            .args(log_urls.iter().flat_map(|url| ["--log-store", url]))
+            .args(self.get_zone(index.into()).into_iter().flat_map(|zone| ["--zone", zone]))
             .args(&self.arguments.node_options)
             .env(ADMIN_TOKEN_VARIABLE, &self.token)
             .env(PEER_SECRET_VARIABLE, peer_secret)
@@ -150,7 +178,11 @@ impl DevCluster {
         ChildProcess::spawn(name, command, &self.directory)
     }
 
-    /// Waits until a child ends. Returns its description, and its index if it is a node.
+    fn get_zone(&self, node_index: usize) -> Option<&'static str> {
+        (!self.log_stores.is_empty()).then(|| ZONE_NAMES[node_index % ZONE_NAMES.len()])
+    }
+
+    /// Waits until a node or the main store ends. Returns its description, and its index if it is a node.
     async fn wait_for_exit(&mut self) -> (Error, Option<usize>) {
         let node_exits = self.nodes.iter_mut().map(|node| Box::pin(node.wait_for_exit()));
         tokio::select! {
@@ -166,9 +198,15 @@ impl DevCluster {
         writeln!(output, "  URL:    {url}/db/{FIRST_DATABASE}/")?;
         writeln!(output, "  Token:  {token}")?;
         writeln!(output, "  Data:   {}", self.arguments.data_dir.display())?;
-        for (node, url) in self.nodes.iter().zip(urls) {
+        for (index, (node, url)) in self.nodes.iter().zip(urls).enumerate() {
             let pid = node.get_pid().unwrap_or_default();
-            writeln!(output, "  {}: {url} (pid {pid})", node.name)?;
+            let zone =
+                self.get_zone(index).map(|zone| format!(" in zone {zone}")).unwrap_or_default();
+            writeln!(output, "  {}: {url} (pid {pid}){zone}", node.name)?;
+        }
+        for (store, zone) in self.log_stores.iter().zip(ZONE_NAMES) {
+            let pid = store.get_pid().unwrap_or_default();
+            writeln!(output, "  {}: (pid {pid}) in zone {zone}", store.name)?;
         }
         let quoted_token = token.replace('\'', r"'\''");
         writeln!(

@@ -10,6 +10,7 @@ use humantime::Duration as DurationText;
 use reqwest::Url;
 
 use super::logging::LogArguments;
+use crate::store_arguments::StoreArguments;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -24,11 +25,18 @@ Environment:
   AWS_REGION             [default: AWS_DEFAULT_REGION, or us-east-1]
   AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
 
-SIGTERM or SIGINT drains the node. A second signal ends it at once.")]
+The first node initializes an empty prefix. SIGTERM or SIGINT drains the node. A second signal ends it at once.")]
 pub struct NodeArguments {
-    /// Location of the cluster; the first node initializes an empty prefix
-    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
-    pub store: String,
+    #[command(flatten)]
+    pub stores: StoreArguments,
+
+    /// Zone of this node. It reads logs from the --log-store of that zone first
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    pub zone: Option<String>,
+
+    /// Make this node's --log-store options the cluster's, even while other nodes run or if that drops buckets
+    #[arg(long)]
+    pub change_log_stores: bool,
 
     /// IP:PORT for clients
     #[arg(long, value_name = "ADDRESS", value_parser = resolve_address)]
@@ -50,10 +58,6 @@ pub struct NodeArguments {
     /// Directory for the disk cache, which holds nothing durable
     #[arg(long, value_name = "DIR")]
     pub cache_dir: PathBuf,
-
-    /// Use the machine's or pod's AWS role instead of AWS_ACCESS_KEY_ID
-    #[arg(long)]
-    pub instance_credentials: bool,
 
     /// Number of shards, if this node initializes the cluster
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_SHARD_COUNT)]
@@ -225,6 +229,11 @@ fn parse_period(text: &str) -> Result<DurationText> {
     let duration = parse_duration(text)?;
     ensure!(*duration >= Duration::from_millis(1), "expected a duration of at least 1ms");
     Ok(duration)
+}
+
+fn parse_zone(text: &str) -> Result<String> {
+    ensure!(flotilla_store::is_identifier(text), "expected letters, digits, '.', '-' and '_'");
+    Ok(text.to_owned())
 }
 
 fn resolve_address(text: &str) -> Result<SocketAddr> {

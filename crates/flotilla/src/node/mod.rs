@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_node::{NodeConfig, NodeServices, open_cluster, unlock_cluster};
+use flotilla_node::{NodeConfig, NodeServices, open_cluster, open_log_buckets, unlock_cluster};
 use flotilla_peer::{PeerKey, TcpTransport};
 use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
@@ -28,7 +28,6 @@ use log_queue::LOG_QUEUE;
 use supervisor::Supervisor;
 
 use crate::signals::StopSignals;
-use crate::store_arguments::{connect_store, describe_store};
 
 pub const ADMIN_TOKEN_VARIABLE: &str = "FLOTILLA_ADMIN_TOKEN";
 pub const PEER_SECRET_VARIABLE: &str = "FLOTILLA_PEER_SECRET";
@@ -94,7 +93,13 @@ async fn serve_node(
 
     let descriptor_limit = reserve_descriptors();
     let exporter = MetricsExporter::install(runtime)?;
-    let store = connect_store(&arguments.store, arguments.instance_credentials)?;
+    let (store, mut log_settings) = arguments.stores.connect_stores()?;
+    let log_store_count = log_settings.urls.len();
+    ensure!(
+        matches!(log_store_count, 0 | 1 | 3),
+        "--log-store is given {log_store_count} times, expected 1 or 3"
+    );
+    log_settings.zone = arguments.zone.clone();
     let cache_context = || format!("cannot use --cache-dir {}", arguments.cache_dir.display());
     let (cache_file, _directory_lock) =
         cache_file::open_cache_file(&arguments.cache_dir, arguments.tuning.disk_cache.as_u64())
@@ -117,18 +122,23 @@ async fn serve_node(
     };
     let Some(cluster) = drain_request.run_until_cancelled(opening).await else { return Ok(()) };
     let cluster = cluster
-        .with_context(|| format!("cannot open the store {}", describe_store(&arguments.store)))?;
+        .with_context(|| format!("cannot open the store {}", arguments.stores.describe_store()))?;
+    // After the secrets, so that only a node of this cluster changes its log stores.
+    let opening = open_log_buckets(runtime, &store, log_settings, arguments.change_log_stores);
+    let Some(log_buckets) = drain_request.run_until_cancelled(opening).await.transpose()? else {
+        return Ok(());
+    };
     let authenticator =
         Authenticator::new(secrets.admin_tokens, &secrets.token_secrets, &cluster, external_keys);
     let max_issuer_skew = authenticator.get_max_issuer_skew().unwrap_or_default();
-    let node_config = NodeConfig { max_issuer_skew, ..node_config };
+    let node_config = NodeConfig { max_issuer_skew, zone: arguments.zone.clone(), ..node_config };
 
     let url = format!("{scheme}://{client_address}");
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         url,
         peer_address = node_config.peer_address,
-        store = describe_store(&arguments.store),
+        store = arguments.stores.describe_store(),
         shard_count = cluster.shard_count,
         "opened the cluster"
     );
@@ -158,6 +168,7 @@ async fn serve_node(
         services: NodeServices {
             runtime: runtime.clone(),
             store,
+            log_buckets: Some(log_buckets),
             transport: transport.clone(),
             cache_device: Arc::new(cache_device::CacheFile::new(cache_file)?),
             cluster,

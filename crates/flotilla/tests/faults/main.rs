@@ -24,3 +24,4 @@ mod store_link;
 mod tenants;
 mod throttling;
 mod write_budget;
+mod zones;

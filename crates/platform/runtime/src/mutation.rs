@@ -28,6 +28,28 @@ pub enum Mutation {
     RecoverPastGap,
     /// Garbage collection deletes seals.
     DeleteSeals,
+    /// A batch counts as stored once one log bucket has it.
+    AcknowledgeOneCopy,
+    /// The slot window advances once one log bucket has a batch.
+    AdvanceWindowOnOneCopy,
+    /// A blob counts as stored once one log bucket has it.
+    StoreBlobOnce,
+    /// One seal resolves a slot.
+    SealOneBucket,
+    /// A sealer ends the range of each log bucket after that bucket's own last batch.
+    SealRangePerBucket,
+    /// A sealer waits for the fence of only one log bucket.
+    FenceOneBucket,
+    /// One log bucket without the fence confirms a read.
+    ConfirmByOneGet,
+    /// One copy of a new slot confirms a read.
+    ConfirmByOneUpload,
+    /// A new connection to a log bucket is used without a read of the bucket's identity.
+    SkipConnectionCheck,
+    /// A sealer does not read the identities of the log buckets after it has resolved the slots.
+    SkipSealerIdentityCheck,
+    /// A sealer overwrites the result of another.
+    OverwriteSealedRecord,
     /// A snapshot overwrites the manifest of a later epoch, and no claim looks for the objects of that epoch.
     IgnoreManifestEpoch,
     /// A claim forgets the logs that the previous owner inherited.

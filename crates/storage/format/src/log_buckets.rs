@@ -17,6 +17,13 @@ pub struct LogBucketEntry {
     pub url: String,
 }
 
+impl LogBucketEntry {
+    /// Returns the URL without its parameters.
+    pub fn get_name(&self) -> String {
+        self.url.split('?').next().unwrap_or_default().to_owned()
+    }
+}
+
 /// The `log-buckets` object of the main bucket. A cluster that never had a log bucket lacks it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogBucketRegistry {

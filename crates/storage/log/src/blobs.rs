@@ -10,6 +10,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use crate::Log;
+use crate::copies::read_log_object;
+use crate::quorum::{BucketSet, Member};
 use crate::salvage::find_restored_payload;
 
 const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -47,13 +49,14 @@ impl Log {
             .log_store
             .with_class(TrafficClass::Awaited)
             .with_fairness_key(database_id.0 as u64);
+        let buckets = &BucketSet::from_current(store).into_blob_buckets();
         let upload = BlobUpload { log: self, key: (self.runtime.get_monotonic_time(), blob.id) };
         self.state.lock().blob_uploads.insert(upload.key);
         stream::iter(format_blob_keys(blob).enumerate())
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);
                 let part = BlobPart(record_bytes.slice(index * PART_BYTES..end));
-                async move { store.put(&key, part.encode()).await }
+                async move { buckets.put_object(&key, part.encode()).await }
             })
             .await;
     }
@@ -87,7 +90,18 @@ pub async fn read_record_bytes(store: &Store, payload: &Payload) -> Result<Bytes
             let part_size = if blob.part_count > 1 { PART_BYTES } else { PART_BYTES / 4 } as u64;
             let parts = format_blob_keys(*blob).map(|key| async move {
                 store.pace_download(part_size).await;
-                store.read_large_value::<BlobPart>(&key, part_size).await.map(|part| part.0)
+                let key = &key;
+                let read_copy = |Member { store, .. }| async move {
+                    store.read_large_value::<BlobPart>(key, part_size).await.map(|part| part.0)
+                };
+                read_log_object(
+                    store,
+                    blob.incarnation,
+                    key,
+                    BucketSet::into_blob_buckets,
+                    read_copy,
+                )
+                .await
             });
             Ok(try_join_all(parts).await?.concat().into())
         }

@@ -1,24 +1,26 @@
 //! Proof that no successor existed when a read began.
 //!
-//! A replaced owner may not know it, and its clock may have stopped. So a read waits for a store
-//! request that was first sent after the read began: a GET that shows the node record live, or a
-//! successful upload of a new slot, which a complete seal would have prevented.
+//! A replaced owner may not know it, and its clock may have stopped. So a read waits for store
+//! requests that were first sent after the read began: GETs that find no fence in a quorum of the log's
+//! buckets, or the upload of a new slot to a quorum, which a complete seal would have prevented.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use flotilla_format::keys::format_node_key;
+use flotilla_format::keys::{format_fence_key, format_node_key};
 use flotilla_format::{NodeRecord, NodeStatus, StoredFormat};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::{Store, StoreError};
 use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::Log;
 use crate::log::add_waiter;
+use crate::quorum::Member;
 
 /// Reads that arrive within this time share a GET, so a node sends at most 800 a second. Under load it costs
 /// less than it seems, because the first response to any later request confirms a read.
@@ -99,7 +101,8 @@ impl Log {
     }
 
     fn get_read_overdue_delay(&self) -> Duration {
-        (self.log_store.get_typical_read_latency() * 9 / 8).max(MIN_REQUEST_INTERVAL)
+        (self.buckets.select_quorum_value(Store::get_typical_read_latency) * 9 / 8)
+            .max(MIN_REQUEST_INTERVAL)
     }
 
     /// Waits for proof that this incarnation was not sealed when `ticket` was taken.
@@ -130,7 +133,7 @@ impl Log {
         loop {
             let ticket = self.confirmations.take_request_ticket();
             let send_time = self.runtime.get_monotonic_time();
-            self.runtime.spawn(Pool::Log, self.clone().read_own_record(ticket, send_time));
+            self.runtime.spawn(Pool::Log, self.clone().confirm_ticket(ticket, send_time));
             // While no request succeeds, new reads must not add requests without limit.
             let is_failing = oldest_waiting_time.is_some_and(|(waiting_ticket, time)| {
                 self.confirmations.state.lock().first_unconfirmed <= waiting_ticket
@@ -151,7 +154,7 @@ impl Log {
 
     /// Uploads confirm reads too, so a throttling store gets no GET before `deadline` while the log is busy.
     async fn wait_for_spacing(&self, deadline: Duration) {
-        while let Some(spacing) = self.log_store.get_request_spacing() {
+        while let Some(spacing) = self.buckets.get_request_spacing() {
             self.runtime.sleep(spacing.max(MIN_REQUEST_INTERVAL)).await;
             if self.get_last_lsn() == self.get_durable_lsn()
                 || self.runtime.get_monotonic_time() >= deadline
@@ -184,19 +187,47 @@ impl Log {
         }
     }
 
-    async fn read_own_record(self: Arc<Self>, ticket: ConfirmationTicket, send_time: Duration) {
-        let key = format_node_key(self.incarnation);
-        let Ok(object) = self.log_store.try_get(&key).await else { return };
-        match NodeRecord::decode(&object.bytes).map(|record| record.status) {
-            Ok(NodeStatus::Live) => {
-                if !self.config.read_lease.is_zero() {
-                    let end_time = (send_time + self.config.read_lease).as_nanos() as u64;
-                    self.confirmations.lease_end_time.fetch_max(end_time, Ordering::SeqCst);
-                }
-                self.confirmations.record_success(ticket);
+    async fn confirm_ticket(self: Arc<Self>, ticket: ConfirmationTicket, send_time: Duration) {
+        let check_bucket = |member: &Member| self.clone().is_unfenced_in(member.store.clone());
+        let quorum_size = self.buckets.get_quorum_size(Mutation::ConfirmByOneGet);
+        if self.buckets.request_quorum(quorum_size, check_bucket).await {
+            if !self.config.read_lease.is_zero() {
+                let end_time = (send_time + self.config.read_lease).as_nanos() as u64;
+                self.confirmations.lease_end_time.fetch_max(end_time, Ordering::SeqCst);
             }
+            self.confirmations.record_success(ticket);
+        }
+    }
+
+    /// Returns whether one GET shows that no sealer has fenced this log in the bucket of `store`.
+    async fn is_unfenced_in(self: Arc<Self>, store: Store) -> bool {
+        if !self.buckets.is_main_bucket() {
+            let response = store.try_get(&format_fence_key(self.incarnation)).await;
+            if response.is_ok() {
+                self.stop_as_fenced("a log bucket has the fence");
+            }
+            return matches!(response, Err(StoreError::NotFound));
+        }
+        // In the main bucket, the frozen node record is the fence.
+        self.is_record_live().await
+    }
+
+    /// A sealer may fail between its freeze and its fence. Peers then refuse this node's forwarded requests.
+    pub(crate) async fn watch_own_record(self: Arc<Self>) {
+        loop {
+            self.runtime.sleep(IDLE_REQUEST_INTERVAL).await;
+            self.runtime.run_with_timeout(2 * IDLE_REQUEST_INTERVAL, self.is_record_live()).await;
+        }
+    }
+
+    async fn is_record_live(&self) -> bool {
+        let key = format_node_key(self.incarnation);
+        let Ok(object) = self.log_store.try_get(&key).await else { return false };
+        match NodeRecord::decode(&object.bytes).map(|record| record.status) {
+            Ok(NodeStatus::Live) => return true,
             Ok(_) => self.stop_as_fenced("the node record is frozen"),
             Err(error) => tracing::error!(key, %error, "the node record is unreadable"),
         }
+        false
     }
 }

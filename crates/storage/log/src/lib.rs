@@ -3,17 +3,21 @@
 mod batcher;
 mod blobs;
 mod confirmation;
+mod copies;
 mod heartbeat;
 mod incarnations;
 mod locations;
 mod log;
+mod quorum;
 mod ranges;
 mod reader;
 mod recovery;
+mod resolution;
 mod salvage;
 mod sealed;
 mod sealing;
 mod segments;
+mod slots;
 mod sweep;
 mod uploads;
 
@@ -26,3 +30,4 @@ pub use salvage::{SalvagedLog, salvage_log};
 pub use sealed::{delete_log_objects, read_log_tail, read_slots};
 pub use sealing::{FreezeOutcome, freeze_log, seal_log};
 pub use segments::RetentionGuard;
+pub use slots::read_batch_part;

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::batcher::{Batcher, SLOT_WINDOW};
 use crate::confirmation::Confirmations;
 use crate::locations::Locations;
+use crate::quorum::BucketSet;
 use crate::segments::Retention;
 
 #[derive(Clone, Debug)]
@@ -59,7 +60,10 @@ pub struct Log {
     pub(crate) runtime: Runtime,
     pub(crate) incarnation: IncarnationId,
     pub(crate) config: LogConfig,
+    /// The main bucket.
     pub(crate) log_store: Store,
+    /// Those of the slots, with `TrafficClass::Log`.
+    pub(crate) buckets: BucketSet,
     pub(crate) state: Mutex<LogState>,
     pub(crate) retention: Mutex<Retention>,
     pub(crate) confirmations: Confirmations,
@@ -77,6 +81,7 @@ impl Log {
     pub async fn start(store: &Store, config: LogConfig) -> Arc<Self> {
         let log_store = store.with_class(TrafficClass::Log);
         let runtime = log_store.get_runtime().clone();
+        let buckets = BucketSet::from_current(&log_store);
         let (incarnation, record) = loop {
             let incarnation = IncarnationId(runtime.generate_random_u64());
             let record = NodeRecord {
@@ -90,7 +95,7 @@ impl Log {
                 segmented_lsn: Lsn::ZERO,
                 segments: Vec::new(),
                 damaged_slot: None,
-                log_buckets: Vec::new(),
+                log_buckets: buckets.ids.clone(),
             };
             let outcome = log_store.swap_value(&format_node_key(incarnation), None, record).await;
             if let Ok(SwapOutcome::Stored(record)) = outcome {
@@ -112,6 +117,7 @@ impl Log {
             incarnation,
             config,
             log_store,
+            buckets,
             retention: Mutex::default(),
             confirmations: Confirmations::default(),
             durable_lsn: AtomicU64::new(0),
@@ -124,7 +130,10 @@ impl Log {
         runtime.spawn(Pool::Log, log.clone().upload_batches());
         runtime.spawn(Pool::Log, log.clone().request_confirmations());
         runtime.spawn(Pool::Background, log.clone().maintain_segments(record));
-        runtime.spawn(Pool::Background, log.clone().sweep_orphans());
+        if !log.buckets.is_main_bucket() {
+            runtime.spawn(Pool::Log, log.clone().watch_own_record());
+        }
+        log.start_sweeps();
         log
     }
 
@@ -195,7 +204,12 @@ impl Log {
     pub fn get_latency(&self) -> Duration {
         let first_pending_time = self.state.lock().batcher.get_first_pending_time();
         let pending_age = first_pending_time.map(|time| self.runtime.get_elapsed_time(time));
-        self.log_store.get_log_latencies().recent.max(pending_age.unwrap_or_default())
+        self.buckets.get_upload_latencies().recent.max(pending_age.unwrap_or_default())
+    }
+
+    /// Returns whether the buckets that a commit needs refuse requests for their rate.
+    pub fn is_throttled(&self) -> bool {
+        self.buckets.get_request_spacing().is_some()
     }
 
     /// Returns how many more bytes may be appended before segments are too far behind.

@@ -8,11 +8,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_format::LogBucketId;
 use flotilla_runtime::Pool;
 use flotilla_store::{ObjectError, Store};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
+
+use crate::quorum::{Member, run_until};
 
 /// Ranges that are at most this far apart are read in one request. The gap holds the records of other
 /// nodes' shards, so a larger one would multiply the bytes of a takeover.
@@ -24,6 +27,24 @@ const MAX_CONCURRENT_READS: usize = 96;
 /// A key, and the start and end of a range in its object.
 type ObjectRange = (Arc<str>, u64, u64);
 type Waiters = Vec<oneshot::Sender<Result<Bytes, ObjectError>>>;
+
+/// One reader for each bucket.
+pub(crate) struct RangeReaders {
+    pub main: Arc<RangeReader>,
+    log_buckets: Mutex<BTreeMap<LogBucketId, Arc<RangeReader>>>,
+}
+
+impl RangeReaders {
+    pub fn new(main_store: Store) -> Self {
+        Self { main: Arc::new(RangeReader::new(main_store)), log_buckets: Mutex::default() }
+    }
+
+    pub fn get_reader(&self, member: Member) -> Arc<RangeReader> {
+        let Some(id) = member.get_id() else { return self.main.clone() };
+        let create_reader = || Arc::new(RangeReader::new(member.store));
+        self.log_buckets.lock().entry(id).or_insert_with(create_reader).clone()
+    }
+}
 
 pub(crate) struct RangeReader {
     store: Store,
@@ -49,7 +70,7 @@ impl Drop for WaitGuard<'_> {
 }
 
 impl RangeReader {
-    pub fn new(store: Store) -> Self {
+    fn new(store: Store) -> Self {
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
         Self { store, permits, waiting: Mutex::default() }
     }
@@ -110,11 +131,19 @@ fn take_adjacent_ranges<T>(
 }
 
 /// Copies the ranges out of the response, whose memory the next request can then reuse.
-async fn read_adjacent_ranges(store: Store, group: BTreeMap<ObjectRange, Waiters>) {
+async fn read_adjacent_ranges(store: Store, mut group: BTreeMap<ObjectRange, Waiters>) {
     let Some((key, first, _)) = group.keys().next().cloned() else { return };
     let last = group.keys().map(|(.., end)| *end).max().unwrap_or(first);
     store.pace_download(last - first).await;
-    let object = store.get(&key, Some(first..last)).await;
+    // A dead bucket would be asked forever.
+    let cancellation = async {
+        for waiter in group.values_mut().flatten() {
+            waiter.closed().await;
+        }
+    };
+    let Some(object) = run_until(store.get(&key, Some(first..last)), cancellation).await else {
+        return;
+    };
     for ((_, start, end), waiters) in group {
         let copy_range = |bytes: &Bytes| {
             let bytes = bytes.get((start - first) as usize..(end - first) as usize);

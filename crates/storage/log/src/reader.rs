@@ -20,7 +20,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::ranges::RangeReader;
+use crate::quorum::Member;
+use crate::ranges::RangeReaders;
+use crate::slots::read_part_with;
 
 /// Later loads get a new reader, so that an error is not kept for long.
 const MAX_READER_AGE: Duration = Duration::from_secs(2);
@@ -36,14 +38,14 @@ type SharedReads<T> = Mutex<BTreeMap<u64, Arc<OnceCell<SharedRead<T>>>>>;
 /// The readers that are in use.
 pub struct LogReaders {
     pub store: Store,
-    ranges: Arc<RangeReader>,
+    ranges: Arc<RangeReaders>,
     readers: Mutex<BTreeMap<IncarnationId, (Duration, Weak<LogReader>)>>,
 }
 
 pub struct LogReader {
     store: Store,
     incarnation: IncarnationId,
-    ranges: Arc<RangeReader>,
+    ranges: Arc<RangeReaders>,
     started_read_count: AtomicU64,
     /// The latest read of the node record, and its number.
     record: tokio::sync::Mutex<Option<(u64, SharedRead<NodeRecord>)>>,
@@ -53,7 +55,7 @@ pub struct LogReader {
 
 impl LogReaders {
     pub fn new(store: Store) -> Self {
-        let ranges = Arc::new(RangeReader::new(store.clone()));
+        let ranges = Arc::new(RangeReaders::new(store.clone()));
         Self { store, ranges, readers: Mutex::default() }
     }
 
@@ -169,6 +171,7 @@ impl LogReader {
             let key = format_segment_key(self.incarnation, segment.id);
             let bytes = self
                 .ranges
+                .main
                 .read_range(&key, 0..segment.index_length.into(), &self.index_permits)
                 .await?;
             let index = match decode_object::<SegmentIndex>(&key, &bytes) {
@@ -309,6 +312,7 @@ impl LogReader {
                     let key = format_segment_key(self.incarnation, section.segment_id);
                     let bytes = self
                         .ranges
+                        .main
                         .read_range(&key, section.get_range(), &collector.permits)
                         .await?;
                     Ok(decode_object::<Section>(&key, &bytes)?.0)
@@ -322,15 +326,21 @@ impl LogReader {
     }
 
     async fn collect_parts(&self, collector: &mut Collector<'_>, log: &InheritedLog) {
-        let (parts, permits) = (collector.find_parts(log), &collector.permits);
+        let parts = collector.find_parts(log);
         let is_direct = parts.len() <= MAX_DIRECT_READS;
-        let reads = parts.into_iter().map(|part| async move {
-            let key = format_slot_key(self.incarnation, part.slot);
-            let bytes = match is_direct {
-                true => self.store.read_range(&key, part.get_range()).await?,
-                false => self.ranges.read_range(&key, part.get_range(), permits).await?,
+        // The reads from a dead bucket must not hold the permits that their repeats need.
+        let permits = &Mutex::new(BTreeMap::new());
+        let reads = parts.into_iter().map(|part| {
+            let read_range = move |member: Member, key: String| async move {
+                if is_direct {
+                    return member.store.read_range(&key, part.get_range()).await;
+                }
+                let create_permits = || Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
+                let permits =
+                    permits.lock().entry(member.get_id()).or_insert_with(create_permits).clone();
+                self.ranges.get_reader(member).read_range(&key, part.get_range(), &permits).await
             };
-            part.decode_entries(&bytes).map_err(|error| ObjectError::Unreadable(key, error))
+            read_part_with(&self.store, self.incarnation, part, read_range)
         });
         join_all(reads).await.into_iter().for_each(|entries| collector.add_entries(entries));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_format::keys::format_slot_key;
+use flotilla_format::keys::{format_node_key, format_slot_key};
 use flotilla_format::{
     BatchPart, FormatError, IncarnationId, Lsn, NodeRecord, Payload, Sequence, ShardId, Slot,
     SlotContent,
@@ -10,8 +10,10 @@ use flotilla_format::{
 use flotilla_store::{ObjectError, Store};
 
 use crate::heartbeat::read_durable_lsn;
+use crate::quorum::BucketSet;
 use crate::recovery::{Recovery, SlotObject, recover_entries};
-use crate::sealed::{is_seal_size, list_slots, read_slots};
+use crate::sealed::read_slots;
+use crate::slots::{is_seal_size, list_slots, read_listed_slot};
 
 /// The most slots that an error names beside the first.
 const MAX_NAMED_SLOT_COUNT: usize = 8;
@@ -33,7 +35,7 @@ pub async fn salvage_log(
     record: &NodeRecord,
 ) -> SalvagedLog {
     let (mut slots, mut parts) = (BTreeMap::new(), BTreeMap::new());
-    for (slot, bytes) in read_slots(store, incarnation, Slot::ZERO).await {
+    for (slot, bytes) in read_slots(store, incarnation, record, Slot::ZERO).await {
         let object = SlotObject::decode(&bytes);
         let batch = object.get_batch().unwrap_or_default();
         for ((lsn, part), (_, entry)) in
@@ -77,10 +79,14 @@ pub(crate) async fn find_restored_payload(
     lsn: Lsn,
 ) -> Result<Payload, ObjectError> {
     let (mut unreadable_slots, mut next_slot) = (Vec::new(), first_slot);
-    let listed_slots = list_slots(store, incarnation, first_slot).await;
-    for (slot, entry) in listed_slots.into_iter().filter(|(_, entry)| !is_seal_size(entry.size)) {
-        let Some(object) = store.get_sized(&entry.key, None, entry.size).await else { continue };
-        let object = SlotObject::decode(&object.bytes);
+    let record = store.read_value::<NodeRecord>(&format_node_key(incarnation)).await?.value;
+    let buckets = BucketSet::open(store, &record.log_buckets).await;
+    let listed_slots = list_slots(&buckets, incarnation, first_slot, true).await.slots;
+    for (slot, listed) in listed_slots.into_iter().filter(|(_, listed)| !is_seal_size(listed.size))
+    {
+        let key = format_slot_key(incarnation, slot);
+        let Some(bytes) = read_listed_slot(&buckets, &key, listed).await else { continue };
+        let object = SlotObject::decode(&bytes);
         let batch = object.get_batch();
         let copy = batch.into_iter().flatten().find(|(entry_lsn, _)| *entry_lsn == lsn);
         if let Some((_, entry)) = copy

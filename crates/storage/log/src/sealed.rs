@@ -1,26 +1,26 @@
 //! Reads the slots of another incarnation's log, and deletes a sealed log.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_format::keys::{
-    format_blob_prefix, format_log_prefix, format_node_key, format_segment_prefix, format_slot_key,
-    parse_key_id,
-};
-use flotilla_format::{
-    IncarnationId, LogEntry, NodeRecord, NodeStatus, Slot, SlotContent, StoredFormat,
-};
+use flotilla_format::keys::{format_blob_prefix, format_node_key, format_segment_prefix};
+use flotilla_format::{IncarnationId, LogEntry, NodeRecord, NodeStatus, Slot};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
-use flotilla_store::{ObjectEntry, ObjectError, Store};
-use futures::{StreamExt, stream};
+use flotilla_store::{LogBucketState, ObjectError, Store};
+use futures::future::join_all;
 
 use crate::heartbeat::read_durable_lsn;
+use crate::quorum::{BucketSet, Member};
 use crate::recovery::{Recovery, SlotObject, recover_entries};
+use crate::slots::{is_batch_size, list_bucket_slots, list_slots, read_listed_slots};
 
-const MAX_CONCURRENT_READS: usize = 96;
+/// A log bucket that takes longer is asked again in the next round of collections.
+const DELETION_LISTING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns a node record, and the entries after its segments. Together they have every entry that was
-/// durable before the call, and only entries that a sealer would recover. It writes nothing.
+/// durable before the call. While a log bucket is down, they may also have unacknowledged entries that a
+/// sealer will not recover. It writes nothing.
 pub async fn read_log_tail(
     store: &Store,
     incarnation: IncarnationId,
@@ -30,15 +30,25 @@ pub async fn read_log_tail(
     if record.status == NodeStatus::Sealed {
         return Ok((record, Vec::new()));
     }
+    let buckets = &BucketSet::open(store, &record.log_buckets).await;
+    buckets.check_quorum_exists()?;
+    let list_stored_batches = async || {
+        let mut listing = list_slots(buckets, incarnation, record.first_slot, true).await;
+        // A bucket that has not answered may have a copy of any batch.
+        let silent_count = record.log_buckets.len().saturating_sub(listing.bucket_count);
+        let min_count = buckets.quorum_size.saturating_sub(silent_count).max(1);
+        listing.slots.retain(|_, listed| listed.batch_count >= min_count);
+        listing.slots
+    };
     // First, so that the listing has all batches up to it.
     let heartbeat_lsn = read_durable_lsn(store, incarnation).await;
-    let mut slots = read_slots(store, incarnation, record.first_slot).await;
+    let mut slots = read_listed_slots(buckets, incarnation, list_stored_batches().await).await;
     // A listing is no snapshot. What a batch shows to be durable was stored before it, in a lower slot.
     let last_batch = slots.iter().rfind(|(_, bytes)| is_batch_size(bytes.len() as u64));
     let last_slot = last_batch.map_or(Slot::ZERO, |(slot, _)| *slot);
-    let mut unread_slots = list_slots(store, incarnation, record.first_slot).await;
+    let mut unread_slots = list_stored_batches().await;
     unread_slots.retain(|slot, _| *slot < last_slot && !slots.contains_key(slot));
-    slots.extend(read_listed_slots(store, unread_slots).await);
+    slots.extend(read_listed_slots(buckets, incarnation, unread_slots).await);
     // The segments of this later record have the entries of all slots that were deleted meanwhile.
     let record = store.read_value::<NodeRecord>(&key).await?.value;
     if record.status == NodeStatus::Sealed {
@@ -51,61 +61,59 @@ pub async fn read_log_tail(
     Ok((NodeRecord { damaged_slot, ..record }, entries))
 }
 
-/// Returns the bytes of the listed slots from `first_slot` on.
+/// Returns one copy of each listed slot from `first_slot` on: a batch before a seal, and an intact copy before a
+/// damaged one.
 pub async fn read_slots(
     store: &Store,
     incarnation: IncarnationId,
+    record: &NodeRecord,
     first_slot: Slot,
 ) -> BTreeMap<Slot, Bytes> {
-    read_listed_slots(store, list_slots(store, incarnation, first_slot).await).await
+    let buckets = BucketSet::open(store, &record.log_buckets).await;
+    let listing = list_slots(&buckets, incarnation, first_slot, true).await;
+    read_listed_slots(&buckets, incarnation, listing.slots).await
 }
 
-async fn read_listed_slots(
-    store: &Store,
-    slots: BTreeMap<Slot, ObjectEntry>,
-) -> BTreeMap<Slot, Bytes> {
-    let reads = stream::iter(slots).map(|(slot, entry)| async move {
-        Some((slot, store.get_sized(&entry.key, None, entry.size).await?.bytes))
-    });
-    reads.buffer_unordered(MAX_CONCURRENT_READS).filter_map(std::future::ready).collect().await
-}
-
-/// Deletes the batches, segments and blobs of a sealed incarnation whose record lists no segment.
-/// Seals stay forever: without them, a paused owner could acknowledge commits again.
+/// Deletes the batches, segments and blobs of a sealed incarnation whose `record` lists no segment.
+/// Seals and fences stay forever: without them, a paused owner could acknowledge commits again.
 ///
-/// Returns whether none was left. Otherwise their deletion is only queued.
-pub async fn delete_log_objects(store: &Store, incarnation: IncarnationId) -> bool {
-    let slots = list_slots(store, incarnation, Slot::ZERO).await.into_values();
+/// Returns whether none was left. Otherwise their deletion is only queued, or a log bucket is down.
+pub async fn delete_log_objects(
+    store: &Store,
+    incarnation: IncarnationId,
+    record: &NodeRecord,
+) -> bool {
+    let current_ids = BucketSet::from_current(store).ids;
+    let delete_in_bucket = async |member: Member| {
+        let deletion = delete_bucket_objects(&member, incarnation);
+        let Some(id) = member.get_id() else { return deletion.await };
+        let is_deleted = match member.get_state() {
+            LogBucketState::Up => {
+                store.get_runtime().run_with_timeout(DELETION_LISTING_TIMEOUT, deletion).await
+            }
+            _ => None,
+        };
+        // A retired bucket may never answer again.
+        is_deleted.unwrap_or(!current_ids.contains(&id))
+    };
+    let members = BucketSet::open(store, &record.log_buckets).await.list_with_main_bucket();
+    join_all(members.into_iter().map(delete_in_bucket)).await.into_iter().all(|is_empty| is_empty)
+}
+
+async fn delete_bucket_objects(
+    Member { store, bucket }: &Member,
+    incarnation: IncarnationId,
+) -> bool {
+    let slots = list_bucket_slots(store, incarnation, Slot::ZERO).await.into_values();
     let mut keys: Vec<_> = slots
         .filter(|entry| is_batch_size(entry.size) || is_mutated(Mutation::DeleteSeals))
         .map(|entry| entry.key)
         .collect();
-    for prefix in [format_segment_prefix(incarnation), format_blob_prefix(incarnation)] {
+    let segment_prefix = bucket.is_none().then(|| format_segment_prefix(incarnation));
+    for prefix in segment_prefix.into_iter().chain([format_blob_prefix(incarnation)]) {
         keys.extend(store.list(&prefix).await.into_iter().map(|entry| entry.key));
     }
     let is_deleted = keys.is_empty();
     store.enqueue_deletion(keys);
     is_deleted
-}
-
-/// Returns the listed slots from `first_slot` on.
-pub(crate) async fn list_slots(
-    store: &Store,
-    incarnation: IncarnationId,
-    first_slot: Slot,
-) -> BTreeMap<Slot, ObjectEntry> {
-    let prefix = format_log_prefix(incarnation);
-    let entries = match first_slot.get_previous() {
-        Some(slot) => store.list_after(&prefix, &format_slot_key(incarnation, slot)).await,
-        None => store.list(&prefix).await,
-    };
-    entries.into_iter().filter_map(|entry| Some((Slot(parse_key_id(&entry.key)?), entry))).collect()
-}
-
-pub(crate) fn is_batch_size(slot_size: u64) -> bool {
-    slot_size > SlotContent::Seal.encode().len() as u64
-}
-
-pub(crate) fn is_seal_size(slot_size: u64) -> bool {
-    slot_size == SlotContent::Seal.encode().len() as u64
 }

@@ -115,7 +115,7 @@ impl Log {
             }
             // The period includes the uploads, since a sealer must read all that is newer.
             timer = self.runtime.sleep(self.config.segment_period);
-            self.delete_segmented_slots(&store, &record.value);
+            self.delete_segmented_slots(&record.value);
             if deferred_count < MAX_DEFERRED_PERIOD_COUNT
                 && !self.is_publication_due(&record.value, &groups)
             {
@@ -144,12 +144,13 @@ impl Log {
     }
 
     /// It runs a period after `record` was stored, so that a reader finds the slots of a recent record.
-    fn delete_segmented_slots(&self, store: &Store, record: &NodeRecord) {
+    fn delete_segmented_slots(&self, record: &NodeRecord) {
         self.state.lock().locations.remove_entries(record.segmented_lsn);
         let first_slot =
             std::mem::replace(&mut self.retention.lock().first_slot, record.first_slot);
         let slots = first_slot.iterate_until(record.first_slot);
-        store.enqueue_deletion(slots.map(|slot| format_slot_key(self.incarnation, slot)).collect());
+        self.buckets
+            .enqueue_deletion(slots.map(|slot| format_slot_key(self.incarnation, slot)).collect());
     }
 
     /// Returns false if another node has changed the node record.
@@ -190,18 +191,19 @@ impl Log {
         self.unsegmented_bytes.fetch_sub(size as u64, Ordering::Relaxed);
 
         // Only now does no stored node record, and no write in flight, refer to these objects.
-        let mut keys = Vec::new();
+        let (mut keys, mut blob_keys) = (Vec::new(), Vec::new());
         for SegmentGroup { segments, blobs, .. } in dropped_groups {
             for segment in segments {
                 keys.push(format_segment_key(self.incarnation, segment.id));
                 self.retention.lock().segment_ids.remove(&segment.id);
             }
             for blob in blobs {
-                keys.extend(format_blob_keys(blob));
+                blob_keys.extend(format_blob_keys(blob));
                 self.discard_blob(blob);
             }
         }
         store.enqueue_deletion(keys);
+        self.buckets.clone().into_blob_buckets().enqueue_deletion(blob_keys);
         true
     }
 

@@ -9,10 +9,12 @@ use bytes::Bytes;
 use flotilla_format::keys::format_slot_key;
 use flotilla_format::{BatchPart, Lsn, Slot};
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{PutCondition, PutOutcome};
 use futures::future::select;
 
 use crate::batcher::{Batch, Step};
+use crate::quorum::Member;
 use crate::{ConfirmationTicket, Log};
 
 const WINDOW_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -22,6 +24,7 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A slot's bytes never change, so an upload can be repeated.
 struct Upload {
     slot: Slot,
+    key: String,
     lsns: Vec<Lsn>,
     bytes: Bytes,
     parts: Vec<(Lsn, BatchPart)>,
@@ -36,8 +39,8 @@ impl Log {
         loop {
             let now = self.runtime.get_monotonic_time();
             let is_link_needed = self.log_store.is_backlog_awaited();
-            let latencies = self.log_store.get_log_latencies();
-            let request_spacing = self.log_store.get_request_spacing();
+            let latencies = self.buckets.get_upload_latencies();
+            let request_spacing = self.buckets.get_request_spacing();
             let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
                 batcher.set_latencies(latencies);
@@ -74,30 +77,33 @@ impl Log {
         let (bytes, parts) = summary.encode_batch(slot, entries);
         metrics::counter!("flotilla_log_batches_total").increment(1);
         metrics::counter!("flotilla_log_bytes_total").increment(bytes.len() as u64);
-        Upload { slot, lsns, bytes, parts, ticket: self.confirmations.take_request_ticket() }
+        Upload {
+            slot,
+            key: format_slot_key(self.incarnation, slot),
+            lsns,
+            bytes,
+            parts,
+            ticket: self.confirmations.take_request_ticket(),
+        }
     }
 
     /// Makes one attempt. After a failure, the batcher repeats the entries in a later slot.
     async fn upload_slot(self: Arc<Self>, upload: Arc<Upload>) {
-        let key = format_slot_key(self.incarnation, upload.slot);
         let start_time = self.runtime.get_monotonic_time();
-        let mut put =
-            pin!(self.log_store.try_put_if(&key, upload.bytes.clone(), PutCondition::Absent));
-        let result = loop {
-            match self.runtime.run_with_timeout(STALL_CHECK_INTERVAL, &mut put).await {
-                Some(result) => break result,
+        let upload_copy =
+            |member: &Member| self.clone().upload_copy(member.clone(), upload.clone());
+        let quorum_size = self.buckets.get_quorum_size(Mutation::AcknowledgeOneCopy);
+        let mut copies = pin!(self.buckets.request_quorum(quorum_size, upload_copy));
+        let is_stored = loop {
+            match self.runtime.run_with_timeout(STALL_CHECK_INTERVAL, &mut copies).await {
+                Some(is_stored) => break is_stored,
                 None if upload.lsns.last() <= Some(&self.get_durable_lsn()) => return,
                 None => {}
             }
         };
-        match result {
-            Ok(PutOutcome::Stored(_)) => {}
-            Ok(PutOutcome::Superseded(_)) => return self.stop_as_fenced("a log slot is sealed"),
-            Err(error) => {
-                tracing::debug!(key, %error, "a log upload failed");
-                self.state.lock().batcher.record_failure(&upload.lsns);
-                return self.upload_signal.notify_one();
-            }
+        if !is_stored {
+            self.state.lock().batcher.record_failure(&upload.lsns);
+            return self.upload_signal.notify_one();
         }
         let overdue_delay = self.record_upload(&upload);
         let latency = self.runtime.get_elapsed_time(start_time);
@@ -105,6 +111,35 @@ impl Log {
         if latency > 4 * overdue_delay {
             metrics::counter!("flotilla_log_stalls_total").increment(1);
         }
+    }
+
+    /// Returns whether the bucket has stored the batch.
+    async fn upload_copy(
+        self: Arc<Self>,
+        Member { store, bucket }: Member,
+        upload: Arc<Upload>,
+    ) -> bool {
+        bucket.iter().for_each(|b| b.record_upload_start(self.runtime.get_monotonic_time()));
+        match store.try_put_if(&upload.key, upload.bytes.clone(), PutCondition::Absent).await {
+            Ok(PutOutcome::Stored(_)) => {}
+            // One seal is enough, since a sealer freezes the node record first.
+            Ok(PutOutcome::Superseded(_)) => {
+                self.stop_as_fenced("a log slot is sealed");
+                return false;
+            }
+            Err(error) => {
+                tracing::debug!(upload.key, %error, "a log upload failed");
+                return false;
+            }
+        }
+        bucket.iter().for_each(|bucket| bucket.record_upload_success());
+        if is_mutated(Mutation::AdvanceWindowOnOneCopy) {
+            self.state.lock().batcher.record_upload(upload.slot, &[]);
+        }
+        if is_mutated(Mutation::ConfirmByOneUpload) {
+            self.confirmations.record_success(upload.ticket);
+        }
+        true
     }
 
     /// Returns the overdue delay.

@@ -46,7 +46,7 @@ pub async fn collect_sealed_log(
         let emptied = NodeRecord { version, writer, segments, damaged_slot: None, ..record.value };
         record = store.swap_value(&key, Some(&record.version), emptied).await?.into_current();
     }
-    Ok(delete_log_objects(store, target).await)
+    Ok(delete_log_objects(store, target, &record.value).await)
 }
 
 /// Returns the last record of each shard in the readable segments, including the shards that `target` gave

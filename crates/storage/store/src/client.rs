@@ -20,7 +20,7 @@ use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
 use crate::link::{Backlog, Link};
 use crate::{
-    Latencies, LatencyTracker, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
+    Latencies, LatencyTracker, LogBuckets, ObjectEntry, ObjectVersion, PutCondition, StoreBackend,
     StoreBackends, StoreError, StoredObject, TrafficClass,
 };
 
@@ -72,6 +72,7 @@ pub struct Store {
     runtime: Runtime,
     class: TrafficClass,
     fairness_key: u64,
+    log_buckets: Option<Arc<LogBuckets>>,
 }
 
 impl Store {
@@ -90,7 +91,36 @@ impl Store {
             download_times: Mutex::default(),
             latencies: Default::default(),
         };
-        Self { shared: Arc::new(shared), runtime, class: TrafficClass::Awaited, fairness_key: 0 }
+        let (shared, class) = (Arc::new(shared), TrafficClass::Awaited);
+        Self { shared, runtime, class, fairness_key: 0, log_buckets: None }
+    }
+
+    /// Without them, a client of the main bucket reaches only the logs that are in that bucket.
+    pub fn with_log_buckets(self, log_buckets: Option<Arc<LogBuckets>>) -> Self {
+        Self { log_buckets, ..self }
+    }
+
+    pub fn get_log_buckets(&self) -> Option<&Arc<LogBuckets>> {
+        self.log_buckets.as_ref()
+    }
+
+    pub(crate) fn with_bucket_of(&self, other: &Self) -> Self {
+        Self {
+            shared: other.shared.clone(),
+            runtime: self.runtime.clone(),
+            log_buckets: None,
+            ..*self
+        }
+    }
+
+    /// Returns the pool on which the requests of this client run.
+    pub fn get_pool(&self) -> Pool {
+        self.class.get_pool()
+    }
+
+    /// Returns when the bucket last answered a request of any class.
+    pub fn get_last_success_time(&self) -> Duration {
+        *self.shared.last_success_time.lock()
     }
 
     pub fn with_class(&self, class: TrafficClass) -> Self {
@@ -208,10 +238,12 @@ impl Store {
         request: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         let start_time = self.runtime.get_monotonic_time();
-        let output = self.record_response(request).await?;
-        let latency = self.runtime.get_elapsed_time(start_time);
-        self.get_latency_tracker(method).lock().record_latency(latency);
-        Ok(output)
+        let result = self.record_response(request).await;
+        if is_answer(&result) {
+            let latency = self.runtime.get_elapsed_time(start_time);
+            self.get_latency_tracker(method).lock().record_latency(latency);
+        }
+        result
     }
 
     async fn record_response<T>(
@@ -223,7 +255,7 @@ impl Store {
         let is_refused = matches!(result, Err(StoreError::Throttled(_)));
         self.shared.throttle.lock().record_response(is_refused, now);
         // Heartbeats succeed more often than this.
-        if result.is_ok()
+        if is_answer(&result)
             && now
                 > std::mem::replace(&mut *self.shared.last_success_time.lock(), now) + STALL_TIMEOUT
         {
@@ -320,6 +352,10 @@ impl Store {
         entries.sort_by(|left, right| left.key.cmp(&right.key));
         entries
     }
+}
+
+fn is_answer<T>(result: &Result<T, StoreError>) -> bool {
+    matches!(result, Ok(_) | Err(StoreError::NotFound))
 }
 
 async fn get_if_present(

@@ -5,6 +5,7 @@ mod client;
 mod deletion;
 mod latency;
 mod link;
+mod log_buckets;
 mod objects;
 mod probe;
 mod s3;
@@ -18,6 +19,10 @@ pub use client::{MAX_SMALL_BYTES, PutOutcome, Store, try_put_if};
 pub use latency::Latencies;
 use latency::LatencyTracker;
 pub use link::Backlog;
+pub use log_buckets::{
+    ConnectionCheck, LogBucket, LogBucketRef, LogBucketSettings, LogBucketState, LogBuckets,
+    StoreConnector, read_registry,
+};
 pub use objects::{ObjectError, SwapOutcome, Versioned, decode_object};
 pub use probe::check_store;
 pub use s3::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};

@@ -3,6 +3,7 @@
 mod disk;
 mod interception;
 mod link;
+mod log_buckets;
 mod network;
 mod platform;
 mod store;
@@ -11,6 +12,7 @@ mod store_request;
 pub use disk::Disk;
 pub use interception::{Effect, Interception, Phase};
 pub use link::{Link, LinkProfile};
+pub use log_buckets::{ZONE_COUNT, format_bucket_key, format_zone_name};
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform};
 pub use store::{Store, StoreProfile};

@@ -6,7 +6,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_store::{
-    ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
+    ConnectionCheck, ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends,
+    StoreError, StoredObject,
 };
 use flotilla_teststore::link::Direction;
 use flotilla_teststore::object_map::{
@@ -17,12 +18,15 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::interception::{Interceptor, Phase};
-use super::{Link, Method, StoreRequest};
+use super::log_buckets::LogBucketStates;
+use super::{Link, Method, StoreRequest, ZONE_COUNT, format_bucket_key};
 use crate::executor::{self, ProcessId, random, sleep};
 use crate::statistics::{count_event, count_events};
 
 const STALL_DURATION: Duration = Duration::from_millis(300);
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(10);
+const CROSS_ZONE_DELAY: Duration = Duration::from_millis(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 const LATE_LANDING_RANGE_MS: Range<u64> = 4..32_768;
 
@@ -32,6 +36,10 @@ pub struct StoreProfile {
     pub latency: Range<Duration>,
     /// How much longer than other requests a PUT takes.
     pub put_delay: Duration,
+    /// How much longer than those of a log bucket the requests of the main bucket take.
+    pub main_bucket_delay: Range<Duration>,
+    /// A request to a log bucket needs a new connection.
+    pub reconnection_probability: f64,
     pub stall_probability: f64,
     /// The request fails without effect: status 503, or 409 for a conditional write.
     pub refusal_probability: f64,
@@ -46,6 +54,8 @@ impl Default for StoreProfile {
         Self {
             latency: Duration::from_millis(5)..Duration::from_millis(10),
             put_delay: Duration::ZERO,
+            main_bucket_delay: Duration::ZERO..Duration::ZERO,
+            reconnection_probability: 0.01,
             stall_probability: 0.001,
             refusal_probability: 0.0,
             lost_response_probability: 0.0,
@@ -60,14 +70,26 @@ pub struct Store {
     pub interceptor: Interceptor<StoreRequest>,
     /// The responses to all machines pass through it before their own links.
     pub shared_download_link: Link,
+    pub log_buckets: Mutex<LogBucketStates>,
     objects: Mutex<ObjectMap>,
     links: Mutex<BTreeMap<usize, Arc<Link>>>,
 }
 
 impl Store {
     pub fn connect(self: &Arc<Self>, machine: usize, process: ProcessId) -> StoreBackends {
-        let client = Arc::new(Client { store: self.clone(), machine, process });
+        let client = self.connect_bucket(machine, process, None, None);
         StoreBackends { log: client.clone(), background: client }
+    }
+
+    pub(super) fn connect_bucket(
+        self: &Arc<Self>,
+        machine: usize,
+        process: ProcessId,
+        bucket: Option<usize>,
+        check: Option<ConnectionCheck>,
+    ) -> Arc<dyn StoreBackend> {
+        let connection = Mutex::default();
+        Arc::new(Client { store: self.clone(), machine, process, bucket, check, connection })
     }
 
     pub fn get_link(&self, machine: usize) -> Arc<Link> {
@@ -160,12 +182,32 @@ struct Client {
     store: Arc<Store>,
     machine: usize,
     process: ProcessId,
+    bucket: Option<usize>,
+    check: Option<ConnectionCheck>,
+    /// The restart count of the bucket when the last connection was established.
+    connection: Mutex<Option<u64>>,
 }
 
 impl Client {
+    /// Returns the restart count of the store process that the connection leads to.
+    async fn acquire_connection(&self) -> Result<u64, StoreError> {
+        let restart_count = self.store.get_restart_count(self.bucket);
+        let probability = self.store.profile.lock().reconnection_probability;
+        if let Some(check) = &self.check
+            && (*self.connection.lock() != Some(restart_count)
+                || random::generate_bool(probability))
+        {
+            let result = executor::run_with_timeout(CONNECT_TIMEOUT, check()).await;
+            result.unwrap_or_else(|| Err(create_error("the connection timed out")))?;
+            *self.connection.lock() = Some(restart_count);
+        }
+        Ok(restart_count)
+    }
+
     fn describe_request(&self, method: Method, key: &str, body: Bytes) -> StoreRequest {
         StoreRequest {
             machine: self.machine,
+            bucket: self.bucket,
             method,
             key: key.to_owned(),
             body,
@@ -187,7 +229,7 @@ impl Client {
         };
         let is_conflict = request.is_conditional && random::generate_bool(0.5);
         let refusal = if is_conflict { StoreError::Rejected } else { create_slow_down_error() };
-        let (store, key) = (self.store.clone(), key.to_owned());
+        let (store, key) = (self.store.clone(), format_bucket_key(self.bucket, key));
         let effect = async move { store.put_object(&key, bytes, condition) };
         self.send_request(request, paced_chunks, refusal, effect).await
     }
@@ -203,6 +245,7 @@ impl Client {
         if self.process.is_killed() {
             return Err(create_error("the process was killed"));
         }
+        let restart_count = self.acquire_connection().await?;
         let class = format!("{}.{}", request.method, request.get_directory());
         count_event(&format!("store.{class}"));
         let count_bytes = |byte_count: &usize| {
@@ -218,7 +261,12 @@ impl Client {
                 paced_chunks.unwrap_or_else(|| stream::iter([request.body.clone()]).boxed());
             link.upload_request(chunks.map(|chunk| chunk.len()).inspect(count_bytes)).await;
             let (sender, receiver) = oneshot::channel();
-            let exchange = Exchange { store: self.store.clone(), process: self.process, request };
+            let exchange = Exchange {
+                store: self.store.clone(),
+                process: self.process,
+                request,
+                restart_count,
+            };
             executor::spawn(exchange.run(refusal, effect, sender));
             let response = receiver.await.map_err(|_| create_error("connection reset"))?;
             let body_bytes = response.as_ref().map_or(0, T::get_size);
@@ -253,6 +301,8 @@ struct Exchange {
     store: Arc<Store>,
     process: ProcessId,
     request: StoreRequest,
+    /// See `Client::acquire_connection`.
+    restart_count: u64,
 }
 
 impl Exchange {
@@ -262,13 +312,20 @@ impl Exchange {
         effect: impl Future<Output = Result<T, StoreError>>,
         sender: oneshot::Sender<Result<T, StoreError>>,
     ) {
-        let Self { store, process, request } = self;
+        let Self { store, process, request, restart_count } = self;
         let start_time = executor::get_time();
         let profile = store.profile.lock().clone();
         let mut latency = random::generate_duration(profile.latency)
             + TRANSFER_TIME_PER_BYTE * request.body.len() as u32;
         if request.method == Method::Put {
             latency += profile.put_delay;
+        }
+        match request.get_bucket_zone() {
+            Some(zone) if zone != request.machine % ZONE_COUNT => latency += CROSS_ZONE_DELAY,
+            None if !profile.main_bucket_delay.is_empty() => {
+                latency += random::generate_duration(profile.main_bucket_delay)
+            }
+            _ => {}
         }
         if draw_fault("fault.store_stall", profile.stall_probability) {
             latency += STALL_DURATION;
@@ -290,7 +347,9 @@ impl Exchange {
             sender = None;
             sleep(random::generate_log_uniform_duration(LATE_LANDING_RANGE_MS)).await;
         }
-        if !store.interceptor.apply_rules(Phase::Request, &request).await {
+        if !store.interceptor.apply_rules(Phase::Request, &request).await
+            || store.get_restart_count(request.bucket) != restart_count
+        {
             return;
         }
         let response = effect.await;
@@ -298,7 +357,7 @@ impl Exchange {
             "node-{}: {} {} ({} bytes, sent at {start_time:.6?}): {:?}",
             request.machine,
             request.method,
-            request.key,
+            format_bucket_key(request.bucket, &request.key),
             request.body.len(),
             response.as_ref().map(drop),
         );
@@ -337,22 +396,28 @@ impl StoreBackend for Client {
             offset: range.as_ref().map_or(0, |range| range.start),
             ..self.describe_request(Method::Get, key, Bytes::new())
         };
-        let (store, key) = (self.store.clone(), key.to_owned());
+        let (store, key) = (self.store.clone(), format_bucket_key(self.bucket, key));
         let effect = async move { store.get_range(&key, range) };
         self.send_request(request, None, create_slow_down_error(), effect).await
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
         let request = self.describe_request(Method::List, prefix, Bytes::new());
-        let (store, prefix) = (self.store.clone(), prefix.to_owned());
-        let effect = async move { Ok(store.list_in_pages(&prefix).await) };
+        let (store, bucket_prefix) = (self.store.clone(), format_bucket_key(self.bucket, ""));
+        let prefix = format_bucket_key(self.bucket, prefix);
+        let effect = async move {
+            let mut entries = store.list_in_pages(&prefix).await;
+            entries.iter_mut().for_each(|entry| drop(entry.key.drain(..bucket_prefix.len())));
+            Ok(entries)
+        };
         self.send_request(request, None, create_slow_down_error(), effect).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         let Some(first_key) = keys.first() else { return Ok(()) };
         let request = self.describe_request(Method::Delete, first_key, Bytes::new());
-        let (store, mut keys) = (self.store.clone(), keys.to_vec());
+        let store = self.store.clone();
+        let mut keys: Vec<_> = keys.iter().map(|key| format_bucket_key(self.bucket, key)).collect();
         // A bulk deletion is not atomic: it may fail after any subset of its keys.
         let is_partial =
             draw_fault("fault.store_partial_deletion", store.profile.lock().refusal_probability);

@@ -1,5 +1,7 @@
 use bytes::Bytes;
 
+use super::ZONE_COUNT;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::Display)]
 #[strum(serialize_all = "lowercase")]
 pub enum Method {
@@ -13,6 +15,8 @@ pub enum Method {
 #[derive(Clone, Debug, Hash)]
 pub struct StoreRequest {
     pub machine: usize,
+    /// The number of a log bucket, or `None` for the main bucket.
+    pub bucket: Option<usize>,
     pub method: Method,
     /// The key, the prefix of a listing, or the first key of a bulk deletion.
     pub key: String,
@@ -27,6 +31,10 @@ pub struct StoreRequest {
 impl StoreRequest {
     pub fn is_request_for(&self, method: Method, prefix: &str) -> bool {
         self.method == method && self.key.starts_with(prefix)
+    }
+
+    pub fn get_bucket_zone(&self) -> Option<usize> {
+        self.bucket.map(|number| number % ZONE_COUNT)
     }
 
     /// Returns the key's first component, which names the kind of object.

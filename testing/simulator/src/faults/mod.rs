@@ -5,6 +5,7 @@ mod links;
 mod processes;
 mod repair;
 mod trigger;
+mod zones;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::statistics::count_event;
 
 pub use processes::seal_from_outside;
 pub use repair::RepairFindings;
+pub use zones::ZoneFault;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "snake_case")]

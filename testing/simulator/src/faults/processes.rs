@@ -128,9 +128,14 @@ impl Cluster {
     }
 
     pub(super) async fn seal_healthy_node(self: &Rc<Self>) {
-        let (machine, mut interceptions) = self.choose_victim().await;
+        let (machine, interceptions) = self.choose_victim().await;
+        self.seal_machine(&machine).await;
+        end_interceptions(interceptions);
+    }
+
+    pub(super) async fn seal_machine(self: &Rc<Self>, machine: &Machine) {
         let Some(incarnation) = machine.get_incarnation() else { return };
-        let index = machine.index;
+        let (index, mut interceptions) = (machine.index, Vec::new());
         if random::generate_bool(0.5) {
             // The node does not see that it is frozen, and so continues to write.
             interceptions.push(self.intercept_store(
@@ -176,7 +181,7 @@ async fn shut_down_with_timeout(machine: &Machine) {
 }
 
 /// Usually restarts the machine after a while, with its old disk or an empty one.
-async fn restart_after_delay(machine: &Rc<Machine>) {
+pub(super) async fn restart_after_delay(machine: &Rc<Machine>) {
     sleep(generate_fault_duration()).await;
     if random::generate_bool(0.3) && machine.get_process().is_none() {
         machine.disk.erase();

@@ -23,6 +23,7 @@ mod script;
 mod stopped_shards;
 mod transactions;
 mod write_budget;
+mod zone_rules;
 
 use std::time::Duration;
 
@@ -34,13 +35,37 @@ use self::copied_objects::{AbandonedObject, Omission, Restart};
 use self::degradation::Degradation::{Flapping, Link, PeerDelay, Starvation, StoreDelay};
 use self::degradation::run_degraded_nodes;
 use self::impairments::{Hang, run_impaired_owner};
-use crate::environment::Effect;
+use crate::environment::{Effect, Method};
 use crate::failure::Failure;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// Random settings and random faults under load.
     RandomFaults,
+    /// The same with log buckets, and with faults of zones.
+    RandomZoneFaults,
+    /// One log bucket has the only copy of a batch, and is destroyed.
+    SingleBatchCopy,
+    /// The same for a blob.
+    SingleBlobCopy,
+    /// One log bucket stores a whole window of slots while the others are sealed.
+    WindowInOneBucket,
+    /// The log bucket that lacks a commit answers the sealer first.
+    SealerWithLaggingBucket,
+    /// A sealed log bucket lags by more than a window.
+    LagBeyondTheWindow,
+    /// The fence reaches two log buckets late.
+    DelayedFence,
+    /// A replaced owner can read from the one log bucket that is not sealed.
+    GetFromUnsealedBucket,
+    /// The same with uploads.
+    PutToUnsealedBucket,
+    /// A sealed log bucket restarts empty.
+    EmptyRestartAfterSeal,
+    /// A log bucket is emptied beneath a sealer's connections.
+    BucketEmptiedDuringSeal,
+    /// Two sealers recover different unacknowledged records.
+    SealersWithDifferentTails,
     /// H1: a 10 MB commit beside small ones.
     LargeCommit,
     /// H2: later uploads overtake a stalled one.
@@ -354,7 +379,27 @@ pub enum Scenario {
 impl Scenario {
     pub(crate) async fn run(self) -> Result<(), Failure> {
         match self {
-            Self::RandomFaults => random_faults::run_random_faults().await,
+            Self::RandomFaults => random_faults::run_random_faults(false).await,
+            Self::RandomZoneFaults => random_faults::run_random_faults(true).await,
+            Self::SingleBatchCopy => {
+                zone_rules::run_single_copy(OperationKind::Write, "log/").await
+            }
+            Self::SingleBlobCopy => {
+                zone_rules::run_single_copy(OperationKind::LargeWrite, "blobs/").await
+            }
+            Self::WindowInOneBucket => zone_rules::run_window_on_one_copy().await,
+            Self::SealerWithLaggingBucket => zone_rules::run_sealer_with_lagging_bucket().await,
+            Self::LagBeyondTheWindow => zone_rules::run_lag_beyond_the_window().await,
+            Self::DelayedFence => zone_rules::run_delayed_fence().await,
+            Self::GetFromUnsealedBucket => {
+                zone_rules::run_read_through_unsealed_bucket(Method::Get).await
+            }
+            Self::PutToUnsealedBucket => {
+                zone_rules::run_read_through_unsealed_bucket(Method::Put).await
+            }
+            Self::EmptyRestartAfterSeal => zone_rules::run_empty_restart_after_seal().await,
+            Self::BucketEmptiedDuringSeal => zone_rules::run_bucket_emptied_during_seal().await,
+            Self::SealersWithDifferentTails => zone_rules::run_sealers_with_different_tails().await,
             Self::LargeCommit => hazards::run_large_commit().await,
             Self::StalledUpload => hazards::run_stalled_upload().await,
             Self::PausedOwner => hazards::run_paused_owner().await,

@@ -14,15 +14,21 @@ use crate::environment::{EXTENSIBLE_REQUEST_TIMEOUT, LinkProfile, NetworkProfile
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::Failure;
-use crate::faults::Fault;
+use crate::faults::{Fault, ZoneFault};
 
 const FAULT_PHASE_DURATION: Duration = Duration::from_secs(6);
 const BURST_COUNT: u32 = 20;
 /// With a smaller cache, one request makes dozens of store requests in sequence.
 const MIN_USEFUL_CACHE_BYTES: u64 = 1 << 20;
 
-pub async fn run_random_faults() -> Result<(), Failure> {
-    let cluster = Cluster::new(draw_cluster_config());
+/// With `has_zones`, half of the faults are those of zones.
+pub async fn run_random_faults(has_zones: bool) -> Result<(), Failure> {
+    let mut config = draw_cluster_config();
+    if has_zones {
+        let bucket_count = choose_item(&[0, 1, 3, 3, 3, 3, 3, 3]);
+        config.log_bucket_numbers = Some((0..bucket_count).collect());
+    }
+    let cluster = Cluster::new(config);
     draw_background_faults(&cluster);
     let spare_count = random::generate_integer(0..cluster.machines.len().min(2));
     cluster.machines[spare_count..].iter().for_each(|machine| machine.start());
@@ -35,11 +41,19 @@ pub async fn run_random_faults() -> Result<(), Failure> {
     random::shuffle_items(&mut faults);
     faults.truncate(random::generate_integer(1..Fault::VARIANTS.len()));
     cluster.has_wall_clock_faults.set(faults.contains(&Fault::WallClock));
+    let mut zone_faults = ZoneFault::VARIANTS.to_vec();
+    if has_zones {
+        random::shuffle_items(&mut zone_faults);
+        zone_faults.truncate(random::generate_integer(1..ZoneFault::VARIANTS.len() + 1));
+    }
     let end_time = executor::get_time() + FAULT_PHASE_DURATION;
     let injectors = (0..choose_item(&[1, 2, 2, 3])).map(async |_| {
         while executor::get_time() < end_time {
             sleep(random::generate_log_uniform_duration(16..1024)).await;
-            cluster.inject_fault(choose_item(&faults)).await;
+            match has_zones && random::generate_bool(0.5) {
+                true => cluster.inject_zone_fault(choose_item(&zone_faults)).await,
+                false => cluster.inject_fault(choose_item(&faults)).await,
+            }
         }
     });
     join(join_all(injectors), start_bursts(&cluster)).await;
@@ -105,6 +119,7 @@ pub(super) fn draw_background_faults(cluster: &Cluster) {
         lost_response_probability: draw_probability(),
         late_landing_probability: draw_probability(),
         put_delay: Duration::from_millis(choose_item(&[0, 0, 0, 30])),
+        ..StoreProfile::default()
     };
     let network_profile = NetworkProfile {
         delay_probability: draw_probability(),

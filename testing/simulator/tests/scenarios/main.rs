@@ -16,6 +16,36 @@ fn assert_seeds_pass(scenario: Scenario, seed_count: u64) -> Summary {
 }
 
 #[test]
+fn guarantees_hold_under_random_faults_of_zones() {
+    let summary = assert_seeds_pass(Scenario::RandomZoneFaults, 300);
+    for event in
+        ["fault.asymmetric_cut", "fault.bucket_change", "fault.bucket_destroyed", "fault.zone_cut"]
+    {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 10, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn quorum_rules_hold_in_their_races() {
+    for scenario in [
+        Scenario::SingleBatchCopy,
+        Scenario::SingleBlobCopy,
+        Scenario::WindowInOneBucket,
+        Scenario::SealerWithLaggingBucket,
+        Scenario::LagBeyondTheWindow,
+        Scenario::DelayedFence,
+        Scenario::GetFromUnsealedBucket,
+        Scenario::PutToUnsealedBucket,
+        Scenario::EmptyRestartAfterSeal,
+        Scenario::BucketEmptiedDuringSeal,
+        Scenario::SealersWithDifferentTails,
+    ] {
+        assert_seeds_pass(scenario, 10);
+    }
+}
+
+#[test]
 fn guarantees_hold_under_random_faults() {
     let summary = assert_seeds_pass(Scenario::RandomFaults, 300);
     for event in [

@@ -4,6 +4,7 @@ mod changes;
 mod download;
 mod export;
 mod layers;
+mod log_stores;
 mod node_records;
 mod repair;
 mod verify;
@@ -17,15 +18,16 @@ use flotilla_format::keys::CLUSTER_KEY;
 use flotilla_pages::{PageError, Version};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::inspect::{BucketReader, ShardView};
-use flotilla_store::{Store, StoreError};
+use flotilla_store::{LogBucketSettings, Store, StoreError};
 use flotilla_system::SystemPlatform;
 
 pub use export::{BucketExportArguments, export_from_bucket};
 pub use repair::{RepairArguments, repair_bucket};
 pub use verify::verify_bucket;
 
+use self::log_stores::open_log_stores;
 use super::run_until_signal;
-use crate::store_arguments::{connect_store, describe_store};
+use crate::store_arguments::StoreArguments;
 
 /// `Store` retries forever, so each step has a timeout.
 const READ_TIMEOUT: Duration = Duration::from_secs(300);
@@ -36,13 +38,8 @@ Environment:
   AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_SESSION_TOKEN
   configure the store, as for `flotilla node`. Only `repair --yes` needs write permission.")]
 pub struct BucketArguments {
-    /// Location of the cluster
-    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
-    store: String,
-
-    /// Use the machine's or pod's AWS role instead of AWS_ACCESS_KEY_ID
-    #[arg(long)]
-    instance_credentials: bool,
+    #[command(flatten)]
+    stores: StoreArguments,
 
     /// Print JSON
     #[arg(long)]
@@ -53,6 +50,8 @@ struct Bucket {
     runtime: Runtime,
     store: Store,
     reader: Arc<BucketReader>,
+    /// Of the log buckets that the command does without.
+    log_store_errors: Vec<String>,
 }
 
 impl Bucket {
@@ -87,19 +86,30 @@ fn run_on_bucket(
     arguments: &BucketArguments,
     command: impl AsyncFnOnce(Bucket) -> Result<()>,
 ) -> Result<()> {
+    run_without_log_stores(arguments, Vec::new(), command)
+}
+
+/// Like `run_on_bucket`, without the log buckets `abandoned_names`.
+fn run_without_log_stores(
+    arguments: &BucketArguments,
+    abandoned_names: Vec<String>,
+    command: impl AsyncFnOnce(Bucket) -> Result<()>,
+) -> Result<()> {
     let platform = SystemPlatform::new().context("cannot start threads")?;
     let runtime = Runtime::new(platform.clone());
     platform.run_main(run_until_signal(async {
-        let backends = connect_store(&arguments.store, arguments.instance_credentials)?;
-        let store = Store::new(runtime.clone(), &backends);
-        let reader = runtime.run_on(Pool::Background, open_reader(store.clone())).await;
-        let reader =
-            reader.with_context(|| format!("cannot read {}", describe_store(&arguments.store)))?;
-        command(Bucket { runtime, store, reader: Arc::new(reader) }).await
+        let (backends, settings) = arguments.stores.connect_stores()?;
+        let settings = LogBucketSettings { abandoned_names, ..settings };
+        let opening = open_bucket(Store::new(runtime.clone(), &backends), settings);
+        let bucket = runtime.run_on(Pool::Background, opening).await;
+        command(
+            bucket.with_context(|| format!("cannot read {}", arguments.stores.describe_store()))?,
+        )
+        .await
     }))
 }
 
-async fn open_reader(store: Store) -> Result<BucketReader> {
+async fn open_bucket(store: Store, settings: LogBucketSettings) -> Result<Bucket> {
     // A single request, so that a wrong endpoint or wrong credentials are reported at once.
     match store.try_get(CLUSTER_KEY).await {
         Err(StoreError::NotFound) => {
@@ -107,7 +117,12 @@ async fn open_reader(store: Store) -> Result<BucketReader> {
         }
         result => result?,
     };
-    Ok(BucketReader::open(store).await?)
+    let (store, log_store_errors) = open_log_stores(store, settings).await?;
+    for error in &log_store_errors {
+        eprintln!("warning: continuing without the log store {error}");
+    }
+    let reader = Arc::new(BucketReader::open(store.clone()).await?);
+    Ok(Bucket { runtime: store.get_runtime().clone(), store, reader, log_store_errors })
 }
 
 /// Separates damage, as the inner error, from a failure to reach the store.

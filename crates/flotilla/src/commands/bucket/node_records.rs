@@ -27,7 +27,7 @@ pub async fn verify_log(
         }
     }
     if !is_collected {
-        for (slot, bytes) in read_slots(store, incarnation, record.first_slot).await {
+        for (slot, bytes) in read_slots(store, incarnation, &record, record.first_slot).await {
             let result = SlotContent::decode(&bytes).and(BatchSummary::decode_from_slot(&bytes));
             let key = format_slot_key(incarnation, slot);
             errors.extend(result.err().map(|error| ObjectError::Unreadable(key, error)));

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::ShardId;
+use flotilla_node::abandon_log_buckets;
 use flotilla_shard::repair::{DamagedBatch, Repairer, ShardLoss, ShardRepair};
+use flotilla_store::StoreUrl;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use super::verify::list_shard_problems;
-use super::{Bucket, BucketArguments, run_on_bucket};
+use super::{Bucket, BucketArguments, run_without_log_stores};
 use crate::commands::exit::Failure;
 use crate::commands::output::{format_time, print_line, print_result};
 
@@ -28,6 +30,10 @@ pub struct RepairArguments {
     /// Give up all databases of this shard if its manifest is missing or damaged, which makes all nodes rejoin, or the records that an outdated one cannot read; can be repeated
     #[arg(long, value_name = "SHARD", requires = "yes")]
     reset_shard: Vec<u32>,
+
+    /// Give up this log store, which is gone for good, and the last commits that no other has; all nodes must be stopped; can be repeated
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", requires = "yes")]
+    abandon_log_store: Vec<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -60,7 +66,17 @@ impl Report {
 }
 
 pub fn repair_bucket(arguments: &RepairArguments) -> Result<()> {
-    run_on_bucket(&arguments.bucket, async |bucket| {
+    let names =
+        arguments.abandon_log_store.iter().map(|url| Ok(url.parse::<StoreUrl>()?.get_name()));
+    let abandoned_names: Vec<_> = names.collect::<Result<_>>()?;
+    run_without_log_stores(&arguments.bucket, abandoned_names.clone(), async |bucket| {
+        if !abandoned_names.is_empty() {
+            let (store, names) = (bucket.store.clone(), abandoned_names.clone());
+            bucket.run_read(async move { Ok(abandon_log_buckets(&store, &names).await) }).await??;
+            eprintln!(
+                "Gave up {abandoned_names:?}. Any database may lack the last commits before their loss."
+            );
+        }
         let repairer = Arc::new(Repairer::new(bucket.store.clone()));
         let (report, repairs) = plan_repairs(&bucket, &repairer, arguments).await?;
         // The report precedes the first write, so that an interrupted run has named all that it gave up.

@@ -29,6 +29,8 @@ struct Report {
     database_count: u64,
     size_bytes: u64,
     problems: Vec<Problem>,
+    /// They are no problem, since the others have every commit.
+    unavailable_log_stores: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -59,6 +61,7 @@ pub fn verify_bucket(arguments: &BucketArguments) -> Result<()> {
         let verifier = Verifier::new(&bucket);
         let mut report = Report {
             shard_count,
+            unavailable_log_stores: bucket.log_store_errors.clone(),
             problems: verifier.verify_node_records().await?,
             ..Report::default()
         };

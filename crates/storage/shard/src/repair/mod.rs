@@ -15,7 +15,9 @@ use flotilla_format::{
     Epoch, FormatError, IncarnationId, InheritedLog, LogEntry, Manifest, NodeRecord, NodeStatus,
     Payload, Sequence, ShardId, StoredFormat,
 };
-use flotilla_log::{LogReaders, SalvagedLog, read_record_bytes, salvage_log, seal_all_logs};
+use flotilla_log::{
+    LogReaders, SalvagedLog, read_batch_part, read_record_bytes, salvage_log, seal_all_logs,
+};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store, Versioned, decode_object};
@@ -299,9 +301,7 @@ impl Repairer {
         let (incarnation, sequences) = (log.incarnation, known_sequence + 1..=log.last_sequence);
         let mut reads = stream::iter(std::mem::take(&mut log.parts))
             .map(|(_, part)| async move {
-                let key = format_slot_key(incarnation, part.slot);
-                let bytes = self.store.read_range(&key, part.get_range()).await.unwrap_or_default();
-                (part, part.decode_entries(&bytes).unwrap_or_default())
+                (part, read_batch_part(&self.store, incarnation, part).await.unwrap_or_default())
             })
             .buffered(MAX_CONCURRENT_READS);
         let mut copies = BTreeMap::new();

@@ -13,12 +13,14 @@ use http_body_util::BodyExt;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService, ReqwestConnector,
+    HttpResponseBody, HttpService,
 };
 use parking_lot::Mutex;
+use tower::util::AndThenLayer;
 
 use super::dns::CachingResolver;
 use super::validation::ExpectedBody;
+use crate::ConnectionCheck;
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,7 +40,7 @@ impl PacedBody {
     }
 }
 
-/// The client sets TCP_NODELAY, and uses HTTP/1, with a connection for each request in flight.
+/// For the providers of credentials.
 pub(super) fn create_client_options(
     ca_bundle: Option<&[u8]>,
 ) -> object_store::Result<ClientOptions> {
@@ -61,29 +63,44 @@ impl HttpConnector for SharedConnector {
     }
 }
 
+/// The client sets TCP_NODELAY, and uses HTTP/1, with a connection for each request in flight.
 pub(super) fn create_http_client(
     uses_tls: bool,
     ca_bundle: Option<&[u8]>,
     resolver: CachingResolver,
-) -> Result<HttpClient, Box<dyn std::error::Error>> {
-    let options = create_client_options(ca_bundle)?
-        .with_dns_resolver(Arc::new(resolver.clone()))
-        .with_allow_http(!uses_tls)
-        .with_no_system_certificates(!uses_tls);
-    let certificates = reqwest::Certificate::from_pem_bundle(ca_bundle.unwrap_or_default())?;
-    let builder = reqwest::Client::builder()
-        .dns_resolver(resolver)
-        .connect_timeout(CONNECT_TIMEOUT)
-        .timeout(PACED_REQUEST_TIMEOUT)
-        .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-        .http1_only();
-    let builder = if uses_tls {
-        builder.tls_certs_merge(certificates)
-    } else {
-        builder.tls_certs_only(certificates)
+    check: Option<ConnectionCheck>,
+) -> Result<HttpClient, reqwest::Error> {
+    let create_builder = |timeout| {
+        let certificates = reqwest::Certificate::from_pem_bundle(ca_bundle.unwrap_or_default())?;
+        let mut builder = reqwest::Client::builder()
+            .user_agent(concat!("flotilla/", env!("CARGO_PKG_VERSION")))
+            .dns_resolver(resolver.clone())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(timeout)
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+            .https_only(uses_tls)
+            .no_gzip()
+            .no_brotli()
+            .no_zstd()
+            .no_deflate()
+            .http1_only();
+        if let Some(check) = check.clone() {
+            // Meanwhile the request takes any other connection that becomes free.
+            builder = builder.connector_layer(AndThenLayer::new(move |connection| async move {
+                check().await?;
+                Ok::<_, tower::BoxError>(connection)
+            }));
+        }
+        Ok::<_, reqwest::Error>(match uses_tls {
+            true => builder.tls_certs_merge(certificates),
+            false => builder.tls_certs_only(certificates),
+        })
     };
-    let plain_client = ReqwestConnector::default().connect(&options)?;
-    Ok(HttpClient::new(S3HttpService { plain_client, paced_client: builder.build()? }))
+    Ok(HttpClient::new(S3HttpService {
+        plain_client: HttpClient::new(create_builder(REQUEST_TIMEOUT)?.build()?),
+        paced_client: create_builder(PACED_REQUEST_TIMEOUT)?.build()?,
+    }))
 }
 
 #[derive(Debug)]

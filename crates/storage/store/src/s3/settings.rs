@@ -13,7 +13,9 @@ use super::dns::CachingResolver;
 use super::http::{SharedConnector, create_client_options, create_http_client};
 use super::renewal::{ClientFactory, RenewingClient};
 use crate::store_url::parse_endpoint;
-use crate::{StoreBackend, StoreBackends, StoreUrl, is_identifier};
+use crate::{
+    ConnectionCheck, StoreBackend, StoreBackends, StoreConnector, StoreUrl, is_identifier,
+};
 
 /// Of a directory bucket, and of an access point for one.
 const EXPRESS_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
@@ -81,24 +83,33 @@ pub fn create_s3_backends(
     store_url: &str,
     settings: &S3Settings,
 ) -> Result<StoreBackends, S3SettingsError> {
-    let StoreUrl { bucket, prefix, endpoint, region, .. } =
-        store_url.parse().map_err(convert_error)?;
-    let settings = &S3Settings {
-        endpoint: endpoint.or(settings.endpoint.clone()),
-        region: region.or(settings.region.clone()),
-        ..settings.clone()
-    };
-    let create_backend = || -> Result<Arc<dyn StoreBackend>, S3SettingsError> {
-        let client = RenewingClient::new(create_client_factory(&bucket, &prefix, settings)?);
-        Ok(Arc::new(S3Backend { client, prefix: prefix.clone() }))
-    };
+    let url = store_url.parse().map_err(convert_error)?;
+    let create_backend = || settings.connect(&url, None).map_err(S3SettingsError);
     Ok(StoreBackends { log: create_backend()?, background: create_backend()? })
+}
+
+impl StoreConnector for S3Settings {
+    fn connect(
+        &self,
+        url: &StoreUrl,
+        check: Option<ConnectionCheck>,
+    ) -> Result<Arc<dyn StoreBackend>, String> {
+        let settings = Self {
+            endpoint: url.endpoint.clone().or(self.endpoint.clone()),
+            region: url.region.clone().or(self.region.clone()),
+            ..self.clone()
+        };
+        let factory = create_client_factory(&url.bucket, &url.prefix, &settings, check);
+        let client = RenewingClient::new(factory.map_err(|error| error.0)?);
+        Ok(Arc::new(S3Backend { client, prefix: url.prefix.clone() }))
+    }
 }
 
 fn create_client_factory(
     bucket: &str,
     prefix: &str,
     settings: &S3Settings,
+    check: Option<ConnectionCheck>,
 ) -> Result<ClientFactory, S3SettingsError> {
     let mut builder = AmazonS3Builder::new().with_bucket_name(bucket);
     if let Some(region) = &settings.region {
@@ -137,7 +148,7 @@ fn create_client_factory(
         session_path = Some(Path::parse(format!("{prefix}probes/session")).map_err(convert_error)?);
     }
     let resolver = CachingResolver::from_system_config();
-    let http_client = create_http_client(uses_tls, settings.ca_bundle.as_deref(), resolver)
+    let http_client = create_http_client(uses_tls, settings.ca_bundle.as_deref(), resolver, check)
         .map_err(convert_error)?;
     let builder = builder
         .with_http_connector(SharedConnector(http_client))

@@ -88,7 +88,7 @@ async fn requests_reconnect_while_dns_fails() {
     let errors = [ResponseCode::ServFail, ResponseCode::NXDomain].map(Reply::Error);
     for failure in errors.into_iter().chain([Reply::Timeout]) {
         let (server, resolver) = NameServer::start().await;
-        let client = create_http_client(false, None, resolver).unwrap();
+        let client = create_http_client(false, None, resolver, None).unwrap();
         put_objects(&client, &url).await;
         sleep(Duration::from_millis(100)).await;
         *server.reply.lock() = failure;

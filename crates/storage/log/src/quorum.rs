@@ -1,0 +1,245 @@
+//! The buckets that hold one log, and requests to a majority of them. A log in the main bucket is a quorum of
+//! one of one. `journal/zones.md` has the rules, and the failure that each prevents.
+
+use std::future::{pending, poll_fn, ready};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use flotilla_format::LogBucketId;
+use flotilla_format::keys::IDENTITY_KEY;
+use flotilla_runtime::Runtime;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::{Latencies, LogBucket, LogBucketRef, LogBucketState, ObjectError, Store};
+use futures::FutureExt;
+use futures::future::{BoxFuture, select};
+
+/// How long a request continues after the others have formed a quorum. A cancellation closes its connection.
+const LATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A bucket without a free permit for late requests gets a request only if the others take this long.
+const LAGGING_BUCKET_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(crate) struct Member {
+    pub store: Store,
+    /// `None` for the main bucket.
+    pub bucket: Option<Arc<LogBucket>>,
+}
+
+impl Member {
+    pub fn get_state(&self) -> LogBucketState {
+        self.bucket.as_ref().map_or(LogBucketState::Up, |bucket| bucket.get_state())
+    }
+
+    pub fn get_id(&self) -> Option<LogBucketId> {
+        self.bucket.as_ref().map(|bucket| bucket.get_id())
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.get_state() == LogBucketState::Lost
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.bucket.as_ref().is_some_and(|b| b.late_request_permits.available_permits() == 0)
+    }
+
+    /// Lets `request` complete, unless the bucket has too many such requests. One that fails keeps its permit until
+    /// the timeout, which bounds the rate of requests to a dead bucket.
+    fn detach_request(&self, request: BoxFuture<'static, bool>) {
+        let permits = self.bucket.as_ref().map(|bucket| bucket.late_request_permits.clone());
+        let Some(Ok(permit)) = permits.map(|permits| permits.try_acquire_owned()) else { return };
+        let runtime = self.store.get_runtime().clone();
+        self.store.get_runtime().spawn(self.store.get_pool(), async move {
+            let success = async {
+                if !request.await {
+                    pending::<()>().await;
+                }
+            };
+            runtime.run_with_timeout(LATE_REQUEST_TIMEOUT, success).await;
+            drop(permit);
+        });
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct BucketSet {
+    pub main_store: Store,
+    /// The ids in the node record. None means the main bucket.
+    pub ids: Vec<LogBucketId>,
+    /// Without the buckets that are unknown or abandoned.
+    pub members: Vec<Member>,
+    /// The copies that make an object durable. Any two sets of this size intersect, unless a bucket is abandoned.
+    pub quorum_size: usize,
+}
+
+impl BucketSet {
+    /// Returns the buckets of this process's own logs. All clients have the class of `store`.
+    pub fn from_current(store: &Store) -> Self {
+        Self::from_ids(store, store.get_log_buckets().map_or(&[], |known| known.get_current_ids()))
+    }
+
+    /// Returns the buckets that a node record names.
+    pub async fn open(store: &Store, ids: &[LogBucketId]) -> Self {
+        if let Some(known_buckets) = store.get_log_buckets() {
+            known_buckets.discover_buckets(store, ids).await;
+        }
+        Self::from_ids(store, ids)
+    }
+
+    fn from_ids(store: &Store, ids: &[LogBucketId]) -> Self {
+        let (mut members, mut abandoned_count) = (Vec::new(), 0);
+        for &id in ids {
+            match store.get_log_buckets().map(|known| known.get_bucket(id)) {
+                Some(LogBucketRef::Connected(bucket)) => {
+                    members.push(Member { store: bucket.create_store(store), bucket: Some(bucket) })
+                }
+                Some(LogBucketRef::Abandoned) => abandoned_count += 1,
+                Some(LogBucketRef::Unknown) | None => {}
+            }
+        }
+        members.extend(ids.is_empty().then(|| Member { store: store.clone(), bucket: None }));
+        let quorum_size = (ids.len() / 2 + 1).min(ids.len().max(1) - abandoned_count);
+        Self { main_store: store.clone(), ids: ids.to_vec(), members, quorum_size }
+    }
+
+    /// A blob outlives its slot by a snapshot period. In a single log bucket it would extend the window of loss by
+    /// that much, so it is then in the main bucket.
+    pub fn into_blob_buckets(self) -> Self {
+        if self.ids.len() == 1 { Self::from_ids(&self.main_store, &[]) } else { self }
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        self.main_store.get_runtime()
+    }
+
+    pub fn is_main_bucket(&self) -> bool {
+        self.ids.is_empty()
+    }
+
+    /// Returns the members that are not lost, with their indexes.
+    pub fn list_voters(&self) -> impl Iterator<Item = (usize, &Member)> {
+        self.members.iter().enumerate().filter(|(_, member)| !member.is_lost())
+    }
+
+    /// Returns every bucket that may have an object of the log.
+    pub fn list_with_main_bucket(&self) -> Vec<Member> {
+        let main = (!self.is_main_bucket())
+            .then(|| Member { store: self.main_store.clone(), bucket: None });
+        self.list_voters().map(|(_, member)| member.clone()).chain(main).collect()
+    }
+
+    /// Fails if too many buckets are lost or unknown for any quorum.
+    pub fn check_quorum_exists(&self) -> Result<(), ObjectError> {
+        if self.list_voters().count() >= self.quorum_size {
+            return Ok(());
+        }
+        let lost_member = self.members.iter().find(|member| member.is_lost());
+        Err(ObjectError::Missing(match lost_member.and_then(|member| member.bucket.as_ref()) {
+            Some(bucket) => format!("{}/{IDENTITY_KEY}", bucket.url.get_name()),
+            None => format!("{IDENTITY_KEY} of a quorum of the log buckets {:?}", self.ids),
+        }))
+    }
+
+    /// Returns `quorum_size`, or 1 under `mutation`.
+    pub fn get_quorum_size(&self, mutation: Mutation) -> usize {
+        if is_mutated(mutation) { 1 } else { self.quorum_size }
+    }
+
+    /// Sends a request to every bucket, and returns whether `quorum_size` of them have returned true.
+    pub async fn request_quorum<F: Future<Output = bool> + Send + 'static>(
+        &self,
+        quorum_size: usize,
+        send_request: impl Fn(&Member) -> F,
+    ) -> bool {
+        let mut lagging_index = self
+            .list_voters()
+            .filter(|(_, member)| member.is_lagging())
+            .max_by_key(|(_, member)| member.get_state() != LogBucketState::Up)
+            .map(|(index, _)| index)
+            .filter(|_| self.list_voters().count() > quorum_size);
+        let mut lagging_timer =
+            lagging_index.map(|_| self.get_runtime().sleep(LAGGING_BUCKET_DELAY));
+        let mut requests: Vec<_> = (self.list_voters())
+            .filter(|(index, _)| Some(*index) != lagging_index)
+            .map(|(_, member)| (member, send_request(member).boxed()))
+            .collect();
+        let (mut vote_count, mut failed_members) = (0, Vec::new());
+        let has_quorum = poll_fn(|context| {
+            loop {
+                requests.retain_mut(|(member, request)| {
+                    let Poll::Ready(is_success) = request.poll_unpin(context) else { return true };
+                    match is_success && !member.is_lost() {
+                        true => vote_count += 1,
+                        false => failed_members.push(*member),
+                    }
+                    false
+                });
+                if vote_count >= quorum_size {
+                    return Poll::Ready(true);
+                }
+                let is_due = !failed_members.is_empty()
+                    || lagging_timer.as_mut().is_some_and(|t| t.poll_unpin(context).is_ready());
+                match lagging_index.take_if(|_| is_due).map(|index| &self.members[index]) {
+                    Some(member) => requests.push((member, send_request(member).boxed())),
+                    None if requests.is_empty() => return Poll::Ready(false),
+                    None => return Poll::Pending,
+                }
+                lagging_timer = None;
+            }
+        });
+        if !has_quorum.await {
+            return false;
+        }
+        requests.extend(failed_members.into_iter().map(|member| (member, ready(false).boxed())));
+        requests.into_iter().for_each(|(member, request)| member.detach_request(request));
+        true
+    }
+
+    /// Returns once a quorum has stored `bytes` under `key`, which is unique to the caller.
+    pub async fn put_object(&self, key: &str, bytes: bytes::Bytes) {
+        let put = |member: &Member| {
+            let (store, key, bytes) = (member.store.clone(), key.to_owned(), bytes.clone());
+            async move { store.put(&key, bytes).await }.map(|()| true)
+        };
+        if !self.request_quorum(self.get_quorum_size(Mutation::StoreBlobOnce), put).await {
+            // Only lost buckets fail, and a loss is permanent.
+            pending::<()>().await;
+        }
+    }
+
+    pub fn enqueue_deletion(&self, keys: Vec<String>) {
+        self.list_voters().for_each(|(_, member)| member.store.enqueue_deletion(keys.clone()));
+    }
+
+    /// Returns the value of the last bucket that a quorum waits for. A lower value must be the better one.
+    pub fn select_quorum_value<T: Ord + Default>(&self, get_value: impl Fn(&Store) -> T) -> T {
+        let rank =
+            |member: &Member| (member.get_state() != LogBucketState::Up, get_value(&member.store));
+        let mut values: Vec<_> = self.members.iter().map(rank).collect();
+        values.sort_unstable();
+        values.into_iter().take(self.quorum_size).map(|(_, value)| value).max().unwrap_or_default()
+    }
+
+    /// Returns the latencies of an upload to a quorum.
+    pub fn get_upload_latencies(&self) -> Latencies {
+        Latencies {
+            p25: self.select_quorum_value(|store| store.get_log_latencies().p25),
+            p90: self.select_quorum_value(|store| store.get_log_latencies().p90),
+            recent: self.select_quorum_value(|store| store.get_log_latencies().recent),
+        }
+    }
+
+    /// See `Store::get_request_spacing`.
+    pub fn get_request_spacing(&self) -> Option<Duration> {
+        self.select_quorum_value(Store::get_request_spacing)
+    }
+}
+
+/// Returns the output of `future`, or `None` if `timer` completes first.
+pub(crate) async fn run_until<T>(
+    future: impl Future<Output = T>,
+    timer: impl Future<Output = ()>,
+) -> Option<T> {
+    select(pin!(future.map(Some)), pin!(timer.map(|()| None))).await.factor_first().0
+}

@@ -1,0 +1,263 @@
+//! Closes the slots of a frozen log, so that its owner can get no further quorum.
+//!
+//! A slot is resolved by a batch in any bucket, or by seals in a quorum. All buckets share one range of slots:
+//! with a range for each, the owner could pass the seals of a bucket that lags.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_format::keys::{format_fence_key, format_slot_key};
+use flotilla_format::{IncarnationId, NodeRecord, Slot, SlotContent, StoredFormat};
+use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
+use flotilla_store::{ObjectError, PutCondition, PutOutcome, Store};
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::copies::LAST_RESPONSE_TIMEOUT;
+use crate::quorum::{BucketSet, Member, run_until};
+use crate::recovery::{SlotObject, select_needed_slots};
+use crate::slots::{DAMAGED_SLOT_READ_COUNT, ListedSlot, is_batch_size, list_slots};
+
+/// More would open connections and queue up until the requests are hedged.
+const MAX_CONCURRENT_SLOTS: usize = 96;
+/// Without the listing, a second of log takes about as many further round trips.
+const LISTING_TIMEOUT_ROUND_TRIPS: u32 = 10;
+/// A bucket that has just voted and then takes this long has failed. The slots are then resolved again.
+const IDENTITY_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct ClosedLog {
+    /// The slots with all their entries.
+    pub slots: BTreeMap<Slot, SlotObject>,
+    /// From then on, no quorum confirms a read.
+    pub fence_time: Duration,
+}
+
+struct Resolver {
+    buckets: BucketSet,
+    target: IncarnationId,
+    /// The members whose seals or fences the result depends on.
+    voter_indexes: Mutex<BTreeSet<usize>>,
+}
+
+/// `record` must be frozen.
+pub(crate) async fn close_log(
+    buckets: BucketSet,
+    target: IncarnationId,
+    record: &NodeRecord,
+) -> Result<ClosedLog, ObjectError> {
+    if is_mutated(Mutation::SealRangePerBucket) && buckets.members.len() > 1 {
+        return close_buckets_separately(buckets, target, record).await;
+    }
+    Resolver::close_log(buckets, target, record).await
+}
+
+async fn close_buckets_separately(
+    buckets: BucketSet,
+    target: IncarnationId,
+    record: &NodeRecord,
+) -> Result<ClosedLog, ObjectError> {
+    let close_bucket = |member: &Member| {
+        let members = vec![member.clone()];
+        Resolver::close_log(
+            BucketSet { members, quorum_size: 1, ..buckets.clone() },
+            target,
+            record,
+        )
+    };
+    let logs: FuturesUnordered<_> = buckets.members.iter().map(close_bucket).collect();
+    let logs: Vec<_> = logs.take(buckets.quorum_size).try_collect().await?;
+    let slots = logs.into_iter().flat_map(|log| log.slots);
+    let slots = slots.filter(|(_, object)| object.get_batch().is_some()).collect();
+    Ok(ClosedLog { slots, fence_time: buckets.get_runtime().get_monotonic_time() })
+}
+
+impl Resolver {
+    async fn close_log(
+        buckets: BucketSet,
+        target: IncarnationId,
+        record: &NodeRecord,
+    ) -> Result<ClosedLog, ObjectError> {
+        let resolver = Arc::new(Self { buckets, target, voter_indexes: Mutex::default() });
+        loop {
+            resolver.buckets.check_quorum_exists()?;
+            let (slots, fence_time) =
+                join(resolver.resolve_slots(record), resolver.store_fence()).await;
+            if resolver.are_voters_intact().await {
+                return Ok(ClosedLog { slots: slots?, fence_time });
+            }
+        }
+    }
+
+    /// Returns the time at which a quorum had the fence.
+    async fn store_fence(&self) -> Duration {
+        // In the main bucket, the frozen node record is the fence.
+        if !self.buckets.is_main_bucket() {
+            let key = &format_fence_key(self.target);
+            let quorum_size = self.buckets.get_quorum_size(Mutation::FenceOneBucket);
+            let buckets = BucketSet { quorum_size, ..self.buckets.clone() };
+            let put =
+                |store: Store| async move { store.put(key, SlotContent::Seal.encode()).await };
+            let responses = buckets.collect_responses(false, put).await;
+            self.voter_indexes.lock().extend(responses.into_iter().map(|(index, ())| index));
+        }
+        self.buckets.get_runtime().get_monotonic_time()
+    }
+
+    /// An emptied bucket accepts a seal in a slot where it had a batch. Its connections may have survived.
+    async fn are_voters_intact(&self) -> bool {
+        let indexes = std::mem::take(&mut *self.voter_indexes.lock());
+        let buckets = indexes.into_iter().filter_map(|i| self.buckets.members[i].bucket.as_ref());
+        let checks = join_all(buckets.map(|bucket| bucket.has_identity(&self.buckets.main_store)));
+        if is_mutated(Mutation::SkipSealerIdentityCheck) {
+            return true;
+        }
+        let results = self.buckets.get_runtime().run_with_timeout(IDENTITY_TIMEOUT, checks).await;
+        results.is_some_and(|results| !results.contains(&false))
+            && self.buckets.check_quorum_exists().is_ok()
+    }
+
+    /// Resolves every slot from `first_slot` on, up to `slot_window` consecutive seals, which the owner can
+    /// never pass.
+    async fn resolve_slots(
+        self: &Arc<Self>,
+        record: &NodeRecord,
+    ) -> Result<BTreeMap<Slot, SlotObject>, ObjectError> {
+        let (buckets, runtime) = (&self.buckets, self.buckets.get_runtime());
+        // The listing only saves round trips: it may be incomplete, and the owner may still be writing.
+        let timeout =
+            buckets.select_quorum_value(Store::get_typical_latency) * LISTING_TIMEOUT_ROUND_TRIPS;
+        let listing = list_slots(buckets, self.target, record.first_slot, false);
+        let listed_slots =
+            runtime.run_with_timeout(timeout, listing).await.unwrap_or_default().slots;
+        let is_listed_batch =
+            |slot: Slot| listed_slots.get(&slot).is_some_and(|listed| is_batch_size(listed.size));
+        let mut last_batch_slot = listed_slots.keys().copied().rfind(|slot| is_listed_batch(*slot));
+        let resolve_all = async |slots: Vec<Slot>, first_seal_slot: Slot| {
+            // The seals come first, so that an owner that still writes is stopped.
+            let resolutions = stream::iter(slots.into_iter().rev()).map(|slot| {
+                let (resolver, listed) = (self.clone(), listed_slots.get(&slot).copied());
+                let is_skipped = is_mutated(Mutation::SkipUnresolvedSlots)
+                    && listed.is_none()
+                    && slot < first_seal_slot;
+                runtime.run_on(Pool::Background, async move {
+                    match is_skipped {
+                        true => Ok((slot, SlotObject::SEAL)),
+                        false => {
+                            Ok::<_, ObjectError>((slot, resolver.resolve_slot(slot, listed).await?))
+                        }
+                    }
+                })
+            });
+            resolutions.buffer_unordered(MAX_CONCURRENT_SLOTS).try_collect::<BTreeMap<_, _>>().await
+        };
+        // A batch usually repeats the entries of the previous one, so every second batch is read at first.
+        let is_deferred = |slot: &Slot| {
+            *slot > record.first_slot
+                && slot.0 % 2 == 1
+                && (*slot - 1).iterate_until(*slot + 2).all(is_listed_batch)
+        };
+        let (mut objects, mut deferred_slots, mut next_slot) =
+            (BTreeMap::new(), Vec::new(), record.first_slot);
+        loop {
+            let first_seal_slot =
+                last_batch_slot.map_or(Slot::ZERO, |slot| slot + 1).max(record.first_slot);
+            let seal_count =
+                record.slot_window - u64::from(is_mutated(Mutation::ShortenSealWindow));
+            let end_slot = first_seal_slot + seal_count;
+            if end_slot <= next_slot {
+                break;
+            }
+            let slots = std::mem::replace(&mut next_slot, end_slot).iterate_until(end_slot);
+            deferred_slots.extend(slots.clone().filter(is_deferred));
+            let slots = slots.filter(|slot| !is_deferred(slot)).collect();
+            objects.extend(resolve_all(slots, first_seal_slot).await?);
+            let last_batch =
+                objects.iter().rfind(|(_, object)| object.content != Some(SlotContent::Seal));
+            last_batch_slot = last_batch_slot.max(last_batch.map(|(slot, _)| *slot));
+        }
+        let needed_slots = select_needed_slots(&objects, deferred_slots, record.segmented_lsn);
+        objects.extend(resolve_all(needed_slots, Slot::ZERO).await?);
+        for (slot, _) in objects.iter().filter(|(_, object)| object.content.is_none()) {
+            tracing::error!("object {} is damaged", format_slot_key(self.target, *slot));
+        }
+        Ok(objects)
+    }
+
+    async fn resolve_slot(
+        &self,
+        slot: Slot,
+        listed: Option<ListedSlot>,
+    ) -> Result<SlotObject, ObjectError> {
+        let key = &format_slot_key(self.target, slot);
+        if let Some(listed) = listed.filter(|listed| is_batch_size(listed.size))
+            && let Some(batch) = self.read_listed_batch(key, listed).await
+        {
+            return Ok(batch);
+        }
+        let seal_bucket =
+            |(index, member)| seal_copy(member, key).map(move |object| (index, object));
+        let mut copies: FuturesUnordered<_> = self.buckets.list_voters().map(seal_bucket).collect();
+        let quorum_size = self.buckets.get_quorum_size(Mutation::SealOneBucket);
+        let (mut seal_count, mut damaged_copies) = (0, Vec::new());
+        while seal_count < quorum_size {
+            // After a damaged copy, the last bucket may have an intact one.
+            let copy = match seal_count + damaged_copies.len() >= quorum_size {
+                true => {
+                    let runtime = self.buckets.get_runtime();
+                    runtime.run_with_timeout(LAST_RESPONSE_TIMEOUT, copies.next()).await.flatten()
+                }
+                false => copies.next().await,
+            };
+            let Some((index, object)) = copy else {
+                let copy =
+                    damaged_copies.into_iter().max_by_key(|c: &SlotObject| c.summary.is_some());
+                return copy.ok_or_else(|| ObjectError::Missing(key.clone()));
+            };
+            match object.content {
+                Some(SlotContent::Batch(_)) => return Ok(object),
+                Some(SlotContent::Seal) => {
+                    seal_count += 1;
+                    self.voter_indexes.lock().insert(index);
+                }
+                None => damaged_copies.push(object),
+            }
+        }
+        Ok(SlotObject::SEAL)
+    }
+
+    /// Saves the requests to the other buckets. Returns `None` unless that bucket has an intact batch.
+    async fn read_listed_batch(&self, key: &str, listed: ListedSlot) -> Option<SlotObject> {
+        let member = &self.buckets.members[listed.member_index];
+        let read = member.store.get_sized(key, None, listed.size);
+        let object = match self.buckets.members.len() {
+            1 => read.await,
+            _ => run_until(read, member.wait_until_silent()).await?,
+        };
+        Some(SlotObject::decode(&object?.bytes)).filter(|object| object.get_batch().is_some())
+    }
+}
+
+/// Seals the slot in one bucket unless it is filled, and returns what it then holds.
+async fn seal_copy(member: &Member, key: &str) -> SlotObject {
+    let mut object = SlotObject::default();
+    for _ in 0..DAMAGED_SLOT_READ_COUNT {
+        object = match member
+            .store
+            .put_if(key, SlotContent::Seal.encode(), PutCondition::Absent)
+            .await
+        {
+            PutOutcome::Stored(_) => SlotObject::SEAL,
+            PutOutcome::Superseded(stored) => {
+                SlotObject::decode(&stored.map(|o| o.bytes).unwrap_or_default())
+            }
+        };
+        if object.content.is_some() {
+            break;
+        }
+    }
+    object
+}
