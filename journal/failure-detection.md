@@ -8,7 +8,7 @@ outage, and a watcher that is itself slow.
 
 ## Design
 
-`docs/membership.md` has the rules. A majority of the members confirms a failure, and the store only does when no majority answers.
+`docs/membership.md` has the rules, and [one-failure-rule.md](one-failure-rule.md) has replaced all that follows about a node's own health. A majority of the members confirms a failure, and the store only does when no majority answers.
 
 | Option | Result |
 |---|---|

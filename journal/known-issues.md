@@ -12,22 +12,19 @@ The README describes each open bug. A test with "known issue" in its expected pa
 | Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](bugs/queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
 | Deleted batches; an outdated manifest | [deleted-end-of-log.md](bugs/deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
-| A shared loss of blob uploads | [late-confirmation-of-hangs.md](bugs/late-confirmation-of-hangs.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
 | Cold starts | [cold-start-with-slow-listings.md](bugs/cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](bugs/abandoned-history-after-upgrade.md) |
 | An export that is ahead of the owner | [export-ahead-of-the-owner.md](bugs/export-ahead-of-the-owner.md) |
 | A browser's repeated write | [browser-resends-a-write.md](bugs/browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
-| Hanging downloads; a restart during a cut; two nodes in stalls | [hanging-downloads.md](bugs/hanging-downloads.md), [restart-during-a-cut.md](bugs/restart-during-a-cut.md), [tie-during-a-stall.md](bugs/tie-during-a-stall.md) |
+| A restart during a cut | [restart-during-a-cut.md](bugs/restart-during-a-cut.md) |
 | Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](bugs/hidden-rollback-in-scripts.md), [go-websocket-pool.md](bugs/go-websocket-pool.md), [go-transactions-without-begin.md](bugs/go-transactions-without-begin.md), [detached-script-regressions.md](bugs/detached-script-regressions.md) |
-| Partitions and shedding under throttling | [partition-after-a-stall.md](bugs/partition-after-a-stall.md), [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
-| Late takeovers; nearly full links | [late-confirmation-of-hangs.md](bugs/late-confirmation-of-hangs.md), [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
+| Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
+| Nearly full links | [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
-| Stalls of heartbeats beside another fault | [shared-stall-of-log-and-heartbeats.md](bugs/shared-stall-of-log-and-heartbeats.md), [no-takeover-during-heartbeat-stall.md](bugs/no-takeover-during-heartbeat-stall.md) |
-| A node that rejoins with a hanging log | [rejoin-with-a-hanging-log.md](bugs/rejoin-with-a-hanging-log.md) |
 | A slow paste into the shell | [shell-discards-typed-lines.md](bugs/shell-discards-typed-lines.md) |
 | `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](bugs/repair-of-an-outdated-manifest.md) |
 | `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](bugs/alter-column-changes-stored-columns.md), [correlated-vector-search.md](bugs/correlated-vector-search.md) |
@@ -48,14 +45,12 @@ Independent model testers noted these, mostly from the code. None has been shown
 - A token secret that was replaced under 0.2.0 is never recorded as retired.
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
-- A peer's probe always reads, so slow downloads on the peers may hide one node's hanging uploads.
 - A live node could rewrite its own damaged node record.
 - The sealer trusts one GET of each slot. Receipts of idle shards that moved often expired after 11 minutes. Late PUTs can leave objects under `probes/`.
 - With one link cut for good, a write once took 25 s, and an end of the cut was fenced three times.
 - An entry node of 0.3.0 asks for no snapshot after a revocation.
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.
   Heartbeats that stall for 2 s pass for stopped nodes in the checks of the secrets.
-- Beside 0.4.0 peers, whose probes do not read, a shared stall of downloads may make a node give away its shards. One shard's hanging upload may hide a later hang of downloads.
 - With 95% of all log PUTs failing, a busy node was fenced in one of three runs.
 - Read-ahead skips blocks that a damaged cache still lists, so a scan took 2.7 s instead of 0.2 s. At a load average of 180, that once passed the statement timeout in `failing_cache_reads_change_no_result`.
 - A receipt that is displaced from a full budget may let a keyed `BEGIN IMMEDIATE` run again. A forwarded `cancel` has no receipt, so its repetition may cancel a later statement.

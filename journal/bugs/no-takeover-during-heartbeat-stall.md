@@ -1,4 +1,6 @@
-# Idle nodes replace no member while all heartbeats stall (open)
+# Idle nodes replace no member while all heartbeats stall
+
+Fixed by [the one failure rule](../one-failure-rule.md), which replaced the mechanisms below.
 
 Found by an independent model tester of the cluster's fixes, also in 0.3.0 and 0.4.1. All PUTs under `heartbeats/` hung, and 4 s later one of three nodes lost the store.
 Its peers were idle, or committed once a second. A write to its database still waited after 20 s, instead of 0.8 s. No commit was lost.

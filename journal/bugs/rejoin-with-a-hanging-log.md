@@ -1,4 +1,6 @@
-# A node whose log uploads hang rejoins (open)
+# A node whose log uploads hang rejoins
+
+Fixed by [the one failure rule](../one-failure-rule.md), which replaced the mechanisms below.
 
 **Found by** an independent model tester of clients' histories. 0.3.0 has it.
 

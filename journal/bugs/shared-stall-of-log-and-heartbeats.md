@@ -1,4 +1,6 @@
-# A stall of all logs and all heartbeats fences the busy node (open)
+# A stall of all logs and all heartbeats fences the busy node
+
+Fixed by [the one failure rule](../one-failure-rule.md), which replaced the mechanisms below.
 
 Found by an independent model tester of the cluster's fixes, also in 0.3.0 and 0.4.1. All nodes' PUTs under `log/` and `heartbeats/` hung for 3 s, while `blobs/` worked and one of three nodes had commits.
 An idle node fenced it, and its waiting writes got `OUTCOME_UNKNOWN`. No acknowledged commit was lost.

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_format::ShardId;
-use flotilla_format::keys::{format_checkpoint_probe_keys, format_heartbeat_key};
+use flotilla_format::keys::format_heartbeat_key;
 use flotilla_shard::collect_sealed_log;
 
 use crate::Node;
@@ -30,7 +29,6 @@ impl Node {
                 match collect_sealed_log(store, self.incarnation, target).await {
                     Ok(false) => {}
                     Ok(true) if first_time.is_some() => {
-                        store.enqueue_deletion(format_checkpoint_probe_keys(target).into());
                         store.enqueue_deletion(vec![format_heartbeat_key(target)])
                     }
                     Ok(true) => {
@@ -45,14 +43,6 @@ impl Node {
     pub(crate) async fn run_periodic_cleanup(self: Arc<Self>) {
         loop {
             self.runtime.sleep(CLEANUP_INTERVAL).await;
-            let (shard, snapshot_time) =
-                self.shards.find_oldest_snapshot().unwrap_or((ShardId(0), Duration::ZERO));
-            let segment_time = self.context.log.get_segment_upload_time();
-            let download_time = self.context.store.get_download_time();
-            self.cluster.check_checkpoints(shard, snapshot_time.max(segment_time), download_time);
-            if self.cluster.is_suspended() {
-                self.context.replay_cancellation.notify_waiters();
-            }
             self.update_warnings();
             self.executor.remove_finished_state(|sender| self.cluster.get_view().is_sealed(sender));
             self.remove_unused_replicas();

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_format::Lsn;
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
@@ -20,15 +21,16 @@ use crate::control::{
     CHECK_TIME, CapacityController, Delays, MAX_TIMEOUT, MIN_TIMEOUT, PeerReport, Resource,
     SLOW_DURATION, SUSPICION_DURATION, WINDOW_DURATION, compute_limit,
 };
-use crate::health_monitor::{HealthMonitor, PROBE_BYTES};
+use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
-use crate::{ClusterServices, Directory, Impairment};
+use crate::{ClusterServices, Directory};
 
 /// A takeover, a surge of commits, or the backlog of a stall loads a node for up to this long, which
 /// says nothing about its capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
+const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 64 << 10]);
 const COMPARED_PEER_COUNT: usize = 8;
 const MAX_PROBE_CONCURRENCY: usize = 64;
 
@@ -98,6 +100,7 @@ impl CapacityMonitor {
     async fn sample_delays(self: Arc<Self>) {
         let (log, interval) = (&self.log, Resource::Processor.get_sample_interval());
         let (mut wake_time, mut durable_lsn) = (self.runtime.get_monotonic_time(), Lsn::ZERO);
+        let mut heartbeat_time = Duration::ZERO;
         loop {
             // A fixed interval could stay in phase with the period of a CPU quota.
             let thousandths = 500 + (self.runtime.generate_random_u64() % 1000) as u32;
@@ -109,9 +112,11 @@ impl CapacityMonitor {
             let last_lsn = log.get_last_lsn();
             let log_latency = (last_lsn > previous_lsn).then(|| log.get_latency());
             // A node without commits must report a stall too, or its peers take theirs for slowness.
-            let stalled_time =
-                self.health_monitor.health.lock().get_stalled_time(Impairment::Writes, now);
-            let heartbeat_latency = (self.health_monitor.heartbeat_latency.lock().take())
+            let stalled_time = self.health_monitor.get_write_stall_time();
+            let heartbeat = *self.health_monitor.heartbeat_times.lock();
+            let has_heartbeat =
+                std::mem::replace(&mut heartbeat_time, heartbeat.end_time) < heartbeat.end_time;
+            let heartbeat_latency = (has_heartbeat.then_some(heartbeat.latency))
                 .or((stalled_time >= MIN_TIMEOUT).then_some(stalled_time));
             // A new node fills its cache, and a successor replays while the log is being sealed.
             let is_recovering = now < self.first_report_time
@@ -229,7 +234,7 @@ impl CapacityMonitor {
         }
         let Some(delays) = self.get_watched_delays() else { return true };
         let (_, latency) = PeerReport { delays, upload_rate: 0 }.compute_probe_target();
-        let key = self.health_monitor.generate_probe_key();
+        let key = self.log.generate_unused_blob_key();
         let probe = self.store.put(&key, PROBE_BYTES);
         let is_fast = self.runtime.run_with_timeout(latency, probe).await.is_some();
         self.store.enqueue_deletion(vec![key]);
@@ -244,8 +249,7 @@ impl CapacityMonitor {
             return false;
         }
         // A node whose writes have stopped cannot release a shard, and is replaced instead.
-        if self.health_monitor.health.lock().get_stalled_time(Impairment::Writes, now) >= CHECK_TIME
-        {
+        if self.health_monitor.get_write_stall_time() >= SUSPICION_DURATION {
             return false;
         }
         self.has_cluster_load() && !self.store.is_throttled()
@@ -312,9 +316,11 @@ impl CapacityMonitor {
         let start_time = self.runtime.get_monotonic_time();
         (start_time >= self.first_report_time).then_some(())?;
         // This node's link may be slow too, and every suspect asks several times a second.
-        self.runtime
-            .run_with_timeout(MAX_TIMEOUT, self.health_monitor.write_probe(PROBE_BYTES.slice(..1)))
-            .await?;
+        let key = self.log.generate_unused_blob_key();
+        let probe = self.store.put(&key, PROBE_BYTES.slice(..1));
+        let result = self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await;
+        self.store.enqueue_deletion(vec![key]);
+        result?;
         let mut report = self.directory.own.state.lock().report;
         let store_delay = &mut report.delays.0[Resource::Store as usize];
         *store_delay = self.runtime.get_elapsed_time(start_time).max(*store_delay);
@@ -352,7 +358,7 @@ impl CapacityMonitor {
         let mut keys = Vec::new();
         // The additional requests make up for those that stall.
         let uploads = stream::iter(0..request_count + concurrency).map(|_| {
-            let key = self.health_monitor.generate_probe_key();
+            let key = self.log.generate_unused_blob_key();
             keys.push(key.clone());
             async move { store.try_put(&key, PROBE_BYTES).await.is_ok() }
         });

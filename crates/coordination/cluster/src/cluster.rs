@@ -16,9 +16,8 @@ use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
 use crate::capacity_monitor::CapacityMonitor;
-use crate::checkpoint_monitor::CheckpointMonitor;
-use crate::control::{CHECK_TIME, HEALTH_INTERVAL, MAX_TIMEOUT};
-use crate::health_monitor::HealthMonitor;
+use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION};
+use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
@@ -56,7 +55,6 @@ pub struct Cluster {
     announcer: Arc<Announcer>,
     health_monitor: Arc<HealthMonitor>,
     capacity_monitor: Arc<CapacityMonitor>,
-    checkpoint_monitor: Arc<CheckpointMonitor>,
     sealer: Arc<Sealer>,
     watcher: Arc<Watcher>,
 }
@@ -87,18 +85,14 @@ impl Cluster {
             transport: transport.clone(),
         });
         let announcer = Announcer::start(messenger.clone());
-        let health_monitor = HealthMonitor::start(store.clone(), log.clone(), directory.clone());
+        let health_monitor =
+            HealthMonitor::start(store.clone(), log.clone(), messenger.clone(), announcer.clone());
         let capacity_monitor = CapacityMonitor::start(
             &services,
             messenger.clone(),
             announcer.clone(),
             health_monitor.clone(),
         );
-        let checkpoint_monitor = Arc::new(CheckpointMonitor::new(
-            messenger.clone(),
-            announcer.clone(),
-            health_monitor.clone(),
-        ));
         let sealer =
             Arc::new(Sealer::new(services.sealing_store, messenger.clone(), announcer.clone()));
         let watcher = Arc::new(Watcher {
@@ -108,6 +102,7 @@ impl Cluster {
             health_monitor: health_monitor.clone(),
             capacity_monitor: capacity_monitor.clone(),
             sealer: sealer.clone(),
+            silence: Default::default(),
         });
         runtime.spawn(Pool::Log, watcher.clone().watch_successors());
         let cluster = Arc::new(Self {
@@ -117,7 +112,6 @@ impl Cluster {
             announcer,
             health_monitor,
             capacity_monitor,
-            checkpoint_monitor,
             sealer,
             watcher,
         });
@@ -128,12 +122,12 @@ impl Cluster {
     async fn join_and_list_members(self: Arc<Self>) {
         // Listing after the first heartbeat lets the later of two starting nodes see the earlier one.
         while self.read_heartbeat(self.own.incarnation).await.is_none() {
-            self.runtime.sleep(HEALTH_INTERVAL).await;
+            self.runtime.sleep(MIN_ROUND_DURATION).await;
         }
-        self.health_monitor.probe_store().await;
         while !self.contact_members().await {
             self.runtime.sleep_with_jitter(CHECK_TIME).await;
         }
+        self.health_monitor.check_all_steps().await;
         self.fetch_orphan_epochs().await;
         self.announcer.advance_phase(Phase::Accepting);
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
@@ -190,23 +184,13 @@ impl Cluster {
         self.health_monitor.store.is_throttled()
     }
 
+    /// Returns whether neither the store nor a peer answers. A stall of the store alone affects all nodes.
     pub fn is_isolated(&self) -> bool {
-        self.health_monitor.health.lock().is_isolated(self.runtime.get_monotonic_time())
+        self.health_monitor.is_stalled() && self.watcher.has_lost_all_peers()
     }
 
     pub fn is_impaired(&self) -> bool {
-        self.health_monitor.health.lock().get_impairment().is_some()
-            || self.checkpoint_monitor.is_stalled()
-    }
-
-    /// Call it periodically with the longest time for which a segment, or a snapshot of `shard`, has been running, and that of a GET.
-    pub fn check_checkpoints(
-        &self,
-        shard: ShardId,
-        upload_time: Duration,
-        download_time: Duration,
-    ) {
-        self.checkpoint_monitor.check_uploads(shard, upload_time, download_time);
+        self.health_monitor.is_stalled() || self.watcher.has_lost_all_peers()
     }
 
     /// Returns whether this node takes a shard that another wants to move to it now.
@@ -289,9 +273,10 @@ impl Cluster {
     async fn handle_control(&self, sender: IncarnationId, request: ControlRequest) -> Message {
         match request {
             ControlRequest::Ping => {
-                let (impairment, state) =
-                    (self.health_monitor.health.lock().get_impairment(), *self.own.state.lock());
-                return encode_reply(&PingReply { impairment, state }, Bytes::new());
+                let needs_takeover =
+                    self.watcher.record_incoming_ping() || self.health_monitor.needs_takeover();
+                let state = *self.own.state.lock();
+                return encode_reply(&PingReply { needs_takeover, state }, Bytes::new());
             }
             ControlRequest::Vote { target, address } => {
                 return encode_reply(&self.watcher.cast_vote(target, &address).await, Bytes::new());
@@ -320,11 +305,11 @@ impl Cluster {
                     shards.iter().map(|shard| self.get_min_epoch(*shard)).collect();
                 return encode_reply(&epochs, Bytes::new());
             }
-            ControlRequest::ProbeCheckpoints(shard) => {
-                let probe = self.checkpoint_monitor.probe_store(shard, true);
-                if self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.is_none() {
-                    return Message::default();
-                }
+            ControlRequest::Probe(step) => {
+                return encode_reply(
+                    &self.health_monitor.prober.run_probe(step, MAX_TIMEOUT).await,
+                    Bytes::new(),
+                );
             }
             ControlRequest::Failed(incarnation) => _ = self.record_failure(incarnation),
             ControlRequest::Sealed(incarnation) => self.record_seal(incarnation),

@@ -5,19 +5,20 @@
 
 mod announcer;
 mod capacity_monitor;
-mod checkpoint_monitor;
 mod cluster;
 mod control;
 mod directory;
-mod health_monitor;
+mod health;
+mod heartbeat;
 mod messenger;
+mod probe;
 mod protocol;
 mod sealer;
 mod view;
 mod watcher;
 
 pub use cluster::{Cluster, ClusterServices, Received};
-pub use control::{Capacity, Impairment, Placement, ShardLoad, ShardRequest, Usage};
+pub use control::{Capacity, Placement, ShardLoad, ShardRequest, Usage};
 pub use directory::Directory;
 pub use messenger::CallError;
 pub use protocol::encode_reply;

@@ -5,8 +5,9 @@ use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_peer::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::MemberProfile;
+use crate::probe::Step;
 use crate::view::MemberState;
-use crate::{Impairment, MemberProfile};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RequestHeader<T> {
@@ -49,15 +50,16 @@ pub(crate) enum ControlRequest {
     Failed(IncarnationId),
     /// Has no effect. Like any request, it is refused unless the member's store has the sender's record.
     CheckSender,
-    /// The member replies once it has made the uploads of a checkpoint of this shard, with test data.
-    ProbeCheckpoints(ShardId),
+    /// The reply is whether one attempt at this step has succeeded on the member.
+    Probe(Step),
     /// The reply has the highest epoch that the member knows for each of these shards.
     FindEpochs(Vec<ShardId>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PingReply {
-    pub impairment: Option<Impairment>,
+    /// The member cannot do its work, and asks to be fenced.
+    pub needs_takeover: bool,
     pub state: MemberState,
 }
 

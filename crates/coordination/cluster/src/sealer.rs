@@ -13,7 +13,7 @@ use flotilla_store::{ObjectError, Store, Versioned};
 use futures::future::{Either, select};
 
 use crate::announcer::Announcer;
-use crate::control::{CHECK_TIME, HEALTH_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT, PingResult};
+use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT, PingResult};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::{Directory, Member};
@@ -92,8 +92,8 @@ impl Sealer {
         let Some(peer) = member.filter(|_| incarnation != self.directory.own.incarnation) else {
             return;
         };
-        while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Reply(None) {
-            self.runtime.sleep(HEALTH_INTERVAL).await;
+        while self.messenger.ping(&peer, CHECK_TIME).await == PingResult::Healthy {
+            self.runtime.sleep(MIN_ROUND_DURATION).await;
         }
     }
 
@@ -149,7 +149,7 @@ impl Sealer {
                 let timeout = MIN_TIMEOUT + lease;
                 let wait_for_sealer = async {
                     while self.directory.read_member(target).await != Some(NodeStatus::Sealed) {
-                        self.runtime.sleep(HEALTH_INTERVAL).await;
+                        self.runtime.sleep(MIN_ROUND_DURATION).await;
                     }
                 };
                 // The sealer may have died. While it answers pings, its seal is limited by the store, and

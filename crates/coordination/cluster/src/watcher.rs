@@ -1,29 +1,30 @@
-//! Pings the next members of the ring, and runs the checks that `FailureDetector` asks for.
+//! Pings the next members of the ring, and confirms the failure of one that does not answer.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use bytes::Bytes;
-use flotilla_format::keys::format_checkpoint_probe_keys;
 use flotilla_format::{IncarnationId, NodeStatus};
 use flotilla_runtime::{Pool, Runtime};
 use futures::StreamExt;
-use futures::future::{Either, join, select};
+use futures::future::{join, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use crate::capacity_monitor::CapacityMonitor;
 use crate::control::{
-    CHECK_TIME, FailureDetector, MAX_TIMEOUT, PING_INTERVAL, PingResult, Symptom, Votes,
+    CHECK_TIME, FailureDetector, HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT,
+    PING_INTERVAL, PingResult, ROUND_COUNT, Votes,
 };
-use crate::health_monitor::HealthMonitor;
+use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
+use crate::probe::{Objects, Step};
 use crate::protocol::ControlRequest;
 use crate::sealer::Sealer;
 use crate::view::{Phase, WATCHED_MEMBER_COUNT};
-use crate::{CallError, Directory, Impairment, Member};
+use crate::{CallError, Directory, Member};
 
 /// The most members that a node watches or polls. The ring order is random, so they are a sample.
 const MAX_SAMPLE_SIZE: usize = 48;
@@ -43,9 +44,34 @@ pub(crate) struct Watcher {
     pub health_monitor: Arc<HealthMonitor>,
     pub capacity_monitor: Arc<CapacityMonitor>,
     pub sealer: Arc<Sealer>,
+    /// `None` if the last ping got a reply, or no voter is watched.
+    pub silence: Mutex<Option<Silence>>,
+}
+
+/// A time in which no ping of this node has got a reply.
+pub(crate) struct Silence {
+    start_time: Duration,
+    /// The part of it in which the peers' pings have arrived, and the end of that part.
+    pinged_duration: Duration,
+    pinged_until: Duration,
 }
 
 impl Watcher {
+    pub fn has_lost_all_peers(&self) -> bool {
+        let start_time = self.silence.lock().as_ref().map(|silence| silence.start_time);
+        start_time.is_some_and(|time| self.runtime.get_elapsed_time(time) >= MAX_TIMEOUT)
+    }
+
+    /// Returns whether this node must be replaced, since its peers reach it while it reaches none of them.
+    pub fn record_incoming_ping(&self) -> bool {
+        let now = self.runtime.get_monotonic_time();
+        self.silence.lock().as_mut().is_some_and(|silence| {
+            let gap = now.saturating_sub(std::mem::replace(&mut silence.pinged_until, now));
+            silence.pinged_duration += gap.min(PING_INTERVAL);
+            silence.pinged_duration >= MAX_TIMEOUT
+        })
+    }
+
     pub async fn watch_successors(self: Arc<Self>) {
         let mut watches = Watches::new();
         loop {
@@ -65,7 +91,7 @@ impl Watcher {
                 let detector = FailureDetector::new(now).into();
                 Arc::new(Watch { member: member.clone(), detector, is_checking: false.into() })
             });
-            let silent_time = watch.detector.lock().get_silent_time(now);
+            let silent_time = watch.detector.lock().get_time_since_reply(now);
             late_count += usize::from(silent_time > PING_INTERVAL * 3 / 2);
             watches.insert(member.incarnation, watch);
             if watches.len() == MAX_SAMPLE_SIZE.min(WATCHED_MEMBER_COUNT + 2 * late_count) {
@@ -77,10 +103,15 @@ impl Watcher {
         watches.extend(previous_watches.into_iter().filter(|(incarnation, watch)| {
             watch.is_checking.load(Ordering::Relaxed) && !view.is_sealed(*incarnation)
         }));
+        let mut silence = self.silence.lock();
         if watches.values().any(|watch| view.is_voter(&watch.member)) {
-            self.health_monitor.health.lock().begin_operation(Impairment::Peers, now);
+            silence.get_or_insert(Silence {
+                start_time: now,
+                pinged_duration: Duration::ZERO,
+                pinged_until: now,
+            });
         } else {
-            self.health_monitor.health.lock().end_operation(Impairment::Peers);
+            *silence = None;
         }
         watches
     }
@@ -98,142 +129,111 @@ impl Watcher {
             let now = self.runtime.get_monotonic_time();
             watch.detector.lock().record_ping(result, send_time, now);
             self.start_due_check(&watch);
-            if matches!(result, PingResult::Reply(_)) && !std::mem::replace(&mut has_reply, true) {
-                self.health_monitor.health.lock().end_operation(Impairment::Peers);
+            if result.is_reply() && !std::mem::replace(&mut has_reply, true) {
+                *self.silence.lock() = None;
                 self.capacity_monitor.record_round_trip(now.saturating_sub(send_time), now);
             }
         }
     }
 
+    fn get_state(&self, watch: &Watch) -> PingResult {
+        watch.detector.lock().get_state(self.runtime.get_monotonic_time())
+    }
+
     fn start_due_check(self: &Arc<Self>, watch: &Arc<Watch>) {
-        let symptom = watch.detector.lock().get_symptom(self.runtime.get_monotonic_time());
-        let Some(symptom) = symptom else { return };
-        if watch.is_checking.swap(true, Ordering::Relaxed) {
+        if self.get_state(watch) == PingResult::Healthy
+            || watch.is_checking.swap(true, Ordering::Relaxed)
+        {
             return;
         }
         let (watcher, watch) = (self.clone(), watch.clone());
         self.runtime.spawn(Pool::Log, async move {
-            let check = watcher.check_member(&watch, symptom);
-            match watch.member.sealed.run_until_cancelled(check).await.flatten() {
-                Some(confirmation) => {
-                    let (silent_time, timeout) = {
-                        let detector = watch.detector.lock();
-                        let now = watcher.runtime.get_monotonic_time();
-                        (detector.get_silent_time(now), detector.get_timeout())
-                    };
-                    let address = &watch.member.address;
-                    tracing::warn!(
-                        address,
-                        ?symptom,
-                        confirmation,
-                        ?silent_time,
-                        ?timeout,
-                        "a member has failed"
-                    );
-                    watcher.sealer.take_over(&watch.member).await;
-                }
-                None => watcher.runtime.sleep(PING_INTERVAL).await,
+            let (member, votes) = (&watch.member, Mutex::default());
+            let check = async {
+                let by_pings = pin!(watcher.confirm_by_pings(&watch, &votes));
+                select(by_pings, pin!(watcher.confirm_by_heartbeat(&watch, &votes)))
+                    .await
+                    .factor_first()
+                    .0
+            };
+            if let Some(confirmation) = member.sealed.run_until_cancelled(check).await.flatten() {
+                let (state, timeout) =
+                    (watcher.get_state(&watch), watch.detector.lock().get_timeout());
+                tracing::warn!(
+                    address = member.address,
+                    ?state,
+                    confirmation,
+                    ?timeout,
+                    "a member has failed"
+                );
+                watcher.sealer.take_over(member).await;
             }
             watch.is_checking.store(false, Ordering::Relaxed);
         });
     }
 
-    /// Returns what has confirmed the member's failure, if anything has.
-    async fn check_member(&self, watch: &Watch, symptom: Symptom) -> Option<String> {
-        // Nobody waits for any other member, whose next incarnation would have the same symptom.
-        let is_needed = self.directory.get_view().is_needed(&watch.member);
-        match symptom {
-            Symptom::Gone => return Some("another incarnation answers".to_owned()),
-            Symptom::Impaired(_) if !is_needed => return None,
-            Symptom::Impaired(impairment) => {
-                let check = pin!(self.check_impairment(watch, impairment));
-                return match select(check, pin!(self.wait_until_unresponsive(watch))).await {
-                    Either::Left((confirmation, _)) => confirmation,
-                    Either::Right(_) => None,
-                };
+    /// Returns what has confirmed the member's failure, or `None` once it answers. It updates `last_votes`.
+    async fn confirm_by_pings(&self, watch: &Watch, last_votes: &Mutex<Votes>) -> Option<String> {
+        loop {
+            // Nobody waits for any other member, whose next incarnation would have the same fault.
+            let is_needed = self.directory.get_view().is_needed(&watch.member);
+            match self.get_state(watch) {
+                PingResult::Gone => return Some("another incarnation answers".to_owned()),
+                PingResult::Impaired if is_needed => {
+                    return Some("it asks for a takeover".to_owned());
+                }
+                PingResult::Healthy | PingResult::Impaired => return None,
+                PingResult::Refused | PingResult::Unreachable => {}
             }
-            Symptom::Refused | Symptom::Unreachable => {}
-        }
-        if is_needed && self.directory.own.get_phase() != Phase::Joining {
             let start_time = self.runtime.get_monotonic_time();
-            let votes = self.poll_members(&watch.member).await;
-            let now = self.runtime.get_monotonic_time();
-            if watch.detector.lock().record_votes(votes, start_time, now) {
-                return Some(format!("{votes:?}"));
+            let is_due = watch.detector.lock().is_overdue(start_time + CHECK_TIME);
+            if is_due && is_needed && self.directory.own.get_phase() != Phase::Joining {
+                let votes = self.poll_members(&watch.member).await;
+                let now = self.runtime.get_monotonic_time();
+                if watch.detector.lock().is_confirmed(votes, start_time, now) {
+                    return Some(format!("{votes:?}"));
+                }
+                tracing::debug!(address = watch.member.address, ?votes, "polled the members");
+                *last_votes.lock() = votes;
             }
-            tracing::debug!(address = watch.member.address, ?symptom, ?votes, "polled the members");
-            if votes.reachable_count > 0 {
-                return None;
-            }
-            let is_tied = watch.detector.lock().is_tied(votes);
-            if is_tied && self.wins_tie(watch).await {
-                return Some("the only other member has not fenced this node".to_owned());
-            }
-        }
-        let send_time = self.runtime.get_monotonic_time();
-        let read = self.directory.read_heartbeat(watch.member.incarnation);
-        let heartbeat = self.runtime.run_with_timeout(MAX_TIMEOUT, read).await?;
-        let now = self.runtime.get_monotonic_time();
-        let stable_since = self.health_monitor.health.lock().get_stable_since(now);
-        let has_failed =
-            watch.detector.lock().record_heartbeat(heartbeat, send_time, stable_since, now);
-        has_failed.then(|| "its heartbeat stands still".to_owned())
-    }
-
-    /// The probe needs what the member would need to fence this node: a write and a read beside the node records.
-    async fn wins_tie(&self, watch: &Watch) -> bool {
-        let (own, send_time) = (self.directory.own.incarnation, self.runtime.get_monotonic_time());
-        if !watch.detector.lock().is_tie_probe_due(send_time) {
-            return false;
-        }
-        let probe = async {
-            let [_, key] = format_checkpoint_probe_keys(own);
-            self.health_monitor.write_probe_at(key, Bytes::from_static(&[0])).await;
-            self.directory.read_member(own).await
-        };
-        self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await.flatten() == Some(NodeStatus::Live)
-            && watch.detector.lock().record_tie_probe(send_time, self.runtime.get_monotonic_time())
-    }
-
-    /// The check of an impairment takes seconds, and must not delay the vote on a member that stops answering.
-    async fn wait_until_unresponsive(&self, watch: &Watch) {
-        let get_symptom = || watch.detector.lock().get_symptom(self.runtime.get_monotonic_time());
-        while matches!(get_symptom(), None | Some(Symptom::Impaired(_))) {
             self.runtime.sleep(PING_INTERVAL).await;
         }
     }
 
-    /// A takeover helps only if this node can do what the member cannot.
-    async fn check_impairment(&self, watch: &Watch, impairment: Impairment) -> Option<String> {
-        let start_time = self.runtime.get_monotonic_time();
-        let probe =
-            join(self.health_monitor.probe_store(), self.health_monitor.probe_prefix(impairment));
-        self.runtime.run_with_timeout(MAX_TIMEOUT, probe).await?;
-        let probe_time = self.runtime.get_elapsed_time(start_time);
-        // The probe may have ended an outage, from which the member needs as long to recover. That time
-        // starts earlier if this node's own requests of that kind have worked during the member's stall.
-        let working_time =
-            self.health_monitor.health.lock().get_working_time(impairment, start_time + probe_time);
-        let recovery_time = match impairment {
-            Impairment::Writes => PING_INTERVAL + 2 * probe_time,
-            _ => MAX_TIMEOUT.saturating_sub(working_time),
+    /// Without a majority, a member has failed if its heartbeat stands still while this node's probes succeed.
+    async fn confirm_by_heartbeat(&self, watch: &Watch, votes: &Mutex<Votes>) -> Option<String> {
+        let (directory, target) = (&self.directory, watch.member.incarnation);
+        let is_suspect = || votes.lock().reachable_count == 0 && !self.get_state(watch).is_reply();
+        // The only other member has the tie-breaker, and would fence this node at once if it were running.
+        let get_test = || match (self.get_state(watch), votes.lock().voter_count) {
+            (PingResult::Refused, 2) => (Duration::ZERO, Objects::Nodes),
+            (PingResult::Refused, _) => (HEARTBEAT_INTERVAL + MIN_TIMEOUT, Objects::Heartbeats),
+            _ => (MAX_TIMEOUT, Objects::Heartbeats),
         };
-        self.runtime.sleep(recovery_time).await;
-        let send_time = self.runtime.get_monotonic_time();
-        let result = self.messenger.ping(&watch.member, MAX_TIMEOUT).await;
-        // Another outage may have begun since the first probe.
-        self.runtime
-            .run_with_timeout(
-                CHECK_TIME + 2 * probe_time.min(CHECK_TIME),
-                self.health_monitor.probe_store(),
-            )
-            .await?;
-        let now = self.runtime.get_monotonic_time();
-        let stable_since = self.health_monitor.health.lock().get_stable_since(now);
-        let mut detector = watch.detector.lock();
-        detector.record_ping(result, send_time, now);
-        (detector.confirm_impairment(send_time, stable_since))
-            .then(|| format!("this node's probe of the store took {probe_time:?}"))
+        loop {
+            self.runtime.sleep(MIN_ROUND_DURATION).await;
+            if !is_suspect() {
+                continue;
+            }
+            let heartbeat = directory.read_heartbeat(target).await;
+            let read_time = self.runtime.get_monotonic_time();
+            while self.runtime.get_elapsed_time(read_time) + MIN_ROUND_DURATION * ROUND_COUNT
+                < get_test().0
+            {
+                self.runtime.sleep(MIN_ROUND_DURATION).await;
+            }
+            if directory.read_heartbeat(target).await != heartbeat {
+                continue;
+            }
+            self.health_monitor.repeat_until_conclusive(Step::Put(get_test().1)).await;
+            let reads = join(
+                directory.read_heartbeat(target),
+                directory.read_member(directory.own.incarnation),
+            );
+            if reads.await == (heartbeat, Some(NodeStatus::Live)) && is_suspect() {
+                return Some("its heartbeat stands still".to_owned());
+            }
+        }
     }
 
     /// Asks the members to ping `target`, which is a suspect or this node, until a majority agrees.
@@ -286,6 +286,6 @@ impl Watcher {
             return false;
         }
         let Some(member) = self.directory.add_member(target, address) else { return false };
-        matches!(self.messenger.ping(&member, CHECK_TIME).await, PingResult::Reply(_))
+        self.messenger.ping(&member, CHECK_TIME).await.is_reply()
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_format::keys::LOG_PROBE_PREFIX;
+use flotilla_format::keys::PROBE_NAME_PREFIX;
 use flotilla_testkit::{CacheState, Cluster, ClusterConfig, STORE_PREFIX, wait_until};
 use serde_json::Value;
 
@@ -54,7 +54,7 @@ impl Fixture {
             store.list_keys(&self.harness.get_bucket(), &format!("{prefix}{directory}/")).await;
         let keys = keys.unwrap().into_iter().map(|key| key[prefix.len()..].to_owned());
         // A node on a busy machine may write a probe at any time.
-        keys.filter(|key| !key.starts_with(LOG_PROBE_PREFIX)).collect()
+        keys.filter(|key| !key.contains(PROBE_NAME_PREFIX)).collect()
     }
 
     pub async fn read_object(&self, key: &str) -> Bytes {

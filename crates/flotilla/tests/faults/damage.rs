@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use flotilla_format::keys::LOG_PROBE_PREFIX;
+use flotilla_format::keys::PROBE_NAME_PREFIX;
 use flotilla_testkit::{CacheState, Cluster, STORE_PREFIX, wait_until};
 use flotilla_teststore::Damage;
 use futures::future::try_join_all;
@@ -40,7 +40,7 @@ async fn damage_directory(directory: &str, stage: Stage, damage: Option<Damage>)
     let list_keys = async |directory| {
         let mut keys = store.list_keys(&bucket, &format!("{STORE_PREFIX}/{directory}/")).await?;
         // A node on a busy machine may write a probe at any time.
-        keys.retain(|key| !key.contains(LOG_PROBE_PREFIX));
+        keys.retain(|key| !key.contains(PROBE_NAME_PREFIX));
         anyhow::Ok(keys)
     };
     let has_undamaged_database = directory == "layers";

@@ -8,11 +8,11 @@ pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 pub const IDENTITY_KEY: &str = "identity";
 pub const LOG_BUCKETS_KEY: &str = "log-buckets";
 pub const LOG_PREFIX: &str = "log/";
-/// It sorts after the log of every incarnation.
-pub const LOG_PROBE_PREFIX: &str = "log/probe-";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
 pub const PACK_PREFIX: &str = "layers/";
+/// Starts the name of a probe beside other objects. It sorts after their names, and `parse_key_id` refuses it.
+pub const PROBE_NAME_PREFIX: &str = "probe-";
 pub const PROBE_PREFIX: &str = "probes/";
 
 pub fn format_node_key(incarnation: IncarnationId) -> String {
@@ -30,11 +30,6 @@ pub fn format_manifest_key(shard: ShardId) -> String {
 /// It sorts before the manifest, so a copy of the bucket in key order has no watermark above its manifest.
 pub fn format_watermark_key(shard: ShardId) -> String {
     format!("manifest-watermarks/{shard}")
-}
-
-/// Each incarnation has its own, since some stores allow a key one write a second. `parse_key_id` refuses them.
-pub fn format_checkpoint_probe_keys(incarnation: IncarnationId) -> [String; 2] {
-    [MANIFEST_PREFIX, NODE_PREFIX].map(|prefix| format!("{prefix}probe-{incarnation}"))
 }
 
 pub fn format_log_prefix(incarnation: IncarnationId) -> String {

@@ -8,6 +8,7 @@ mod heartbeat;
 mod incarnations;
 mod locations;
 mod log;
+mod probe;
 mod quorum;
 mod ranges;
 mod reader;

@@ -36,8 +36,6 @@ pub(crate) struct LogState {
     pub locations: Locations,
     /// When the oldest pending entry became the oldest.
     pub progress_time: Duration,
-    /// When the publication of segments that is in progress has started.
-    pub segment_start_time: Option<Duration>,
     /// The blobs that an upload, an entry or a segment still needs.
     pub live_blob_ids: BTreeSet<u64>,
     /// The start time and the id of each blob upload in progress.
@@ -109,7 +107,6 @@ impl Log {
                 unsegmented: Vec::new(),
                 locations: Locations::default(),
                 progress_time: Duration::ZERO,
-                segment_start_time: None,
                 live_blob_ids: BTreeSet::new(),
                 blob_uploads: BTreeSet::new(),
             }),

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use flotilla_format::keys::{
     format_blob_keys, format_node_key, format_segment_key, format_slot_key,
@@ -88,12 +87,6 @@ impl Log {
         RetentionGuard { log: self.clone(), range: (first_lsn, last_lsn) }
     }
 
-    /// Returns the age of the publication of segments that is in progress.
-    pub fn get_segment_upload_time(&self) -> Duration {
-        let start_time = self.state.lock().segment_start_time;
-        start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed_time(time))
-    }
-
     /// Returns whether snapshots cover all entries of `lsns`.
     fn is_checkpointed(&self, lsns: &RangeInclusive<Lsn>) -> bool {
         let overlaps = |(first, last): &(Lsn, Lsn)| first <= lsns.end() && last >= lsns.start();
@@ -123,11 +116,9 @@ impl Log {
                 continue;
             }
             deferred_count = 0;
-            self.state.lock().segment_start_time = Some(self.runtime.get_monotonic_time());
             if !self.publish_segments(&store, &mut record, &mut groups).await {
                 return self.stop_as_fenced("the node record was changed");
             }
-            self.state.lock().segment_start_time = None;
         }
     }
 

@@ -2,7 +2,6 @@
 //! granted it. The new manifest names the previous owner's log, from which the claim replays.
 
 use std::ops::ControlFlow;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, SwapOutcome, Versioned};
 use futures::FutureExt;
-use futures::future::{Either, join, select, try_join};
+use futures::future::{join, try_join};
 
 use crate::release::check_epoch;
 use crate::replica::compute_buffer_bytes;
@@ -35,7 +34,7 @@ pub enum ClaimOutcome {
         owner: IncarnationId,
         epoch: Epoch,
     },
-    /// The write budget has no capacity for the replay, or it was cancelled. The shard is released in this epoch,
+    /// The write budget has no capacity for the replay. The shard is released in this epoch,
     /// so any node may claim it.
     Deferred(Epoch),
 }
@@ -175,12 +174,6 @@ pub async fn claim_shard(
             replica.take(),
             log.as_ref(),
         );
-        let load = async {
-            match select(pin!(load), pin!(context.replay_cancellation.notified())).await {
-                Either::Left((loaded, _)) => loaded,
-                Either::Right(_) => Ok(None),
-            }
-        };
         let (outcome, loaded) = if current.value.owner.is_some() {
             // All that `current` needs exists as long as it is stored, so neither need await the other.
             join(swap, load).await

@@ -10,7 +10,7 @@ use flotilla_pages::PageStore;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_store::{Store, TrafficClass};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::compaction::MAX_CONCURRENT_COMPACTIONS;
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
@@ -40,8 +40,6 @@ pub struct ShardContext {
     /// Of `TrafficClass::Move`.
     pub(crate) paced_log_readers: LogReaders,
     pub senders: SenderProgress,
-    /// Makes the claims in progress release their shards, since a replay whose downloads hang never ends.
-    pub replay_cancellation: Notify,
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) receipt_limits: ReceiptLimits,
     pub(crate) config: ShardConfig,
@@ -78,7 +76,6 @@ impl ShardContext {
             paced_log_readers: LogReaders::new(store.with_class(TrafficClass::Move)),
             store,
             senders: SenderProgress::default(),
-            replay_cancellation: Notify::new(),
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             budget,

@@ -71,14 +71,6 @@ impl OwnedShards {
         self.shards.read().len()
     }
 
-    /// Returns the shard whose snapshot has been running the longest, and that time.
-    pub fn find_oldest_snapshot(&self) -> Option<(ShardId, Duration)> {
-        let schedule = self.schedule.lock();
-        let (start_time, id) =
-            schedule.running.keys().map(|id| (schedule.start_times[id], *id)).min()?;
-        Some((id, self.context.runtime.get_elapsed_time(start_time)))
-    }
-
     /// Call it before the shard's first record, so that the record's segment is kept.
     pub fn insert(&self, shard: Arc<Shard>) {
         self.shards.write().insert(shard.id, shard);

@@ -2,6 +2,7 @@
 
 mod hedging;
 mod limits;
+mod progress;
 mod throttle;
 
 use std::ops::Range;
@@ -15,7 +16,10 @@ use tokio::sync::Notify;
 
 pub(crate) use self::hedging::MAX_RETRY_DELAY;
 use self::hedging::STALL_TIMEOUT;
-use self::limits::{Method, RequestLimits};
+pub use self::limits::Method;
+use self::limits::RequestLimits;
+pub use self::progress::Progress;
+use self::progress::ProgressTable;
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
 use crate::link::{Backlog, Link};
@@ -47,22 +51,9 @@ pub(crate) struct SharedState {
     throttle: Mutex<Throttle>,
     last_success_time: Mutex<Duration>,
     outage_end_signal: Notify,
-    /// The start times of the GETs in progress.
-    download_times: Mutex<Vec<Duration>>,
+    progress: ProgressTable,
     /// Of small requests, by `Method`, for `Pool::Background` and `Pool::Log`.
     latencies: [[Mutex<LatencyTracker>; 3]; 2],
-}
-
-/// Removes a start time from `SharedState::download_times` on drop.
-struct DownloadGuard<'a>(&'a SharedState, Duration);
-
-impl Drop for DownloadGuard<'_> {
-    fn drop(&mut self) {
-        let mut times = self.0.download_times.lock();
-        if let Some(index) = times.iter().position(|time| *time == self.1) {
-            times.swap_remove(index);
-        }
-    }
 }
 
 /// A client whose requests have one `TrafficClass`. Operations never give up; dropping one cancels it.
@@ -88,7 +79,7 @@ impl Store {
             throttle: Mutex::default(),
             last_success_time: runtime.get_monotonic_time().into(),
             outage_end_signal: Notify::new(),
-            download_times: Mutex::default(),
+            progress: ProgressTable::default(),
             latencies: Default::default(),
         };
         let (shared, class) = (Arc::new(shared), TrafficClass::Awaited);
@@ -290,18 +281,6 @@ impl Store {
             async move { get_if_present(&*backend, &key, range).await }
         })
         .await
-    }
-
-    /// Returns for how long the oldest GET has been running, without its wait in this node's queues.
-    pub fn get_download_time(&self) -> Duration {
-        let start_time = self.shared.download_times.lock().iter().min().copied();
-        start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed_time(time))
-    }
-
-    fn begin_download(&self) -> DownloadGuard<'_> {
-        let now = self.runtime.get_monotonic_time();
-        self.shared.download_times.lock().push(now);
-        DownloadGuard(&self.shared, now)
     }
 
     /// Delays a download of `TrafficClass::Move` or `Deferrable`. It is a step of its own, so that a

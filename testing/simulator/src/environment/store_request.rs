@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use flotilla_format::keys::{MANIFEST_PREFIX, PROBE_NAME_PREFIX};
 
 use super::ZONE_COUNT;
 
@@ -35,6 +36,11 @@ impl StoreRequest {
 
     pub fn get_bucket_zone(&self) -> Option<usize> {
         self.bucket.map(|number| number % ZONE_COUNT)
+    }
+
+    /// Returns whether it writes a manifest, and not a probe beside them.
+    pub fn is_manifest_write(&self) -> bool {
+        self.is_request_for(Method::Put, MANIFEST_PREFIX) && !self.key.contains(PROBE_NAME_PREFIX)
     }
 
     /// Returns the key's first component, which names the kind of object.

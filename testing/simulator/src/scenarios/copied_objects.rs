@@ -82,7 +82,9 @@ pub async fn run_undone_release() -> Result<(), Failure> {
         let manifests: Vec<_> = manifests
             .map(|entry| (cluster.store.get_object(&entry.key).map(|o| o.bytes), entry.key))
             .collect();
-        let held_claims = cluster.hold_requests(1, Method::Put, "shards/");
+        let held_claims = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.machine == 1 && request.is_manifest_write()
+        });
         let held_release = cluster.intercept_store(Phase::Response, Effect::Hold, |request| {
             let is_release = || Manifest::decode(&request.body).is_ok_and(|m| m.owner.is_none());
             request.is_request_for(Method::Put, "shards/") && is_release()

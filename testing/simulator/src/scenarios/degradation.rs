@@ -123,10 +123,8 @@ pub async fn run_slow_restart() -> Result<(), Failure> {
         cluster.measure_p99(PERIOD).await?;
         machine.kill();
         sleep(random::generate_duration(Duration::ZERO..Duration::from_secs(6))).await;
-        let claims = cluster.observe_store(|request| {
-            request.machine == 0
-                && request.is_request_for(crate::environment::Method::Put, "shards/")
-        });
+        let claims =
+            cluster.observe_store(|request| request.machine == 0 && request.is_manifest_write());
         machine.start();
         cluster.measure_p99(PERIOD).await?;
         cluster.machines[1].kill();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
-use flotilla_format::keys::{LOG_PROBE_PREFIX, format_manifest_key, parse_pack_key};
+use flotilla_format::keys::{PROBE_NAME_PREFIX, format_manifest_key, parse_pack_key};
 use flotilla_format::{NodeStatus, PackId, ShardId};
 use futures::future::{Either, join, join_all, select};
 
@@ -726,7 +726,7 @@ pub async fn run_hang_of_own_keys() -> Result<(), Failure> {
             request.machine == index
                 && request.method == Method::Put
                 && matches!(request.get_directory(), "log" | "heartbeats")
-                && !request.key.starts_with(LOG_PROBE_PREFIX)
+                && !request.key.contains(PROBE_NAME_PREFIX)
         });
         require_takeover_by_write(cluster, index).await
     })

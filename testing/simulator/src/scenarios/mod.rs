@@ -210,7 +210,7 @@ pub enum Scenario {
     HangingLog,
     /// The same in a busy cluster, where the takeover must end within 5 s.
     HangingLogUnderLoad,
-    /// The same for blob uploads. It fails, since their hang is confirmed later.
+    /// The same for blob uploads.
     HangingBlobsUnderLoad,
     /// The log uploads or the GETs of all nodes hang for a time.
     SharedHang,
@@ -218,19 +218,19 @@ pub enum Scenario {
     SharedLogHang,
     /// The same for heartbeats.
     SharedHeartbeatHang,
-    /// The same for both. It fails, since a watcher probes the log only for `Impairment::Log`.
+    /// The same for both.
     SharedLogAndHeartbeatHang,
     /// The same for all conditional PUTs.
     SharedConditionalPutHang,
-    /// The blob uploads of all nodes are lost for a time. It fails, since a node repeats its probe too late.
+    /// The blob uploads of all nodes are lost for a time.
     SharedBlobHang,
     /// An owner loses the store while the heartbeats of all nodes hang.
     StoreCutDuringHeartbeatHang,
-    /// The same in an idle cluster. It fails, since probes of the log do not make a watcher stable.
+    /// The same in an idle cluster.
     IdleStoreCutDuringHeartbeatHang,
     /// An owner's log uploads and heartbeats hang, while its probes of the log succeed.
     HangOfOwnKeys,
-    /// A node whose log uploads hang must not rejoin. It fails, since a join does not probe the log.
+    /// A node whose log uploads hang must not rejoin.
     RejoinWithHangingLog,
     /// A node's link slows down just as another node sheds its shards.
     SlowLinkOfReceiver,
@@ -276,7 +276,7 @@ pub enum Scenario {
     RejectingPartition,
     /// Two equal sides are cut from each other as a stall of the store ends.
     PartitionAfterStall,
-    /// The same while the store refuses most writes. It fails, since heartbeats stand still.
+    /// The same while the store refuses most writes.
     PartitionDuringThrottling,
     /// Two nodes are cut from each other early in a stall of writes.
     TieDuringStall,

@@ -617,20 +617,13 @@ fn hang_of_all_heartbeats_fences_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stall of all logs and heartbeats fences a node")]
 fn hang_of_all_logs_and_heartbeats_fences_no_node() {
-    let experiment = Experiment { scenario: Scenario::SharedLogAndHeartbeatHang, mutation: None };
-    let failures = experiment.run_seeds(0..10, 1, |_, _| true).failures;
-    let is_fencing = |failure: &Failure| failure.description.ends_with("nodes were fenced");
-    assert!(failures.values().all(is_fencing), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue: a stall of all logs and heartbeats fences a node");
+    assert_seeds_pass(Scenario::SharedLogAndHeartbeatHang, 10);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node rejoins with a hanging log")]
 fn node_with_a_hanging_log_does_not_rejoin() {
-    let failure_count = count_failures(Scenario::RejoinWithHangingLog, 3, "the node has rejoined");
-    assert_eq!(failure_count, 0, "known issue: a node rejoins with a hanging log");
+    assert_seeds_pass(Scenario::RejoinWithHangingLog, 3);
 }
 
 #[test]
@@ -644,14 +637,8 @@ fn owner_whose_log_and_heartbeats_hang_is_replaced_despite_its_probes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: idle nodes replace no member while all heartbeats hang")]
 fn idle_nodes_replace_an_owner_without_the_store_while_all_heartbeats_hang() {
-    let failure_count =
-        count_failures(Scenario::IdleStoreCutDuringHeartbeatHang, 3, "the takeover took");
-    assert_eq!(
-        failure_count, 0,
-        "known issue: idle nodes replace no member while all heartbeats hang"
-    );
+    assert_seeds_pass(Scenario::IdleStoreCutDuringHeartbeatHang, 3);
 }
 
 #[test]
@@ -675,17 +662,13 @@ fn owner_without_the_store_is_replaced_while_all_heartbeats_hang() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: hanging blob uploads take over 5 s to confirm")]
 fn busy_cluster_replaces_an_owner_with_hanging_blobs_within_5_s() {
-    let failure_count = count_failures(Scenario::HangingBlobsUnderLoad, 2, "the takeover took");
-    assert_eq!(failure_count, 0, "known issue: hanging blob uploads take over 5 s to confirm");
+    assert_seeds_pass(Scenario::HangingBlobsUnderLoad, 2);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shared loss of blob uploads fences a node")]
 fn shared_loss_of_blob_uploads_fences_no_node() {
-    let failure_count = count_failures(Scenario::SharedBlobHang, 20, "1 nodes were fenced");
-    assert_eq!(failure_count, 0, "known issue: a shared loss of blob uploads fences a node");
+    assert_seeds_pass(Scenario::SharedBlobHang, 20);
 }
 
 #[test]
@@ -708,7 +691,6 @@ fn node_with_a_slow_link_takes_no_shard_of_a_slow_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a partition during throttling fences both sides")]
 fn partition_during_throttling_keeps_the_side_with_the_lowest_address() {
     assert_seeds_pass(Scenario::PartitionDuringThrottling, 16);
 }
@@ -755,19 +737,13 @@ fn suspended_node_claims_shards_once_its_only_peer_is_sealed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the tie of two nodes starts after a stall")]
 fn survivor_of_two_nodes_takes_over_within_5_s_despite_stalls() {
-    let failure_count =
-        count_failures(Scenario::TimedTakeoverBetweenStalls, 2, "the takeover took");
-    assert_eq!(failure_count, 0, "known issue: the tie of two nodes starts after a stall");
+    assert_seeds_pass(Scenario::TimedTakeoverBetweenStalls, 2);
 }
 
 #[test]
-#[should_panic(expected = "known issue: hanging downloads take over 5 s to confirm")]
 fn takeover_ends_within_5_s_despite_hanging_downloads() {
-    let failure_count =
-        count_failures(Scenario::TakeoverWithHangingDownloads, 2, "the takeover took");
-    assert_eq!(failure_count, 0, "known issue: hanging downloads take over 5 s to confirm");
+    assert_seeds_pass(Scenario::TakeoverWithHangingDownloads, 2);
 }
 
 #[test]

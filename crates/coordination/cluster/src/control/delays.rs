@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{HEALTH_INTERVAL, PING_INTERVAL};
+use super::{MIN_ROUND_DURATION, PING_INTERVAL};
 
 pub(crate) const WINDOW_DURATION: Duration = Duration::from_secs(8);
 
@@ -28,7 +28,7 @@ impl Resource {
 
     /// Returns the mean time between two samples on a busy node.
     pub fn get_sample_interval(self) -> Duration {
-        if self == Self::Network { PING_INTERVAL } else { HEALTH_INTERVAL }
+        if self == Self::Network { PING_INTERVAL } else { MIN_ROUND_DURATION }
     }
 }
 

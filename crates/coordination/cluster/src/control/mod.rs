@@ -3,8 +3,8 @@
 mod capacity;
 mod delays;
 mod detector;
-mod health;
 mod placement;
+mod tally;
 
 pub use capacity::Capacity;
 pub(crate) use capacity::{
@@ -12,10 +12,11 @@ pub(crate) use capacity::{
 };
 pub(crate) use delays::{Delays, Resource, WINDOW_DURATION};
 pub(crate) use detector::{
-    CHECK_TIME, FailureDetector, MAX_TIMEOUT, MIN_TIMEOUT, PING_INTERVAL, PingResult, Symptom,
-    Votes,
+    CHECK_TIME, FailureDetector, HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT, PING_INTERVAL,
+    PingResult, Votes,
 };
-pub use health::Impairment;
-pub(crate) use health::{Activity, HEALTH_INTERVAL, HEARTBEAT_INTERVAL, Health};
 pub use placement::{Placement, ShardLoad, ShardRequest, Usage};
 pub(crate) use placement::{compute_weight_floor, count_spare_members};
+pub(crate) use tally::{
+    MIN_ROUND_DURATION, ROUND_COUNT, Tally, compute_backoff, compute_round_duration,
+};

@@ -138,9 +138,9 @@ impl Messenger {
     pub async fn ping(&self, member: &Member, timeout: Duration) -> PingResult {
         let call = self.call_control(member, ControlRequest::Ping);
         match self.runtime.run_with_timeout(timeout, call).await {
-            Some(Ok(PingReply { impairment, state })) => {
+            Some(Ok(PingReply { needs_takeover, state })) => {
                 self.directory.record_state(member, state);
-                PingResult::Reply(impairment)
+                if needs_takeover { PingResult::Impaired } else { PingResult::Healthy }
             }
             Some(Err(CallError::TargetIsGone)) => PingResult::Gone,
             Some(Err(CallError::Refused)) => PingResult::Refused,

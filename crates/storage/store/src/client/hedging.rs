@@ -44,8 +44,7 @@ impl Store {
     {
         let limits = self.shared.limits.get_limits(self.class, method);
         let _permit = limits.acquire_operation_permit().await;
-        let is_download = method == Method::Get && self.class > TrafficClass::Log;
-        let _download = is_download.then(|| self.begin_download());
+        let mut operation = self.begin_operation(method, key);
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
         let min_delay =
@@ -113,6 +112,7 @@ impl Store {
                         *limits.last_bulk_operation.lock() =
                             start_time..self.runtime.get_monotonic_time();
                     }
+                    operation.has_succeeded = true;
                     return output;
                 }
                 Some((_, Err(_))) => {}

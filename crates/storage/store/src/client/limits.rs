@@ -25,7 +25,7 @@ const HEDGE_INTERVAL: Duration = Duration::from_millis(40);
 const HEDGE_BURST_COUNT: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Method {
+pub enum Method {
     Get,
     Put,
     List,

@@ -1,0 +1,40 @@
+# One failure rule
+
+## Problem
+
+Beside pings and the vote, five mechanisms judged a node: its own report of stalled writes, its report of four other kinds of hangs, a monitor of checkpoints and downloads,
+the heartbeat's standstill, and a probe for the tie of two nodes. Each compared something on the suspect with something *else* on the watcher: a hanging log with a probe of
+blobs, a busy log with an idle heartbeat. Each gap between the two was a bug, and each fix added a probe. Eight scenarios were expected failures: shared stalls fenced healthy
+nodes, a node with a hanging log rejoined, and hanging blobs or downloads took 6-30 s. A requested snapshot hid its own hang, since the monitor timed the scheduler's snapshots and not their requests.
+
+## Decision
+
+Both sides perform **the same request at the same time**, and the suspect is impaired when the peers have 16 successes before it has one. With a shared fault the two sides are
+exchangeable, whatever the fault selects and however the nodes are loaded. So a wrong decision has a probability of at most 2^-16 for a stall, and far less since failures raise the count.
+`docs/membership.md` has the rule. A watcher without a majority uses the same count against a member's heartbeat.
+
+The store's client reports progress by method and directory, so no caller can hide a request from it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Every node repeats all steps all the time, and publishes its count | Not built. A decision within 1 s needs about 20 checks a second of 12 steps, against 2 requests a second for an idle node |
+| The watcher runs the comparison | The earlier design. It must guess what the suspect's requests do, and the suspect is reachable anyway, or the vote applies |
+| The suspect runs it, on demand, for one step | Chosen. Peers keep no state |
+| Consecutive successes of the peers | Not built. With 30% of the requests refused, 16 in a row have a probability of 0.3%, so a real cut would go undetected for minutes |
+| Real traffic alone decides | Not built. A paced or large transfer is late without a fault, and a pack that hangs on every node would fence each owner in turn. Only the log is judged so, after 2.4 s |
+| Hand over the shards for every step | A hand-over needs the log, and leaves requests waiting for their downloads. A fence ends them, and made the cancellation of replays unnecessary |
+
+## What failed
+
+| First version | Observation | Change |
+|---|---|---|
+| Probes of 64 KiB, as before | On a link of 270 KB/s the probes filled the link, and the node stayed impaired for good | 4 KiB. A fault that spares that size is now missed, except in the log |
+| Every probe had a timeout of 3 s | A node whose packs took 3-6 s never joined | The first probe of a check has 30 s |
+| A paced upload was overdue after 3 s | The real-process test of H3 never saw a full write budget, since the shards left first | 9 s, which keeps the earlier time. The standard load fills the budget later |
+| The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
+
+## Costs
+
+A join makes 18 small requests and their deletion. A stall of one kind of request is now tolerated for about 1 s, as a stall of all kinds was, where it had 6 s.
