@@ -32,6 +32,8 @@ The store's client reports progress by method and directory, so no caller can hi
 |---|---|---|
 | Probes of 64 KiB, as before | On a link of 270 KB/s the probes filled the link, and the node stayed impaired for good | 4 KiB. A fault that spares that size is now missed, except in the log |
 | Every probe had a timeout of 3 s | A node whose packs took 3-6 s never joined | The first probe of a check has 30 s |
+| A node whose downloads hung was fenced at once | Writes that it could have forwarded got an unknown outcome | It first has 0.6 s to hand over its shards |
+| One successful probe started the log's 2.4 s | In 1 of 400 seeds with repeated shared stalls, a log that had backed off was fenced | The end of a stall resets that time, and the log's backoff |
 | A paced upload was overdue after 3 s | The real-process test of H3 never saw a full write budget, since the shards left first | 9 s, which keeps the earlier time. The standard load fills the budget later |
 | The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
 

@@ -273,8 +273,10 @@ impl Cluster {
     async fn handle_control(&self, sender: IncarnationId, request: ControlRequest) -> Message {
         match request {
             ControlRequest::Ping => {
-                let needs_takeover =
-                    self.watcher.record_incoming_ping() || self.health_monitor.needs_takeover();
+                // The next incarnation of a node that has not joined would have the same fault.
+                let needs_takeover = (self.watcher.record_incoming_ping()
+                    || self.health_monitor.needs_takeover())
+                    && (self.own.get_phase() != Phase::Joining || self.is_suspended());
                 let state = *self.own.state.lock();
                 return encode_reply(&PingReply { needs_takeover, state }, Bytes::new());
             }

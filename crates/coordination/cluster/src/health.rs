@@ -34,6 +34,8 @@ struct Check {
     /// Whether a probe of this node has got an error. Errors that are shared end at the next success.
     has_error: bool,
     peer_tally: Tally,
+    /// When `peer_tally` became conclusive.
+    verdict_time: Option<Duration>,
 }
 
 pub(crate) struct HealthMonitor {
@@ -73,7 +75,9 @@ impl HealthMonitor {
     /// Returns once every step has succeeded, or fails on the peers too.
     pub async fn check_all_steps(self: &Arc<Self>) {
         Step::list_required().for_each(|step| self.start_check(step));
-        while self.has_check(|_, check| !check.peer_tally.is_failing()) {
+        while self
+            .has_check(|_, check| check.verdict_time.is_some() || !check.peer_tally.is_failing())
+        {
             self.runtime.sleep(self.store.get_typical_latency().min(MIN_ROUND_DURATION)).await;
         }
     }
@@ -81,7 +85,10 @@ impl HealthMonitor {
     /// Returns whether requests wait for a step that only this node fails, so that a takeover would serve them.
     pub fn needs_takeover(&self) -> bool {
         self.has_check(|step, check| {
-            check.peer_tally.is_conclusive() && !step.is_checkpoint_upload()
+            let impaired_time = check.verdict_time.map(|time| self.runtime.get_elapsed_time(time));
+            impaired_time
+                .zip(step.get_hand_over_timeout())
+                .is_some_and(|(time, timeout)| time >= timeout)
         })
     }
 
@@ -95,7 +102,7 @@ impl HealthMonitor {
                 COMMIT | READ_CONFIRMATION if !is_throttled => MAX_TIMEOUT,
                 _ => REPORT_TIMEOUT,
             };
-            check.peer_tally.is_conclusive()
+            check.verdict_time.is_some()
                 || self.runtime.get_elapsed_time(check.start_time) >= timeout
         })
     }
@@ -174,17 +181,16 @@ impl HealthMonitor {
             for step in Step::list_required().filter(|step| self.get_progress(*step).is_overdue) {
                 self.start_check(step);
             }
-            let is_impaired = self.has_check(|_, check| check.peer_tally.is_conclusive());
             // Without a peer that takes shards, even an impaired node serves what it can.
-            if is_impaired && self.list_accepting_peers().is_empty() {
-                self.checks
-                    .lock()
-                    .values_mut()
-                    .flatten()
-                    .for_each(|check| check.peer_tally = Tally::default());
+            if self.has_check(|_, check| check.verdict_time.is_some())
+                && self.list_accepting_peers().is_empty()
+            {
+                for check in self.checks.lock().values_mut().flatten() {
+                    (check.peer_tally, check.verdict_time) = Default::default();
+                }
             }
             announcer.set_suspended(self.has_check(|step, check| {
-                check.peer_tally.is_conclusive() && step.is_checkpoint_upload()
+                check.verdict_time.is_some() && step.get_hand_over_timeout() != Some(Duration::ZERO)
             }));
         }
     }
@@ -202,6 +208,7 @@ impl HealthMonitor {
             start_time: self.runtime.get_monotonic_time(),
             has_error: false,
             peer_tally: Tally::default(),
+            verdict_time: None,
         }
     }
 
@@ -216,9 +223,16 @@ impl HealthMonitor {
                     self.runtime.get_elapsed_time(time) < MAX_TIMEOUT - MIN_TIMEOUT
                 });
             self.wait_for_success(step, trusts_probes).await;
-            first_pass_time.get_or_insert(self.runtime.get_monotonic_time());
-            let check = self.checks.lock().insert(step, None).flatten();
-            if check.is_some_and(|check| check.peer_tally.is_conclusive()) {
+            let now = self.runtime.get_monotonic_time();
+            let check =
+                self.checks.lock().insert(step, None).flatten().expect("this task runs the check");
+            // After a stall of the probes too, the log has the full time to recover.
+            if step == COMMIT && now >= check.start_time + MIN_TIMEOUT {
+                self.log.reset_backoff();
+                first_pass_time = None;
+            }
+            first_pass_time.get_or_insert(now);
+            if check.verdict_time.is_some() {
                 tracing::info!(?step, "the requests of this node make progress again");
             }
             self.runtime.sleep(CHECK_TIME).await;
@@ -244,7 +258,7 @@ impl HealthMonitor {
             }
             // Most checks end in their first round, and need no peer.
             if round > 0
-                && !self.has_check(|other, check| other == step && check.peer_tally.is_conclusive())
+                && !self.has_check(|other, check| other == step && check.verdict_time.is_some())
             {
                 probes.push(self.run_peer_probe(step, round).map(ProbeResult::Peer).boxed());
             }
@@ -269,15 +283,15 @@ impl HealthMonitor {
                 backoff_start_time = self.runtime.get_monotonic_time();
             }
             self.update_check(step, |check| {
-                if let Some(is_success) = peer_result.filter(|_| !check.peer_tally.is_conclusive())
-                {
-                    check.peer_tally.record_round(is_success);
-                    if check.peer_tally.is_conclusive() {
-                        tracing::error!(
-                            ?step,
-                            "requests of this node make no progress, but its peers' do"
-                        );
-                    }
+                peer_result
+                    .into_iter()
+                    .for_each(|is_success| check.peer_tally.record_round(is_success));
+                if check.peer_tally.is_conclusive() && check.verdict_time.is_none() {
+                    check.verdict_time = Some(self.runtime.get_monotonic_time());
+                    tracing::error!(
+                        ?step,
+                        "requests of this node make no progress, but its peers' do"
+                    );
                 }
             });
         }

@@ -13,6 +13,8 @@ use flotilla_store::{Method, PutCondition, Store, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use crate::control::MIN_TIMEOUT;
+
 /// A cancelled PUT may still be stored, so the sweep starts this long after the probe.
 const SWEEP_DELAY: Duration = Duration::from_secs(60);
 
@@ -45,9 +47,14 @@ impl Step {
         objects.flat_map(|objects| [Self::Put(objects), Self::Get(objects)])
     }
 
-    /// Returns whether commits and reads continue without it, so that the node can hand over its shards.
-    pub fn is_checkpoint_upload(self) -> bool {
-        matches!(self, Self::Put(objects) if !matches!(objects, Objects::Log | Objects::Blobs))
+    /// Returns how long a node that is impaired in this step may hand over its shards before it is fenced. A hand-over
+    /// needs durable commits, and ends no request that waits for a download. No request waits for a checkpoint.
+    pub fn get_hand_over_timeout(self) -> Option<Duration> {
+        match self {
+            Self::Put(Objects::Log | Objects::Blobs) => Some(Duration::ZERO),
+            Self::Get(_) => Some(MIN_TIMEOUT),
+            Self::Put(_) => None,
+        }
     }
 
     pub fn get_request_kind(self) -> (Method, Objects) {

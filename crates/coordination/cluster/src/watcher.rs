@@ -179,10 +179,10 @@ impl Watcher {
             let is_needed = self.directory.get_view().is_needed(&watch.member);
             match self.get_state(watch) {
                 PingResult::Gone => return Some("another incarnation answers".to_owned()),
-                PingResult::Impaired if is_needed => {
+                PingResult::Impaired => {
                     return Some("it asks for a takeover".to_owned());
                 }
-                PingResult::Healthy | PingResult::Impaired => return None,
+                PingResult::Healthy => return None,
                 PingResult::Refused | PingResult::Unreachable => {}
             }
             let start_time = self.runtime.get_monotonic_time();

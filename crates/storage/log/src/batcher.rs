@@ -283,6 +283,11 @@ impl Batcher {
         self.delay = raised_delay.saturating_sub(gap / DELAY_AVERAGING_COUNT).min(interval);
     }
 
+    /// Makes all entries overdue after the delay of a first repeat.
+    pub fn reset_backoff(&mut self) {
+        self.sent.iter_mut().for_each(|pending| pending.overdue_count = 0);
+    }
+
     /// Records that an upload of `lsns` has ended with an error.
     pub fn record_failure(&mut self, lsns: &[Lsn]) {
         for index in lsns.iter().filter_map(|lsn| lsn.get_offset_from(self.durable_lsn + 1)) {

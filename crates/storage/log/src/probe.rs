@@ -13,6 +13,12 @@ impl Log {
         self.log_store.try_probe(method, &key, PutCondition::Absent).await
     }
 
+    /// Call it when a probe has shown the end of a stall, during which the repeats of batches have become rare.
+    pub fn reset_backoff(&self) {
+        self.state.lock().batcher.reset_backoff();
+        self.upload_signal.notify_one();
+    }
+
     /// Like `probe_slots`, for a blob.
     pub async fn probe_blobs(&self, method: Method) -> bool {
         self.log_store.try_probe(method, &self.generate_unused_blob_key(), PutCondition::None).await

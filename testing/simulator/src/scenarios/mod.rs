@@ -6,6 +6,7 @@ mod congestion;
 mod copied_objects;
 mod damaged_objects;
 mod degradation;
+mod failure_rule;
 mod fencing;
 mod forwarding;
 mod hand_over;
@@ -230,6 +231,16 @@ pub enum Scenario {
     IdleStoreCutDuringHeartbeatHang,
     /// An owner's log uploads and heartbeats hang, while its probes of the log succeed.
     HangOfOwnKeys,
+    /// A random kind of one node's store requests hangs or fails, on a fast or a regional store.
+    FaultOfOneKind,
+    /// The same on all nodes, three times.
+    SharedFaultOfOneKind,
+    /// An owner's uploads hang in a snapshot that a request waits for.
+    HangingRequestedSnapshot,
+    /// One of two nodes pauses briefly, and then for good.
+    PauseAfterShortPauses,
+    /// PUTs take 150 ms, and heartbeats must stay at one a second.
+    HeartbeatsOnSlowStore,
     /// A node whose log uploads hang must not rejoin.
     RejoinWithHangingLog,
     /// A node's link slows down just as another node sheds its shards.
@@ -505,6 +516,11 @@ impl Scenario {
             Self::IdleStoreCutDuringHeartbeatHang => {
                 impairments::run_idle_store_cut_during_heartbeat_hang().await
             }
+            Self::FaultOfOneKind => failure_rule::run_fault_of_one_kind().await,
+            Self::SharedFaultOfOneKind => failure_rule::run_shared_fault_of_one_kind().await,
+            Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
+            Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,
+            Self::HeartbeatsOnSlowStore => failure_rule::run_heartbeats_on_slow_store().await,
             Self::HangOfOwnKeys => impairments::run_hang_of_own_keys().await,
             Self::RejoinWithHangingLog => impairments::run_rejoin_with_hanging_log().await,
             Self::StoreCutDuringHeartbeatHang => {

@@ -1,5 +1,6 @@
 //! A quick fixed set of seeds of every scenario.
 
+mod failure_rule;
 mod limited_links;
 
 use std::num::NonZeroUsize;

@@ -45,7 +45,7 @@ impl Tally {
 
     /// Returns whether this side seems to have the same fault.
     pub fn is_failing(&self) -> bool {
-        self.failure_count > self.success_count + 1 && !self.is_conclusive()
+        self.failure_count > self.success_count + 1
     }
 }
 

@@ -1,0 +1,200 @@
+//! The bounds of the failure rule, for every kind of store request and for a fast and a regional store.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_checker::{OperationKind, get_database_name};
+use flotilla_node::Operation;
+use futures::future::join_all;
+
+use super::script::{measure_duration, require_duration, require_success, run_script};
+use crate::client::{Target, create_request};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase, StoreRequest};
+use crate::executor::{random, sleep, start_task};
+use crate::failure::{Failure, require};
+
+const REGIONAL_LATENCY: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(60);
+const WRITE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A method and a key prefix. `None` is any method.
+#[derive(Clone, Copy, Debug)]
+struct RequestKind(Option<Method>, &'static str);
+
+impl RequestKind {
+    fn draw_kind() -> Self {
+        let methods =
+            [Method::Put, Method::Put, Method::Get, Method::Get, Method::List, Method::Delete];
+        let prefixes =
+            ["", "log/", "blobs/", "segments/", "layers/", "shards/", "nodes/", "heartbeats/"];
+        Self(
+            random::generate_bool(0.8).then(|| random::choose_item(&methods)),
+            random::choose_item(&prefixes),
+        )
+    }
+
+    fn is_match(self, request: &StoreRequest) -> bool {
+        request.is_request_for(self.0.unwrap_or(request.method), self.1)
+    }
+}
+
+fn configure_cluster(machine_count: usize, database_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig::new(machine_count, 12, database_count);
+    config.node.snapshot_period = Duration::from_secs(2);
+    config.node.has_standbys = false;
+    config
+}
+
+/// Restarts all nodes with empty caches, so that requests need downloads. Returns whether the store is regional.
+async fn restart_on_random_store(cluster: &Rc<Cluster>) -> Result<bool, Failure> {
+    for machine in &cluster.machines {
+        machine.kill();
+        machine.disk.erase();
+    }
+    let is_regional = random::generate_bool(0.5);
+    if is_regional {
+        cluster.store.profile.lock().latency = REGIONAL_LATENCY;
+    }
+    cluster.start_machines(cluster.machines.len()).await?;
+    sleep(random::generate_duration(Duration::from_secs(20)..Duration::from_secs(21))).await;
+    Ok(is_regional)
+}
+
+/// Writes to every database for `duration`, open loop. Returns the longest latency, unless a write fails.
+async fn measure_writes(
+    cluster: &Rc<Cluster>,
+    target: Target,
+    duration: Duration,
+) -> Result<Duration, Failure> {
+    let mut writes = Vec::new();
+    for round in 0..duration.div_duration_f64(WRITE_INTERVAL) as usize {
+        for database in 0..cluster.config.workload.database_count {
+            let kind = if (round + database) % 40 == 0 {
+                OperationKind::LargeWrite
+            } else {
+                OperationKind::Write
+            };
+            writes
+                .push(start_task(measure_duration(cluster.run_operation(target, kind, database))));
+        }
+        sleep(WRITE_INTERVAL).await;
+    }
+    let (outcomes, latencies): (Vec<_>, Vec<_>) = join_all(writes).await.into_iter().unzip();
+    require_success("a write", outcomes).map(|()| latencies.into_iter().max().unwrap_or_default())
+}
+
+/// One kind of one node's requests hangs or fails for good. No write through another node may take over 3 s, so the
+/// node must not take shards again either.
+pub async fn run_fault_of_one_kind() -> Result<(), Failure> {
+    run_script(configure_cluster(3, 16), async |cluster| {
+        let is_regional = restart_on_random_store(cluster).await?;
+        let (index, kind) = (cluster.find_owner(0)?.index, RequestKind::draw_kind());
+        let (phase, effect) = random::choose_item(&[
+            (Phase::Request, Effect::Hold),
+            (Phase::Response, Effect::Hold),
+            (Phase::Request, Effect::Fail),
+        ]);
+        let mut incarnations = cluster.list_incarnations();
+        let _fault = cluster.intercept_store(phase, effect, move |request| {
+            request.machine == index && kind.is_match(request)
+        });
+        let latency =
+            measure_writes(cluster, Target::AnyExcept(index), Duration::from_secs(12)).await?;
+        let description =
+            format!("a write beside {effect:?} of {kind:?} with is_regional={is_regional}");
+        tracing::info!(?latency, description);
+        incarnations[index] = cluster.machines[index].get_incarnation();
+        require(cluster.list_incarnations() == incarnations, || {
+            "a healthy node was fenced".to_owned()
+        })?;
+        require_duration(&description, latency, Duration::from_secs(3))
+    })
+    .await
+}
+
+/// Some or all requests of one kind hang or fail on all nodes, of which only one has commits. No node may be fenced.
+pub async fn run_shared_fault_of_one_kind() -> Result<(), Failure> {
+    run_script(configure_cluster(random::choose_item(&[2, 3, 5]), 1), async |cluster| {
+        restart_on_random_store(cluster).await?;
+        let (kind, incarnations) = (RequestKind::draw_kind(), cluster.list_incarnations());
+        let probability = random::choose_item(&[0.5, 0.9, 1.0, 1.0]);
+        let (phase, effect) = (
+            random::choose_item(&[Phase::Request, Phase::Response]),
+            random::choose_item(&[Effect::Hold, Effect::Fail]),
+        );
+        let repeat_fault = async {
+            for _ in 0..3 {
+                let fault = cluster.intercept_store(phase, effect, move |request| {
+                    kind.is_match(request) && random::generate_bool(probability)
+                });
+                sleep(random::generate_log_uniform_duration(256..8192)).await;
+                if random::generate_bool(0.5) {
+                    fault.discard_messages();
+                } else {
+                    drop(fault);
+                }
+                sleep(random::generate_log_uniform_duration(32..2048)).await;
+            }
+        };
+        let writes = measure_writes(cluster, Target::Any, Duration::from_secs(35));
+        let (result, ()) = futures::future::join(writes, repeat_fault).await;
+        require(cluster.list_incarnations() == incarnations, || {
+            format!("a node was fenced for {effect:?} of {probability} of {kind:?}")
+        })?;
+        result.map(drop)
+    })
+    .await
+}
+
+/// An owner's uploads of packs hang in a snapshot that a request waits for. Another node must write it.
+pub async fn run_hanging_requested_snapshot() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 6, 1), async |cluster| {
+        let index = cluster.find_owner(0)?.index;
+        let _hang = cluster.hold_requests(index, Method::Put, "layers/");
+        cluster.write_all_databases(Target::Any).await?;
+        let request = create_request(&get_database_name(0), Operation::WriteSnapshot, Bytes::new());
+        let (reply, duration) =
+            measure_duration(cluster.send_request(Target::Any, 0, request)).await;
+        reply.map_err(|error| error.message)?;
+        require_duration("the snapshot", duration, Duration::from_secs(12))
+    })
+    .await
+}
+
+/// The first of two nodes pauses briefly, which raises its ping timeout, and then for good.
+pub async fn run_pause_after_short_pauses() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(2, 12, 12), async |cluster| {
+        let process =
+            cluster.machines[0].get_process().ok_or("node 0 has no process".to_owned())?.id;
+        for _ in 0..2 {
+            process.pause_after(0);
+            sleep(Duration::from_millis(400)).await;
+            process.resume();
+            sleep(Duration::from_millis(300)).await;
+        }
+        process.pause_after(0);
+        let (result, duration) =
+            measure_duration(cluster.write_all_databases(Target::Only(1))).await;
+        process.resume();
+        result.and(require_duration("the takeover", duration, Duration::from_secs(5)))
+    })
+    .await
+}
+
+/// PUTs take 150 ms. A store that allows a key one write a second must get no more heartbeats than that.
+pub async fn run_heartbeats_on_slow_store() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
+        cluster.store.profile.lock().put_delay = Duration::from_millis(150);
+        sleep(Duration::from_secs(10)).await;
+        let heartbeats =
+            cluster.observe_store(|request| request.is_request_for(Method::Put, "heartbeats/"));
+        sleep(Duration::from_secs(60)).await;
+        let heartbeat_count = heartbeats.get_match_count();
+        require((45..=60).contains(&heartbeat_count), || {
+            format!("{heartbeat_count} heartbeats in 60 s")
+        })
+    })
+    .await
+}

@@ -1,0 +1,28 @@
+use flotilla_simulator::Scenario;
+
+use crate::assert_seeds_pass;
+
+#[test]
+fn fault_of_any_kind_of_request_delays_no_write_for_over_3_s() {
+    assert_seeds_pass(Scenario::FaultOfOneKind, 60);
+}
+
+#[test]
+fn shared_fault_of_any_kind_of_request_fences_no_node() {
+    assert_seeds_pass(Scenario::SharedFaultOfOneKind, 100);
+}
+
+#[test]
+fn requested_snapshot_does_not_hide_its_hang() {
+    assert_seeds_pass(Scenario::HangingRequestedSnapshot, 4);
+}
+
+#[test]
+fn timeouts_of_pings_and_of_the_heartbeat_overlap() {
+    assert_seeds_pass(Scenario::PauseAfterShortPauses, 4);
+}
+
+#[test]
+fn slow_store_gets_one_heartbeat_a_second() {
+    assert_seeds_pass(Scenario::HeartbeatsOnSlowStore, 2);
+}
