@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{Progress, Store};
+use flotilla_store::{Method, Progress, Store};
 use futures::future::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -95,7 +95,7 @@ impl HealthMonitor {
     /// Returns whether this node is impaired, or shares a stall with its peers.
     pub fn is_stalled(&self) -> bool {
         let short_timeout = self.get_round_duration() * ROUND_COUNT / 4;
-        let is_throttled = self.store.is_throttled();
+        let is_throttled = self.store.is_throttled() || self.log.is_throttled();
         self.has_check(|step, check| {
             let timeout = match step {
                 COMMIT | READ_CONFIRMATION if !check.has_error => short_timeout,
@@ -130,11 +130,12 @@ impl HealthMonitor {
     }
 
     pub fn get_round_duration(&self) -> Duration {
-        let latencies = self.store.get_log_latencies();
-        compute_round_duration(
-            latencies.p25,
-            latencies.recent.max(self.heartbeat_times.lock().latency),
-        )
+        // The heartbeat shows the queue of a node without commits. It may go to another bucket than the log.
+        let (log, heartbeat_latency) =
+            (self.log.get_upload_latencies(), self.heartbeat_times.lock().latency);
+        let heartbeat_queue_time =
+            heartbeat_latency.saturating_sub(self.store.get_log_latencies().p25);
+        compute_round_duration(log.p25, log.recent.max(log.p25 + heartbeat_queue_time))
     }
 
     fn has_check(&self, is_match: impl Fn(Step, &Check) -> bool) -> bool {
@@ -163,6 +164,9 @@ impl HealthMonitor {
                 is_overdue: self.log.get_blob_upload_time() >= MIN_TIMEOUT,
                 success_count: 0,
             },
+            (Method::Get, objects @ (Objects::Log | Objects::Blobs)) => {
+                self.log.get_download_progress(objects.into())
+            }
             (method, objects) => self.store.get_progress(method, objects.into()),
         }
     }

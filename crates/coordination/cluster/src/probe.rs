@@ -110,7 +110,7 @@ impl Prober {
         loop {
             self.sweep_signal.notified().await;
             store.get_runtime().sleep(SWEEP_DELAY).await;
-            self.log.sweep_probes().await;
+            self.log.start_probe_sweep(SWEEP_DELAY);
             for prefix in [MANIFEST_PREFIX, NODE_PREFIX, HEARTBEAT_PREFIX] {
                 store.sweep_probes(prefix).await;
             }

@@ -1,16 +1,51 @@
-//! Single attempts with test data, which show whether this node can use the log's objects.
+//! Shows whether this node can use the log's objects in a quorum of its buckets.
+
+use std::time::Duration;
 
 use flotilla_format::BlobRef;
 use flotilla_format::keys::{LOG_PREFIX, format_blob_keys};
-use flotilla_store::{Method, PutCondition};
+use flotilla_runtime::Pool;
+use flotilla_store::{Latencies, Method, Progress, PutCondition};
 
 use crate::Log;
+use crate::quorum::{BucketSet, Member};
+
+impl BucketSet {
+    async fn try_probe(&self, method: Method, key: String, condition: PutCondition) -> bool {
+        let probe = |member: &Member| {
+            let (store, key, condition) = (member.store.clone(), key.clone(), condition.clone());
+            async move { store.try_probe(method, &key, condition).await }
+        };
+        self.request_quorum(self.quorum_size, probe).await
+    }
+}
 
 impl Log {
-    /// Returns whether this node can write, and for `Method::Get` also read, an object like a batch.
+    /// Makes one attempt to write, and for `Method::Get` also to read, an object like a batch.
     pub async fn probe_slots(&self, method: Method) -> bool {
         let key = self.log_store.generate_probe_key(LOG_PREFIX);
-        self.log_store.try_probe(method, &key, PutCondition::Absent).await
+        self.buckets.try_probe(method, key, PutCondition::Absent).await
+    }
+
+    /// Like `probe_slots`, for a blob.
+    pub async fn probe_blobs(&self, method: Method) -> bool {
+        let buckets = self.buckets.clone().into_blob_buckets();
+        buckets.try_probe(method, self.generate_unused_blob_key(), PutCondition::None).await
+    }
+
+    /// Returns that of the downloads under `prefix` from all buckets, of which any one has the object.
+    pub fn get_download_progress(&self, prefix: &str) -> Progress {
+        let members = self.buckets.list_with_main_bucket().into_iter();
+        let progresses = members.map(|member| member.store.get_progress(Method::Get, prefix));
+        progresses.fold(Progress::default(), |sum, progress| Progress {
+            is_overdue: sum.is_overdue || progress.is_overdue,
+            success_count: sum.success_count + progress.success_count,
+        })
+    }
+
+    /// Returns those of an upload to a quorum.
+    pub fn get_upload_latencies(&self) -> Latencies {
+        self.buckets.get_upload_latencies()
     }
 
     /// Call it when a probe has shown the end of a stall, during which the repeats of batches have become rare.
@@ -19,20 +54,19 @@ impl Log {
         self.upload_signal.notify_one();
     }
 
-    /// Like `probe_slots`, for a blob.
-    pub async fn probe_blobs(&self, method: Method) -> bool {
-        self.log_store.try_probe(method, &self.generate_unused_blob_key(), PutCondition::None).await
-    }
-
     /// Returns the key of a blob that no record refers to. `sweep_orphans` finds any that remains.
     pub fn generate_unused_blob_key(&self) -> String {
         let (incarnation, id) = (self.incarnation, self.runtime.generate_random_u64());
         format_blob_keys(BlobRef { incarnation, id, part_count: 1 }).collect()
     }
 
-    /// Deletes what `probe_slots` has left on any node. It is not periodic, because a directory bucket lists all
-    /// logs for it.
-    pub async fn sweep_probes(&self) {
-        self.log_store.sweep_probes(LOG_PREFIX).await;
+    /// Starts to delete what `probe_slots` has left on any node. It is not periodic, because a directory bucket lists
+    /// all logs for it. `timeout` ends the listing of a dead bucket.
+    pub fn start_probe_sweep(&self, timeout: Duration) {
+        for Member { store, .. } in self.buckets.list_with_main_bucket() {
+            self.runtime.spawn(Pool::Background, async move {
+                store.get_runtime().run_with_timeout(timeout, store.sweep_probes(LOG_PREFIX)).await;
+            });
+        }
     }
 }
