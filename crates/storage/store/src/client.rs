@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -202,9 +203,15 @@ impl Store {
     }
 
     /// Sends one PUT of a small object at once, without repeats. Call it on `Pool::Log`.
+    ///
+    /// A refusal does not count as throttling, because some stores limit the writes to each key.
     pub async fn try_put(&self, key: &str, bytes: Bytes) -> Result<ObjectVersion, StoreError> {
-        self.record_latency(Method::Put, self.get_backend().put(key, bytes, PutCondition::None))
-            .await
+        let put =
+            self.get_backend().put(key, bytes, PutCondition::None).map_err(|error| match error {
+                StoreError::Throttled(cause) => StoreError::Failed(cause),
+                error => error,
+            });
+        self.record_latency(Method::Put, put).await
     }
 
     /// Like `try_put`, with a condition. After an error the outcome is unknown.

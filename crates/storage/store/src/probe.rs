@@ -52,7 +52,7 @@ async fn check_access(store: &Store, key: String) -> Result<(), String> {
         }
         if rejection_count == MAX_REJECTION_COUNT {
             return Err(format!(
-                "the store rejected {rejection_count} writes whose condition held ({condition:?}); it must accept If-Match with a quoted ETag"
+                "the store rejected {rejection_count} writes whose condition held ({condition:?})"
             ));
         }
     }

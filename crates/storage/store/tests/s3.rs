@@ -352,3 +352,46 @@ fn deletion_keeps_up_while_some_keys_fail() {
 fn deletion_keeps_up_with_slow_requests() {
     assert_eq!(count_undeleted_keys(FaultEffect::Delay { delay_ms: 700 }), 0);
 }
+
+/// The mock has one object with the ETag `"current"`, and accepts only `accepted_condition`.
+async fn put_with_condition(
+    accepted_condition: &'static str,
+    e_tags: &[&str],
+) -> Vec<(String, bool)> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let respond = move |headers: axum::http::HeaderMap, _body: Bytes| {
+        let condition = headers.get("if-match").map(|value| value.to_str().unwrap().to_owned());
+        let is_accepted =
+            condition.as_ref().is_none_or(|condition| condition == accepted_condition);
+        condition.into_iter().for_each(|condition| sender.send((condition, is_accepted)).unwrap());
+        let status = axum::http::StatusCode::from_u16(if is_accepted { 200 } else { 412 }).unwrap();
+        let headers = [("etag", "\"current\""), ("last-modified", "Thu, 01 Jan 2026 00:00:00 GMT")];
+        std::future::ready((status, headers, "x"))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+    let backend =
+        create_s3_backends("s3://bucket", &create_settings(&endpoint)).unwrap().background;
+    for e_tag in e_tags {
+        let version = flotilla_store::ObjectVersion { e_tag: Some(format!("\"{e_tag}\"")) };
+        let result = backend.put("key", Bytes::new(), PutCondition::Matches(version)).await;
+        assert_eq!(result.is_ok(), *e_tag == "current", "{e_tag}: {result:?}");
+    }
+    receiver.try_iter().collect()
+}
+
+#[tokio::test]
+async fn quotes_are_omitted_only_for_a_store_that_rejects_its_current_e_tag() {
+    let e_tags = ["old", "current", "old"];
+    let expect =
+        |requests: &[(&str, bool)]| Vec::from_iter(requests.iter().map(|r| (r.0.to_owned(), r.1)));
+    assert_eq!(
+        put_with_condition("current", &e_tags).await,
+        expect(&[("\"old\"", false), ("\"current\"", false), ("current", true), ("old", false)])
+    );
+    assert_eq!(
+        put_with_condition("\"current\"", &e_tags).await,
+        expect(&[("\"old\"", false), ("\"current\"", true), ("\"old\"", false)])
+    );
+}

@@ -1,6 +1,7 @@
 //! `StoreBackend` for S3 and compatible stores.
 
 mod dns;
+mod e_tag;
 mod errors;
 mod http;
 mod renewal;
@@ -16,8 +17,9 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, PutResult, UpdateVersion};
+use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, PutResult};
 
+use self::e_tag::ETagForm;
 use self::errors::{describe_failure, get_status, is_missing_key, is_rejection};
 use self::http::PacedBody;
 use self::renewal::RenewingClient;
@@ -27,6 +29,7 @@ use crate::{ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreError, 
 struct S3Backend {
     client: RenewingClient,
     prefix: String,
+    e_tag_form: ETagForm,
 }
 
 impl S3Backend {
@@ -44,16 +47,20 @@ impl StoreBackend for S3Backend {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError> {
-        let mode = match condition {
-            PutCondition::None => PutMode::Overwrite,
-            PutCondition::Absent => PutMode::Create,
-            PutCondition::Matches(ObjectVersion { e_tag }) => {
-                PutMode::Update(UpdateVersion { e_tag, version: None })
+        let (client, path) = (self.client.get_client().await?, self.get_path(key)?);
+        let is_conditional = condition != PutCondition::None;
+        let result = match condition {
+            PutCondition::None => {
+                client.put_opts(&path, bytes.into(), PutMode::Overwrite.into()).await
+            }
+            PutCondition::Absent => {
+                client.put_opts(&path, bytes.into(), PutMode::Create.into()).await
+            }
+            PutCondition::Matches(version) => {
+                self.e_tag_form.put_if_match(&client, &path, bytes, version).await
             }
         };
-        let is_conditional = mode != PutMode::Overwrite;
-        let client = self.client.get_client().await?;
-        match client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await {
+        match result {
             Ok(result) => Ok(get_written_version(result)),
             Err(error) if is_conditional && is_rejection(&error) => Err(StoreError::Rejected),
             Err(error) => Err(describe_failure(error)),

@@ -101,7 +101,11 @@ impl StoreConnector for S3Settings {
         };
         let factory = create_client_factory(&url.bucket, &url.prefix, &settings, check);
         let client = RenewingClient::new(factory.map_err(|error| error.0)?);
-        Ok(Arc::new(S3Backend { client, prefix: url.prefix.clone() }))
+        Ok(Arc::new(S3Backend {
+            client,
+            prefix: url.prefix.clone(),
+            e_tag_form: Default::default(),
+        }))
     }
 }
 
@@ -143,6 +147,11 @@ fn create_client_factory(
         uses_tls = endpoint.scheme() == "https";
         builder = builder.with_endpoint(endpoint.as_str().trim_end_matches('/'));
     } else if is_express {
+        if settings.region.is_none() {
+            return Err(S3SettingsError(format!(
+                "the S3 Express bucket {bucket} needs its region: set AWS_REGION, or ?region="
+            )));
+        }
         // Express sessions are always requested from AWS, so they do not apply to other endpoints.
         builder = builder.with_s3_express(true);
         session_path = Some(Path::parse(format!("{prefix}probes/session")).map_err(convert_error)?);
