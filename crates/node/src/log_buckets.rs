@@ -3,6 +3,7 @@
 //! No commit depends on these checks, since each node record names the buckets of its own log. They keep a wrong
 //! command line from lowering the cluster's redundancy unnoticed.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use flotilla_store::{
     StoreUrl, SwapOutcome, Versioned, check_store, read_registry,
 };
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use futures::stream::FuturesUnordered;
 
 use crate::StartError;
@@ -25,6 +26,7 @@ use crate::bootstrap::{HEARTBEAT_OBSERVATION_TIME, find_running_node};
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 /// A bucket that is silent for this time may be replaced while nodes run.
 const DEAD_BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
+const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Makes `settings.urls` the cluster's log buckets, and waits until a quorum of them answers. With
@@ -103,7 +105,20 @@ async fn try_register(
     let mut retired = [old.retired, dropped].concat();
     let additions =
         try_join_all(added.iter().map(|url| add_bucket(store, settings, url, &retired)));
-    for entry in additions.await? {
+    // A bucket may fail for good after another node has added it.
+    let registry_change = async {
+        while read_registry(store)
+            .await
+            .is_ok_and(|new| new.map_or(0, |new| new.value.version) == old.version)
+        {
+            store.get_runtime().sleep(REGISTRY_POLL_INTERVAL).await;
+        }
+    };
+    let entries = match select(additions, pin!(registry_change)).await {
+        Either::Left((entries, _)) => entries?,
+        Either::Right(_) => return Ok(None),
+    };
+    for entry in entries {
         retired.retain(|other| other.get_name() != entry.get_name());
         if let Some(other) = current.iter().chain(&retired).find(|other| other.id == entry.id) {
             let (name, other_name) = (entry.get_name(), other.get_name());
