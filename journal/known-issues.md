@@ -46,7 +46,7 @@ Independent model testers noted these, mostly from the code. None has been shown
 - After stalls on links of 1.8 times the demand, writes once waited 30 s while the links were not full. `is_fast` passes without samples, so a slow node may return while it ignores them.
 - libfaketime does not change the runtime's clock, so steps of the clock and upgrades that last over a day were not tried on real processes.
 - A live node could rewrite its own damaged node record.
-- The sealer trusts one GET of each slot. Receipts of idle shards that moved often expired after 11 minutes. Late PUTs can leave objects under `probes/`.
+- Receipts of idle shards that moved often expired after 11 minutes. Late PUTs can leave objects under `probes/`.
 - With one link cut for good, a write once took 25 s, and an end of the cut was fenced three times.
 - An entry node of 0.3.0 asks for no snapshot after a revocation.
 - A node with only the old admin token that restarts last in a rotation removes the new token's copy of the secret. A `cluster` object that is restored to its first version gets a new secret.

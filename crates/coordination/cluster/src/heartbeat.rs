@@ -26,14 +26,23 @@ pub(crate) fn start_heartbeats(store: Store, log: Arc<Log>) -> Arc<Mutex<Heartbe
     let times = Arc::<Mutex<HeartbeatTimes>>::default();
     let (runtime, shared_times) = (store.get_runtime().clone(), times.clone());
     runtime.clone().spawn(Pool::Log, async move {
+        let mut is_early = false;
         for counter in 1.. {
+            let recorded_lsn = log.get_durable_lsn();
             let start_time = runtime.get_monotonic_time();
             times.lock().start_time = Some(start_time);
             write_heartbeat(&store, &log, Heartbeat(counter)).await;
             let end_time = runtime.get_monotonic_time();
             let latency = end_time.saturating_sub(start_time);
             *times.lock() = HeartbeatTimes { start_time: None, end_time, latency };
-            runtime.sleep(HEARTBEAT_INTERVAL).await;
+            // At most every second heartbeat is early, so that sparse commits add few writes.
+            let log_end = async {
+                match is_early {
+                    true => future::pending().await,
+                    false => log.wait_for_unrecorded_end(recorded_lsn).await,
+                }
+            };
+            is_early = runtime.run_with_timeout(HEARTBEAT_INTERVAL, log_end).await.is_some();
         }
     });
     shared_times

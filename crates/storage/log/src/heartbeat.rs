@@ -1,5 +1,7 @@
 //! A heartbeat states how far its log was durable. Nothing else shows that the last batches were deleted.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use flotilla_format::keys::format_heartbeat_key;
 use flotilla_format::{Heartbeat, IncarnationId, Lsn, decode_with_field, encode_with_field};
@@ -8,14 +10,27 @@ use flotilla_store::Store;
 use crate::Log;
 
 const DURABLE_LSN_TAG: u32 = 1;
+const IDLE_TIME: Duration = Duration::from_millis(50);
 
 impl Log {
     pub fn encode_heartbeat(&self, heartbeat: &Heartbeat) -> Bytes {
         encode_with_field(heartbeat, DURABLE_LSN_TAG, &self.get_durable_lsn())
     }
+
+    /// Waits until the log has become idle after `recorded_lsn`. No later batch then shows its last ones to be durable.
+    pub async fn wait_for_unrecorded_end(&self, recorded_lsn: Lsn) {
+        self.wait_until_durable(recorded_lsn + 1).await;
+        loop {
+            let durable_lsn = self.get_durable_lsn();
+            self.runtime.sleep(IDLE_TIME).await;
+            if self.get_last_lsn() == durable_lsn {
+                return;
+            }
+        }
+    }
 }
 
-/// Returns an LSN that was durable before the call. It is 0 if the heartbeat is unreadable, or of release 0.3.0.
+/// Returns an LSN that was durable before the call. It is 0 if the heartbeat is unreadable or lacks the field.
 pub(crate) async fn read_durable_lsn(store: &Store, incarnation: IncarnationId) -> Lsn {
     let object = store.get(&format_heartbeat_key(incarnation), None).await;
     let decode_lsn = |bytes| decode_with_field::<Heartbeat, Lsn>(bytes, DURABLE_LSN_TAG).ok()?.1;

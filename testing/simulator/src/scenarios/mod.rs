@@ -67,6 +67,8 @@ pub enum Scenario {
     BucketEmptiedDuringSeal,
     /// Two sealers recover different unacknowledged records.
     SealersWithDifferentTails,
+    /// A sealer gets two damaged responses for an intact batch.
+    DamagedResponsesDuringSeal,
     /// H1: a 10 MB commit beside small ones.
     LargeCommit,
     /// H2: later uploads overtake a stalled one.
@@ -411,6 +413,9 @@ impl Scenario {
             Self::EmptyRestartAfterSeal => zone_rules::run_empty_restart_after_seal().await,
             Self::BucketEmptiedDuringSeal => zone_rules::run_bucket_emptied_during_seal().await,
             Self::SealersWithDifferentTails => zone_rules::run_sealers_with_different_tails().await,
+            Self::DamagedResponsesDuringSeal => {
+                named_damage::run_damaged_responses_during_seal(2).await
+            }
             Self::LargeCommit => hazards::run_large_commit().await,
             Self::StalledUpload => hazards::run_stalled_upload().await,
             Self::PausedOwner => hazards::run_paused_owner().await,
@@ -624,7 +629,9 @@ impl Scenario {
             }
             Self::DamagedNodeRecord => named_damage::run_damaged_node_record().await,
             Self::ListingBesideDamage => named_damage::run_listing_beside_damage().await,
-            Self::DeletedLogEnd => named_damage::run_deleted_log_end(Duration::from_secs(2)).await,
+            Self::DeletedLogEnd => {
+                named_damage::run_deleted_log_end(Duration::from_millis(300)).await
+            }
             Self::DamagedManifestOfLiveOwner => {
                 write_budget::run_damaged_manifest_of_live_owner().await
             }

@@ -10,10 +10,13 @@ use flotilla_format::keys::{format_log_prefix, format_manifest_key, format_node_
 use flotilla_node::{ErrorCode, ListQuery};
 
 use super::damaged_objects::execute_sql;
+use super::script::wait_for_match;
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Method, Phase};
 use crate::executor::{run_with_timeout, sleep};
 use crate::failure::{Failure, require};
+use crate::faults::seal_from_outside;
 
 const ERROR_TIMEOUT: Duration = Duration::from_secs(5);
 const CORRUPT_BYTES: Bytes = Bytes::from_static(b"not an object");
@@ -84,6 +87,10 @@ pub async fn run_deleted_log_end(idle_time: Duration) -> Result<(), Failure> {
     config.node.snapshot_period = Duration::from_secs(3600);
     let cluster = start_cluster(config).await?;
     let prefix = format_log_prefix(cluster.find_owner(0)?.incarnation);
+    // The commits directly follow a regular heartbeat, so the next regular one is a second away.
+    sleep(Duration::from_secs(3)).await;
+    wait_for_match(&cluster.observe_store(|r| r.is_request_for(Method::Put, "heartbeats/")))
+        .await?;
     let earlier_count = cluster.store.list_objects(&prefix).len();
     for _ in 0..3 {
         cluster.write_all_databases(Target::Any).await?;
@@ -104,4 +111,33 @@ pub async fn run_deleted_log_end(idle_time: Duration) -> Result<(), Failure> {
     sleep(ERROR_TIMEOUT).await;
     cluster.workload.read_back(&cluster.create_client(Target::Any)).await;
     cluster.check_history()
+}
+
+/// The first `damaged_count` GETs of a killed node's last batch return zeros, although the object is intact.
+pub async fn run_damaged_responses_during_seal(damaged_count: usize) -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.segment_period = Duration::from_secs(3600);
+    let cluster = start_cluster(config).await?;
+    let owner = cluster.find_owner(0)?;
+    cluster.write_all_databases(Target::Any).await?;
+    sleep(Duration::from_millis(100)).await;
+    owner.machine.kill();
+    sleep(Duration::from_secs(1)).await;
+    let entry = cluster.store.list_objects(&format_log_prefix(owner.incarnation)).pop();
+    let key = entry.expect("the write has a batch").key;
+    let bytes = cluster.store.get_object(&key).expect("it is listed").bytes;
+    let (store, mut read_count) = (cluster.store.clone(), 0);
+    let reads = cluster.intercept_store(Phase::Request, Effect::Delay(Duration::ZERO), move |r| {
+        let is_match = r.method == Method::Get && r.key == key;
+        if is_match {
+            read_count += 1;
+            let is_damaged = read_count <= damaged_count;
+            let content = if is_damaged { vec![0; bytes.len()].into() } else { bytes.clone() };
+            store.replace_object(&key, Some(content));
+        }
+        is_match
+    });
+    seal_from_outside(&cluster, owner.incarnation).await;
+    require(reads.get_match_count() > damaged_count, || "the sealer gave up early".to_owned())?;
+    cluster.verify().await
 }

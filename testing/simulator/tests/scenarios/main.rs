@@ -28,6 +28,11 @@ fn guarantees_hold_under_random_faults_of_zones() {
 }
 
 #[test]
+fn damaged_response_does_not_make_a_sealer_record_damage() {
+    assert_seeds_pass(Scenario::DamagedResponsesDuringSeal, 10);
+}
+
+#[test]
 fn quorum_rules_hold_in_their_races() {
     for scenario in [
         Scenario::SingleBatchCopy,
