@@ -308,7 +308,7 @@ async fn instance_credentials_ignore_keys_and_empty_variables() {
 }
 
 #[test]
-fn store_that_refuses_quoted_etags_is_reported_at_once() {
+fn store_that_refuses_every_etag_is_reported_at_once() {
     let platform = SystemPlatform::new().unwrap();
     let error = platform.run_main(async {
         let write = async |headers: HeaderMap, _: Bytes| match headers.contains_key("if-match") {
@@ -320,7 +320,7 @@ fn store_that_refuses_quoted_etags_is_reported_at_once() {
         let backends = create_s3_backends("s3://bucket", &create_settings(&endpoint)).unwrap();
         check_store(&Store::new(Runtime::new(platform.clone()), &backends)).await.unwrap_err()
     });
-    assert!(error.contains("quoted ETag"), "{error}");
+    assert!(error.contains("writes whose condition held"), "{error}");
 }
 
 /// Returns how many of 5,000 keys remain 5 s after their deletion was queued.

@@ -26,7 +26,9 @@ pub async fn run_full_slot_window() -> Result<(), Failure> {
         let record = cluster.read_node_record(owner.incarnation);
         let slot_window = record.map_or(0, |record| record.slot_window as usize);
         let _hidden_record = cluster.hide_node_record(&owner);
-        let uploads = cluster.hold_requests(owner.index, Method::Put, "log/");
+        let uploads = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            !get_batch_lsns(request).is_empty()
+        });
         let write = cluster.run_operation(Target::Any, OperationKind::Write, 0);
         cluster.add_pending_operations(write);
         wait_for_condition("a full window", || uploads.get_match_count() > slot_window).await?;

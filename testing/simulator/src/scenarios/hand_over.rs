@@ -240,7 +240,11 @@ pub async fn run_delayed_claim() -> Result<(), Failure> {
         cluster.machines[1].shut_down().await;
         let giver = cluster.machines[0].get_incarnation();
         cluster.write_all_databases(Target::Any).await?;
-        let held_claims = cluster.hold_requests(1, Method::Put, "shards/");
+        let held_claims = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+            request.machine == 1
+                && request.is_request_for(Method::Put, "shards/")
+                && !request.key.contains("probe")
+        });
         cluster.machines[1].start();
         wait_for_match(&held_claims).await?;
         let load = cluster.run_burst(Target::Only(0), 200, Duration::from_secs(8));

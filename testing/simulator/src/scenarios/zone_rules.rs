@@ -100,11 +100,14 @@ pub async fn run_single_copy(kind: OperationKind, prefix: &'static str) -> Scrip
         let uploads = cluster.hold_bucket_requests(owner.index, &[B, C], move |r| {
             r.is_request_for(Method::Put, prefix)
         });
+        // A heartbeat would expose the loss as damage.
+        let heartbeats = cluster.hold_requests(owner.index, Method::Put, "heartbeats/");
         cluster.start_on_owner(owner, kind).await;
         wait_for_match(&uploads).await?;
         sleep(2 * STEP_TIME).await;
         owner.machine.kill();
         uploads.discard_messages();
+        heartbeats.discard_messages();
         cluster.destroy_bucket(A, true);
         Ok(())
     })
