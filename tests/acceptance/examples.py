@@ -31,8 +31,8 @@ PAGES = {
     "docs/security.md": "flotilla db create shop",
     "docs/test-store.md": "",
 }
-# Lines that build or install, and blocks that need a bucket or other machines.
-SKIPPED_LINE = re.compile(r"^(cargo|npm) .*\n", re.MULTILINE)
+# Lines that build, install or test, and blocks that need a bucket or other machines.
+SKIPPED_LINE = re.compile(r"^(cargo |npm |pip |scripts/test).*\n", re.MULTILINE)
 SKIPPED_BLOCK = re.compile(r"s3://BUCKET|flotilla-(teststore|load|faults|simulator) -")
 EXPECTED_OUTPUT = re.compile(r"# (\[.*\])$", re.MULTILINE)
 PRELUDE = 'curl() { command curl --silent --show-error --fail-with-body "$@"; }\n'

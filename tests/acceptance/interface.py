@@ -64,7 +64,7 @@ SQL_CASES: list[tuple[list[str], Rows | str]] = [
     (["PRAGMA user_version"], [[7]]),
     (["CREATE TEMP TABLE private(x)", "SELECT * FROM private"], []),
     (["SELECT * FROM private"], "SQLITE_ERROR"),
-    (["PRAGMA writable_schema = 1"], "SQLITE_AUTH"),
+    (["PRAGMA writable_schema = 1", "DELETE FROM sqlite_schema"], "SQLITE_ERROR"),
     (["ATTACH ':memory:' AS other"], "SQLITE_AUTH"),
     (["BEGIN READONLY", "INSERT INTO t VALUES (1)"], "SQLITE_READONLY"),
     (

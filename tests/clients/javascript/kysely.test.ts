@@ -28,11 +28,9 @@ const MIGRATIONS: Record<string, Migration> = {
 function createMigration(statements: string[]): Migration {
   return {
     up: async (builder) => {
-      await builder.transaction().execute(async (transaction) => {
-        for (const statement of statements) {
-          await sql.raw(statement).execute(transaction);
-        }
-      });
+      for (const statement of statements) {
+        await sql.raw(statement).execute(builder);
+      }
     },
   };
 }
