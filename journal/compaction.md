@@ -13,7 +13,9 @@ and the delay made the next merges larger. Merges also grew to half of all layer
 | Merge inside a snapshot, but only cached layers | No further PUT. But a node without a working cache disk would never compact, and a required merge of a 2 GB database would hold the shard's memory for a minute. Not built |
 | **A task of its own, whose result the next snapshot publishes** | Chosen. The manifest keeps one writer. A result replaces a run of layers only if that run is still there, so the two need no lock |
 
-Optional merges get a fifth of the flushed bytes, and wait for 512 KiB of that, because a pack for each snapshot would cost 0.007
+## First policy
+
+Optional merges got a fifth of the flushed bytes, and wait for 512 KiB of that, because a pack for each snapshot would cost 0.007
 store writes per commit, of 0.25. They are ordered by layers removed per byte, so small databases come first.
 
 A share alone cannot bound a region's layers: rewriting each flushed byte once already costs 100%. So two limits are unconditional,
@@ -22,6 +24,43 @@ exceeds the share. Four times for all regions failed the test that the store hol
 
 On three nodes in the first 120 s at 80% inserts, layers took 0.78 bytes per payload byte, and 0.9-1.1 later. Release 0.2.0 took about 1.5.
 The share was not varied.
+
+## A debt with a guaranteed rate
+
+With more data than cache, that policy collapsed. Each foreground download delayed the merges' downloads, so layers grew, and each miss needed more downloads:
+37 layers and 6,500 GETs a second after 35 minutes of 250 updates a second. Even a cached database grew to 6.6 times its size, since merges got only what the pace left,
+and a shard published nothing until all of its merges had ended.
+
+- The output of the due merges is a debt, which raises the pace. Merges have their own traffic class, and read whole layers past the cache.
+- Each batch of 8 MiB is published by a manifest with the old checkpoint. A snapshot instead would add a layer to every region of a busy database for each region that it merges.
+  A small last batch waits for the next snapshot, which saves two PUTs.
+- A database whose due merges would free twice its size plus 256 MiB waits for them. Charging the write budget instead would cause more snapshots, and so more layers. What a claim inherits does not count.
+- Packs are rewritten by the shard's total garbage, not by each pack's own, since most sparse packs are about to be freed by merges.
+- A small database that was evicted is fetched whole again. Before, only its first load was, and later misses took a round trip for each index and block.
+- The disk cache allocates 4 KiB instead of 16 KiB.
+
+### When to merge a small database
+
+The simulator's `aged-load`, seed 1: 500 databases of 100 KB and one of 40 MB, 30 snapshot periods. Layers are those of small databases in the manifests. GETs include those of merges.
+
+| Policy | Mean layers | p99 | GETs per commit | Bytes uploaded per payload byte | Peak stored over live bytes |
+|---|---|---|---|---|---|
+| Only the unconditional limits | 8.7 | 17 | 3.84 | 3.97 | 2.50 |
+| At 4 layers | 2.3 | 4 | 1.65 | 5.24 | 1.64 |
+| **At 3 layers; with the oldest once the others have a third of its pages** | 1.9 | 3 | 1.53 | 5.91 | 1.69 |
+| The same, once they have as many | 2.2 | 3 | 1.75 | 6.57 | 2.02 |
+| To one layer after each flush | 1.4 | 3 | 1.38 | 7.63 | 1.68 |
+
+The chosen policy is the cheapest that keeps a first read within three GETs. It costs half as many bytes again as the limits alone, which the standard load cannot afford: that is at 3.17 of its 3.2, and reads nothing
+from the store. So these merges are paid for by the misses that they save. Each byte that a full cache fetches in several requests earns one byte. Idle databases get the old allowance, lowered to a sixth, and active cached ones nothing.
+In `nearly-full-link`, which is the standard load for 90 s without idle databases, layer uploads fell from 6.17 to 5.01 MB/s.
+
+Merging at the miss, from the bytes just fetched, was not built. By calculation it needs the same GETs in total (2.0-2.3 a commit to a small database), more of them with a client waiting, and a PUT for each merge.
+
+### A deadlock
+
+In the first version, the policy with only the limits reached 28 layers. A merge awaited one download while its stream of other downloads, which it did not poll meanwhile, held the pacer's turn. All merges of the node
+stopped for good. Each download is now a task.
 
 ## The backlog's pages
 

@@ -150,7 +150,7 @@ pub enum Phase {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Run")]
 pub struct RunOptions {
-    /// The measured time [default: 180s; 320s for degraded-node; 30m for soak]
+    /// The measured time [default: 180s; 320s for degraded-node; 30m for soak; 1h for aged]
     #[arg(long, value_name = "DURATION", value_parser = parse_period)]
     pub duration: Option<Duration>,
     /// A pause before the run, in which the nodes write the set-up's data to snapshots

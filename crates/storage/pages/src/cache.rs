@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::{DatabaseId, FormatError, LayerIndex, LayerPage, PackId};
@@ -86,6 +86,8 @@ pub struct PageStore {
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
     pub(crate) load_permits: Arc<Semaphore>,
     pub(crate) prefetch_permits: [Arc<Semaphore>; 2],
+    /// See `take_refetched_bytes`.
+    pub(crate) refetched_bytes: AtomicU64,
     /// For the databases that have missed last.
     pub(crate) miss_histories: Cache<DatabaseId, Arc<Mutex<MissHistory>>>,
 }
@@ -117,6 +119,7 @@ impl PageStore {
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),
             prefetch_permits: MAX_CONCURRENT_PREFETCHES
                 .map(|count| Arc::new(Semaphore::new(count))),
+            refetched_bytes: AtomicU64::new(0),
             miss_histories: create_cache(MISS_HISTORY_BYTES, ENTRY_OVERHEAD_BYTES, |_| 0),
         });
         page_store.restore_disk_index();
@@ -125,6 +128,16 @@ impl PageStore {
 
     pub fn get_snapshot_buffer_bytes(&self) -> usize {
         SNAPSHOT_BUFFER_BYTES - self.snapshot_buffer_permits.available_permits()
+    }
+
+    /// Returns the bytes of the small databases that a full cache has fetched in several requests since the last call.
+    pub fn take_refetched_bytes(&self) -> u64 {
+        self.refetched_bytes.swap(0, Ordering::Relaxed)
+    }
+
+    /// Returns whether new blocks evict others. Replaced layers keep freeing a part of the disk.
+    pub(crate) fn is_disk_full(&self) -> bool {
+        self.disk_blocks.weight() >= self.disk_blocks.capacity() / 2
     }
 
     /// Returns the bytes in use in memory and on disk.

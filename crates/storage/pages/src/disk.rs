@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 
 use crate::CacheDevice;
 
-pub(crate) const SLOT_BYTES: usize = 16 << 10;
+/// Most layers of small databases have only a few pages.
+pub(crate) const SLOT_BYTES: usize = 4 << 10;
 
 struct Slots {
     free: Vec<u32>,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
-use futures::FutureExt;
 use futures::future::Shared;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::blocks::{BLOCK_BYTES, Block};
@@ -16,7 +16,9 @@ use crate::{Layer, PageError, PageStore};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// The transfer of a request for this many blocks takes about a third of a store round trip.
-const MAX_BLOCKS_PER_REQUEST: usize = 8;
+pub(crate) const MAX_BLOCKS_PER_REQUEST: usize = 8;
+const MERGE_REQUEST_BYTES: usize = 512 << 10;
+const MAX_REQUESTS_PER_LAYER: usize = 2;
 
 /// The result for one block. The channel closes only when the runtime is cancelled.
 pub(crate) type Fetch = Shared<oneshot::Receiver<Result<Bytes, PageError>>>;
@@ -107,6 +109,31 @@ impl PageStore {
         }
     }
 
+    /// Reads all of `layer` at the pace of compaction, without the cache. It is a task of its own, since a
+    /// future that its caller does not poll for a while would keep its turn, and block all other merges.
+    pub(crate) async fn download_layer(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<Bytes, PageError> {
+        let (page_store, layer) = (self.clone(), layer.clone());
+        let download = async move { page_store.download_parts(&layer).await };
+        self.store.get_runtime().run_until_dropped(Pool::Background, download).await
+    }
+
+    async fn download_parts(&self, layer: &Layer) -> Result<Bytes, PageError> {
+        let class = TrafficClass::Compaction;
+        let start = u64::from(layer.reference.offset);
+        let end = start + u64::from(layer.reference.length);
+        let download_part = |start: u64| async move {
+            let range = start..end.min(start + MERGE_REQUEST_BYTES as u64);
+            self.store.with_class(class).pace_download(range.end - range.start).await;
+            self.download_range(layer, range, class).await
+        };
+        let parts = stream::iter((start..end).step_by(MERGE_REQUEST_BYTES)).map(download_part);
+        let parts: Vec<_> = parts.buffered(MAX_REQUESTS_PER_LAYER).try_collect().await?;
+        Ok(parts.concat().into())
+    }
+
     /// Reads `range` of the pack of `layer`.
     pub(crate) async fn download_range(
         &self,
@@ -115,6 +142,9 @@ impl PageStore {
         class: TrafficClass,
     ) -> Result<Bytes, PageError> {
         match class {
+            TrafficClass::Compaction => {
+                metrics::counter!("flotilla_compaction_fetches_total").increment(1)
+            }
             TrafficClass::Move | TrafficClass::Deferrable => {
                 metrics::counter!("flotilla_cache_prefetches_total").increment(1)
             }

@@ -173,6 +173,14 @@ impl PackSet {
         }
     }
 
+    /// Panics if the pack has been removed, since a manifest that names it would lose its pages.
+    pub fn get_pack_size(&self, id: PackId) -> u32 {
+        let entries = self.entries.lock();
+        let entry =
+            entries.get(&id).unwrap_or_else(|| panic!("{id:?} of shard {} is deleted", self.shard));
+        entry.pack.size.load(Ordering::Acquire)
+    }
+
     pub fn contains(&self, id: PackId) -> bool {
         self.entries.lock().contains_key(&id)
     }

@@ -25,7 +25,7 @@ pub use cache::{CacheConfig, PageError, PageStore};
 pub use device::{CacheDevice, NoCacheDevice};
 pub use disk_index::has_disk_index;
 pub use layer::{Layer, Layers, PackReference, PackSet};
-pub use merge::{Merge, Replacement};
+pub use merge::{Merge, MergedLayer, Replacement};
 pub use pack_writer::PackWriter;
 pub use prefetch::{LoadGuard, ReadHistory};
 pub use version::{PAGE_OVERHEAD_BYTES, Page, Version, VersionSummary};

@@ -2,39 +2,66 @@
 
 use std::sync::Arc;
 
-use flotilla_store::TrafficClass;
+use flotilla_format::{DatabaseEntry, LayerBuilder, LayerRef};
 
 use crate::layer::get_region_layers;
 use crate::region::RegionPages;
-use crate::{Layer, Layers, PackWriter, PageError, Version};
+use crate::{Layer, Layers, PackWriter, PageError, PageStore, Version};
 
 /// A region with more layers, or whose layers hold this many times its pages, is merged at any cost.
 const MAX_REGION_LAYER_COUNT: usize = 16;
 const MAX_SPACE_FACTOR: u64 = 2;
 /// A region counts as larger by its own size, up to this. Each flush rewrites much of a small database.
 const MAX_EXTRA_PAGE_COUNT: u64 = 128;
+/// An optional merge leaves this many layers, so a read takes three requests even after the next flush.
+const COMPACT_LAYER_COUNT: usize = 2;
+/// It includes the oldest layer if that has at most this many times the pages of the others.
+const MAX_BASE_FACTOR: u64 = 3;
 
 /// Consecutive layers of one region, newest first, which one layer can replace.
 pub struct Merge {
+    /// The stored state that has these layers.
+    version: Version,
     pub layers: Vec<Arc<Layer>>,
     /// An estimate of the size of the result.
     pub output_bytes: u64,
-    /// Whether the region exceeds a limit.
-    pub is_required: bool,
 }
 
-/// The result of a `Merge`.
-pub struct Replacement {
+/// The pages of a `Merge`, which are in no pack yet.
+pub struct MergedLayer {
+    transaction_id: u64,
     old_layers: Vec<Arc<Layer>>,
-    /// `None` if a truncation has removed all of their pages.
-    new_layer: Option<Arc<Layer>>,
+    builder: Option<LayerBuilder>,
     /// Why it replaces only the newer of the planned layers.
     pub read_error: Option<PageError>,
 }
 
+/// The result of a `Merge`.
+pub struct Replacement {
+    /// That of the merged version. An earlier one may need pages that a truncation has removed since.
+    transaction_id: u64,
+    old_layers: Vec<LayerRef>,
+    /// `None` if a truncation has removed all of their pages.
+    new_layer: Option<Arc<Layer>>,
+}
+
 impl Merge {
-    /// Returns the merge that `region` of `version` would gain from, if any.
-    pub fn plan(version: &Version, region: u32) -> Option<Self> {
+    /// Returns the merge that brings `region` of `version` within its limits, if it exceeds one.
+    pub fn plan_required(version: &Version, region: u32) -> Option<Self> {
+        Self::plan_with(version, region, count_required_layers)
+    }
+
+    /// Returns the merge after which a first read of `region` takes few requests, unless it already does.
+    pub fn plan_optional(version: &Version, region: u32) -> Option<Self> {
+        Self::plan_with(version, region, |sizes, _| count_optional_layers(sizes))
+    }
+
+    /// `count_layers` gets the page counts of the layers, from the newest on, and that of the region.
+    fn plan_with(
+        version: &Version,
+        region: u32,
+        count_layers: impl Fn(&[u64], u64) -> usize,
+    ) -> Option<Self> {
         let layers = get_region_layers(&version.layers, region);
         // The layers of a corrupt manifest may be unsorted. A merge would drop the pages of other regions.
         if layers.iter().any(|layer| layer.reference.region != region) {
@@ -42,82 +69,111 @@ impl Merge {
         }
         let sizes: Vec<_> = layers.iter().map(|layer| layer.reference.page_count.into()).collect();
         let region_page_count = version.get_region_pages(region).count() as u64;
-        let (count, is_required) = count_merged_layers(&sizes, region_page_count);
-        let input_bytes: u64 = layers[..count].iter().map(|l| u64::from(l.reference.length)).sum();
+        let count = Some(count_layers(&sizes, region_page_count)).filter(|count| *count > 0)?;
+        let mut merge =
+            Self { version: version.clone(), layers: layers[..count].to_vec(), output_bytes: 0 };
         let page_count = sizes[..count].iter().sum::<u64>().max(region_page_count);
-        let output_bytes = input_bytes * region_page_count / page_count;
-        (count > 1 || is_required).then(|| Self {
-            layers: layers[..count].to_vec(),
-            output_bytes,
-            is_required,
-        })
+        merge.output_bytes = merge.get_input_bytes() * region_page_count / page_count;
+        Some(merge)
     }
 
-    /// Moves `layer` to another pack.
-    pub fn relocate_layer(layer: &Arc<Layer>) -> Self {
-        Self {
-            layers: vec![layer.clone()],
-            output_bytes: layer.reference.length.into(),
-            is_required: true,
-        }
+    /// Moves `layer` of `version` to another pack.
+    pub fn relocate_layer(version: &Version, layer: &Arc<Layer>) -> Self {
+        let output_bytes = layer.reference.length.into();
+        Self { version: version.clone(), layers: vec![layer.clone()], output_bytes }
     }
 
-    /// `version` is the stored state that has these layers. The result is in the store once `writer` has
-    /// finished. It leaves out an unreadable layer and the older ones, so that damage does not let the
-    /// number of layers grow without bound.
-    pub async fn write(
+    pub fn get_region(&self) -> u32 {
+        self.layers[0].reference.region
+    }
+
+    pub fn get_input_bytes(&self) -> u64 {
+        self.layers.iter().map(|layer| u64::from(layer.reference.length)).sum()
+    }
+
+    /// It leaves out an unreadable layer and the older ones, so that damage does not let the number of layers
+    /// grow without bound.
+    pub async fn read_pages(
         mut self,
-        version: &Version,
-        writer: &mut PackWriter<'_>,
-    ) -> Result<Replacement, PageError> {
-        let region = self.layers[0].reference.region;
-        let (mut pages, mut read_error) = (RegionPages::new(version, region), None);
-        while let Err(error) =
-            pages.add_layers(writer.get_page_store(), &self.layers, TrafficClass::Deferrable).await
-        {
+        page_store: &Arc<PageStore>,
+    ) -> Result<MergedLayer, PageError> {
+        let region = self.get_region();
+        let mut pages = RegionPages::new(&self.version, region);
+        let read_error = pages.add_merged_layers(page_store, &self.layers).await.err();
+        if let Some(error) = &read_error {
             self.layers.truncate(pages.get_layer_count());
             if self.layers.len() < 2 {
-                return Err(error);
+                return Err(error.clone());
             }
-            (pages, read_error) = (RegionPages::new(version, region), Some(error));
         }
+        let builder = if pages.get_page_count() > 0 { Some(pages.encode().await) } else { None };
+        let transaction_id = self.version.transaction_id;
+        Ok(MergedLayer { transaction_id, old_layers: self.layers, builder, read_error })
+    }
+}
+
+impl MergedLayer {
+    /// The result is in the store once `writer` has finished.
+    pub async fn write_layer(self, writer: &mut PackWriter<'_>) -> Replacement {
+        let old_layers: Vec<_> = self.old_layers.iter().map(|layer| layer.reference).collect();
         let mut new_layer = None;
-        if pages.get_page_count() > 0 {
-            let layer = new_layer.insert(writer.add_layer(region, pages.encode().await).await);
+        if let Some(builder) = self.builder {
+            let layer = new_layer.insert(writer.add_layer(old_layers[0].region, builder).await);
             metrics::counter!("flotilla_merged_bytes_total")
                 .increment(layer.reference.length.into());
         }
-        Ok(Replacement { old_layers: self.layers, new_layer, read_error })
+        Replacement { transaction_id: self.transaction_id, old_layers, new_layer }
     }
 }
 
 impl Replacement {
     /// Changes no page of `layers`. It does nothing if a flush has made the old layers obsolete.
-    pub fn apply(&self, layers: &mut Layers) {
-        let is_old_run = |run: &[Arc<Layer>]| {
-            run.iter().zip(&self.old_layers).all(|(layer, old_layer)| Arc::ptr_eq(layer, old_layer))
-        };
-        if let Some(start) = layers.windows(self.old_layers.len()).position(is_old_run) {
+    pub fn apply_to_layers(&self, layers: &mut Layers) {
+        let references: Vec<_> = layers.iter().map(|layer| layer.reference).collect();
+        if let Some(start) = self.find_old_layers(&references) {
             let later_layers = &layers[start + self.old_layers.len()..];
             *layers = [&layers[..start], self.new_layer.as_slice(), later_layers].concat().into();
         }
     }
+
+    /// The same for a database in a manifest.
+    pub fn apply_to_entry(&self, entry: &mut DatabaseEntry) {
+        if entry.transaction_id >= self.transaction_id
+            && let Some(start) = self.find_old_layers(&entry.layers)
+        {
+            let new_reference = self.new_layer.as_ref().map(|layer| layer.reference);
+            entry.layers.splice(start..start + self.old_layers.len(), new_reference);
+        }
+    }
+
+    fn find_old_layers(&self, references: &[LayerRef]) -> Option<usize> {
+        references.windows(self.old_layers.len()).position(|run| *run == self.old_layers)
+    }
 }
 
-/// Returns how many of a region's layers, given by their page counts from the newest on, to merge, and
-/// whether that is required. Otherwise the oldest of them is at most as large as the others together.
-fn count_merged_layers(sizes: &[u64], region_page_count: u64) -> (usize, bool) {
+/// Returns how many layers a region that exceeds a limit merges, or 0. For the limit on their number, the oldest
+/// of them is at most as large as the others together.
+fn count_required_layers(sizes: &[u64], region_page_count: u64) -> usize {
     let mut newer_count: u64 = sizes.iter().sum();
     if newer_count
         > MAX_SPACE_FACTOR * (region_page_count + region_page_count.min(MAX_EXTRA_PAGE_COUNT))
     {
-        return (sizes.len(), true);
+        return sizes.len();
     }
     let last_index = sizes.iter().rposition(|size| {
         newer_count -= size;
         *size <= newer_count
     });
-    last_index.map_or((0, false), |index| (index + 1, sizes.len() > MAX_REGION_LAYER_COUNT))
+    let count = last_index.map_or(0, |index| index + 1);
+    if count > 1 && sizes.len() > MAX_REGION_LAYER_COUNT { count } else { 0 }
+}
+
+fn count_optional_layers(sizes: &[u64]) -> usize {
+    match sizes.split_last().filter(|_| sizes.len() > COMPACT_LAYER_COUNT) {
+        Some((base, newer)) if *base > MAX_BASE_FACTOR * newer.iter().sum::<u64>() => newer.len(),
+        Some(_) => sizes.len(),
+        None => 0,
+    }
 }
 
 #[cfg(test)]
@@ -129,7 +185,7 @@ mod tests {
         let (mut sizes, mut copied_count) = (Vec::new(), 0);
         for page_count in (16..=2048).step_by(16) {
             sizes.insert(0, 16);
-            if let (count, true) = count_merged_layers(&sizes, page_count) {
+            if let count @ 1.. = count_required_layers(&sizes, page_count) {
                 let merged_size = sizes.drain(..count).sum();
                 copied_count += merged_size;
                 sizes.insert(0, merged_size);
@@ -141,8 +197,13 @@ mod tests {
 
     #[test]
     fn a_large_old_layer_is_rewritten_only_for_space() {
-        assert_eq!(count_merged_layers(&[2, 4, 8, 2048], 2048), (0, false));
-        assert_eq!(count_merged_layers(&[2, 9, 8, 2048], 2048), (3, false));
-        assert_eq!(count_merged_layers(&[2, 9, 8, 2048], 500), (4, true));
+        assert_eq!(count_required_layers(&[2, 9, 8, 2048], 2048), 0);
+        assert_eq!(count_required_layers(&[2, 9, 8, 2048], 500), 4);
+        assert_eq!(count_optional_layers(&[2, 9, 8, 2048]), 3);
+    }
+
+    #[test]
+    fn an_optional_merge_leaves_two_layers_or_one() {
+        assert_eq!([&[20, 25][..], &[2, 2, 25], &[5, 6, 25]].map(count_optional_layers), [0, 2, 3]);
     }
 }

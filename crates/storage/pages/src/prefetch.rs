@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use flotilla_runtime::Pool;
@@ -13,14 +14,14 @@ use tokio::sync::oneshot;
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count, list_blocks};
 use crate::cache::PackPosition;
-use crate::fetches::split_into_requests;
+use crate::fetches::{MAX_BLOCKS_PER_REQUEST, split_into_requests};
 use crate::layer::get_region_layers;
-use crate::{Layers, PageStore, Version, VersionSummary};
+use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 
 /// A database whose layers are within this size is fetched whole, in one round trip.
-const WHOLE_FETCH_BYTES: usize = 1536 << 10;
-/// The same while the link is busy with other reads. A request would miss about this much anyway.
-const MIN_WHOLE_FETCH_BYTES: usize = 4 * BLOCK_BYTES;
+pub(crate) const WHOLE_FETCH_BYTES: usize = 1536 << 10;
+/// The same while the link is busy with other reads: one request for each layer.
+const MIN_WHOLE_FETCH_BYTES: usize = MAX_BLOCKS_PER_REQUEST * BLOCK_BYTES;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
 const MAX_READ_AHEAD_BLOCKS: usize = 64;
 /// The limits on the requests of prefetches that are paced, and that a scan awaits (up to 1 GB/s).
@@ -90,6 +91,8 @@ impl PageStore {
             return None;
         } else if blocks.iter().map(Block::get_length).sum::<usize>() > max_bytes {
             blocks.retain(|block| block.index == 0 && Arc::ptr_eq(&block.layer, &layers[0]));
+        } else {
+            self.record_whole_fetch(&blocks);
         }
         let permit_count = blocks.len().clamp(4, MAX_LOADING_BLOCKS) as u32;
         let permits = self.load_permits.clone().acquire_many_owned(permit_count).await;
@@ -103,6 +106,33 @@ impl PageStore {
             drop(permits);
         });
         Some(LoadGuard { _sender: sender })
+    }
+
+    /// Starts to fetch all that the cache lacks of a database of one request's size, which has been evicted since
+    /// its initial load. Single misses would take several round trips.
+    pub(crate) fn refetch_small_database(self: &Arc<Self>, layers: &[Arc<Layer>]) {
+        let sizes = layers.iter().map(|layer| layer.reference.length as usize);
+        if sizes.sum::<usize>() <= MIN_WHOLE_FETCH_BYTES {
+            let mut blocks = self.remove_cached_blocks(list_blocks(layers));
+            let fetches = self.fetches.lock();
+            blocks.retain(|block| !fetches.contains_key(&block.get_position()));
+            drop(fetches);
+            self.record_whole_fetch(&blocks);
+            self.fetch_blocks(blocks, Awaited, None);
+        }
+    }
+
+    fn record_whole_fetch(&self, blocks: &[Block]) {
+        let request_count = split_into_requests(blocks, |block| block).len();
+        if let Some(index) = request_count.checked_sub(1) {
+            let label = ["1", "2", "3", "more"][index.min(3)];
+            metrics::counter!("flotilla_cache_database_loads_total", "requests" => label)
+                .increment(1);
+        }
+        if request_count > 1 && self.is_disk_full() {
+            let size: usize = blocks.iter().map(Block::get_length).sum();
+            self.refetched_bytes.fetch_add(size as u64, Ordering::Relaxed);
+        }
     }
 
     /// Starts the fetches that go with a miss of `block`: the next blocks of a scan in either direction.

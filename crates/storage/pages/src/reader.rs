@@ -72,6 +72,7 @@ impl PageStore {
                 (Some(index), _) => index,
                 (None, OnMiss::Fail) => return Err(PageError::NotCached),
                 (None, OnMiss::Fetch(_)) => {
+                    self.refetch_small_database(&version.layers);
                     drop(self.fetch_indexes(layers));
                     // Boxed, so that the future of a cache hit is small.
                     Box::pin(self.fetch_index(layer)).await?
@@ -170,6 +171,7 @@ impl PageStore {
             return Ok(value);
         }
         let OnMiss::Fetch(history) = on_miss else { return Err(PageError::NotCached) };
+        self.refetch_small_database(&version.layers);
         self.read_ahead(
             version,
             Block { layer: layer.clone(), index: range.start / BLOCK_BYTES },

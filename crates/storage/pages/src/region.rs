@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::{FormatError, LayerBuilder, LayerPage};
-use flotilla_store::TrafficClass;
+use flotilla_store::ObjectError;
+use flotilla_store::TrafficClass::Awaited;
+use futures::future::OptionFuture;
+use futures::{StreamExt, stream};
 
 use crate::blocks::list_blocks;
 use crate::layer::get_region_layers;
@@ -59,7 +62,7 @@ impl<'a> RegionPages<'a> {
         self.pages.len()
     }
 
-    /// Returns the number of layers that `add_layers` has completed.
+    /// Returns the number of layers whose pages it has.
     pub fn get_layer_count(&self) -> usize {
         self.layer_count
     }
@@ -115,11 +118,10 @@ impl<'a> RegionPages<'a> {
     }
 
     /// Adds the missing pages, and the bases of diffs, from `layers`, which are sorted newest first.
-    pub async fn add_layers(
+    async fn add_layers(
         &mut self,
         page_store: &Arc<PageStore>,
         layers: &[Arc<Layer>],
-        class: TrafficClass,
     ) -> Result<(), PageError> {
         if self.is_complete() {
             return Ok(());
@@ -128,26 +130,69 @@ impl<'a> RegionPages<'a> {
             // Without a cache disk, more blocks would evict each other from memory.
             if index.is_multiple_of(LAYERS_PER_FETCH) {
                 let next_layers = &layers[index..layers.len().min(index + LAYERS_PER_FETCH)];
-                page_store.prefetch_blocks(list_blocks(next_layers).collect(), class).await;
+                page_store.prefetch_blocks(list_blocks(next_layers).collect(), Awaited).await;
             }
             let range = 0..layer.reference.length as usize;
             let decode = |bytes| self.decode_needed_pages(layer, bytes);
             let old_pages =
                 match page_store.read_from_cache(&layer.reference, range.clone(), decode) {
                     Some(pages) => pages,
-                    None => page_store.read_from_store(layer, range, class, decode).await?,
+                    None => page_store.read_from_store(layer, range, Awaited, decode).await?,
                 };
-            for (page_number, mut page) in old_pages {
-                if let Some(RegionPage::Decoded(PageContent::Diff(diff))) =
-                    self.pages.remove(&page_number)
-                {
-                    let base = page.into_content(self.version.page_size)?;
-                    page = RegionPage::Decoded(base.apply_diff(diff)?);
-                }
-                self.pages.insert(page_number, page);
-            }
-            self.layer_count += 1;
+            self.add_older_pages(old_pages)?;
         }
+        Ok(())
+    }
+
+    /// Like `add_layers`, for layers that a merge replaces, and that therefore do not enter the cache. After an
+    /// error, the pages are those of the completed layers.
+    pub async fn add_merged_layers(
+        &mut self,
+        page_store: &Arc<PageStore>,
+        layers: &[Arc<Layer>],
+    ) -> Result<(), PageError> {
+        let download_if_missing = |layer: Arc<Layer>| async move {
+            let is_cached = list_blocks(std::slice::from_ref(&layer))
+                .all(|block| page_store.is_block_cached(&block));
+            let download =
+                OptionFuture::from((!is_cached).then(|| page_store.download_layer(&layer)));
+            let bytes = download.await;
+            (layer, bytes)
+        };
+        let mut downloads =
+            stream::iter(layers.to_vec()).map(download_if_missing).buffered(LAYERS_PER_FETCH);
+        while !self.is_complete()
+            && let Some((layer, download)) = downloads.next().await
+        {
+            let decode = |bytes| self.decode_needed_pages(&layer, bytes);
+            let range = 0..layer.reference.length as usize;
+            let cached_pages = (download.is_none())
+                .then(|| page_store.read_from_cache(&layer.reference, range, decode));
+            let old_pages = match (cached_pages.flatten(), download) {
+                (Some(pages), _) => Ok(pages),
+                (None, Some(bytes)) => decode(bytes?),
+                (None, None) => decode(page_store.download_layer(&layer).await?),
+            };
+            let key = layer.pack.get_key();
+            let old_pages =
+                old_pages.map_err(|error| ObjectError::Unreadable(key.to_owned(), error))?;
+            // A diff that does not fit its base leaves the pages incomplete.
+            self.add_older_pages(old_pages).inspect_err(|_| self.layer_count = 0)?;
+        }
+        Ok(())
+    }
+
+    fn add_older_pages(&mut self, old_pages: Vec<(u32, RegionPage)>) -> Result<(), FormatError> {
+        for (page_number, mut page) in old_pages {
+            if let Some(RegionPage::Decoded(PageContent::Diff(diff))) =
+                self.pages.remove(&page_number)
+            {
+                let base = page.into_content(self.version.page_size)?;
+                page = RegionPage::Decoded(base.apply_diff(diff)?);
+            }
+            self.pages.insert(page_number, page);
+        }
+        self.layer_count += 1;
         Ok(())
     }
 
@@ -191,9 +236,7 @@ impl PageStore {
     ) -> Result<Vec<u8>, PageError> {
         let mut pages = RegionPages::new(version, region);
         pages.add_changed_pages(self, 0);
-        pages
-            .add_layers(self, get_region_layers(&version.layers, region), TrafficClass::Awaited)
-            .await?;
+        pages.add_layers(self, get_region_layers(&version.layers, region)).await?;
         let page_size = version.page_size as usize;
         let mut bytes = vec![0; pages.page_numbers.clone().count() * page_size];
         for (page_number, target) in pages.page_numbers.zip(bytes.chunks_mut(page_size)) {

@@ -7,6 +7,7 @@ use flotilla_format::{DatabaseId, FormatError, PageDiff, REGION_BYTES};
 use imbl::OrdMap;
 
 use crate::Layers;
+use crate::prefetch::WHOLE_FETCH_BYTES;
 
 /// The reference count has its own allocation: beside it, a page would take a size class 25% larger.
 pub type Page = Arc<Vec<u8>>;
@@ -87,6 +88,11 @@ impl Version {
 
     pub fn get_size(&self) -> u64 {
         self.get_summary().get_size()
+    }
+
+    /// Returns whether a first read fetches the whole database.
+    pub fn is_small(&self) -> bool {
+        self.get_size() <= WHOLE_FETCH_BYTES as u64
     }
 
     /// Returns the memory that pages which are not in layers take at most.

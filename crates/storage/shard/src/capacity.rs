@@ -17,6 +17,7 @@ impl Shard {
     /// Waits until a commit like the last one would be admitted, so that writes wait as tasks instead of in `commit`.
     /// Returns false if too many writes wait, and true if the database is gone, so that the write fails.
     pub async fn wait_for_write_capacity(&self, name: &DatabaseName, id: DatabaseId) -> bool {
+        self.wait_for_merges(id).await;
         let Ok(Admission::Queued(receiver)) = self.request_admission(name, id, Demand::Write)
         else {
             return true;

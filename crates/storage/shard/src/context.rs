@@ -12,7 +12,7 @@ use flotilla_store::{Store, TrafficClass};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::compaction::MAX_CONCURRENT_COMPACTIONS;
+use crate::compaction::Compactor;
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
@@ -49,7 +49,7 @@ pub struct ShardContext {
     /// The same for the pages that commits have added to the backlog.
     pub(crate) new_page_bytes: AtomicU64,
     pub(crate) sweep_permits: Arc<Semaphore>,
-    pub(crate) compaction_permits: Semaphore,
+    pub(crate) compactor: Compactor,
     /// For each shard that this incarnation has stopped, its last record.
     pub(crate) stopped_shards: Mutex<BTreeMap<ShardId, Sequence>>,
 }
@@ -70,6 +70,7 @@ impl ShardContext {
             incarnation: log.get_incarnation(),
             retention_clock: RetentionClock::start(store.get_runtime(), log.clone()),
             log,
+            compactor: Compactor::new(&store, page_store.clone(), config.snapshot_period),
             page_store,
             checkpoint_store: store.with_class(TrafficClass::Checkpoint),
             log_readers: LogReaders::new(store.with_class(TrafficClass::Recovery)),
@@ -80,7 +81,6 @@ impl ShardContext {
             config,
             budget,
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),
-            compaction_permits: Semaphore::new(MAX_CONCURRENT_COMPACTIONS),
             stopped_shards: Mutex::default(),
             new_record_bytes: AtomicU64::new(0),
             new_page_bytes: AtomicU64::new(0),

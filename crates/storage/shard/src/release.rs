@@ -94,6 +94,7 @@ impl Shard {
             .for_each(|database| self.drop_unlogged_commits(database));
         drop(state);
         self.stopped.cancel();
+        self.withdraw_debt();
         true
     }
 

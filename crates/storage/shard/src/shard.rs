@@ -84,13 +84,15 @@ pub struct Shard {
     pub(crate) state: Mutex<ShardState>,
     /// Held for the whole of a snapshot or a move.
     pub(crate) stored: tokio::sync::Mutex<StoredSnapshot>,
+    /// Lets a scheduled snapshot wait for the manifest of a compaction, although it waits for no move.
+    pub(crate) publication_lock: tokio::sync::Mutex<()>,
     /// That of `stored`, for use without its lock.
     pub(crate) manifest_version: AtomicU64,
     /// Signalled when unlogged commits have entered the log or have been dropped.
     pub(crate) unlogged_signal: Notify,
     /// Cancelled when the shard stops serving.
     pub(crate) stopped: CancellationToken,
-    pub(crate) compaction: Mutex<Compaction>,
+    pub(crate) compaction: Compaction,
     pub(crate) snapshot_count: AtomicU64,
     request_count: AtomicU64,
 }
@@ -129,11 +131,12 @@ impl Shard {
             context,
             packs,
             state: Mutex::new(state),
-            manifest_version: stored.version.into(),
+            publication_lock: ().into(),
+            manifest_version: stored.manifest.version.into(),
             stored: stored.into(),
             unlogged_signal: Notify::new(),
             stopped: CancellationToken::new(),
-            compaction: Mutex::default(),
+            compaction: Compaction::default(),
             snapshot_count: AtomicU64::new(0),
             request_count: AtomicU64::new(0),
         })

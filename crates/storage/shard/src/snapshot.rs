@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
@@ -16,23 +17,22 @@ use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
 use futures::future::join;
 
 use crate::backlog::RecordCharges;
-use crate::compaction::Replacements;
+use crate::compaction::CompactionResults;
 use crate::receipts::ReceiptCut;
 use crate::watermark::{StoredWatermark, create_condition};
 use crate::{Shard, ShardError};
 
 /// The number of snapshots between sweeps for packs that late or losing writers left behind.
 const SNAPSHOTS_PER_SWEEP: u32 = 30;
+const PUBLICATION_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// What the owner knows of the manifest that it loaded or last wrote.
 ///
 /// Each write expects exactly this version, so it fails once another node has claimed the shard.
 pub(crate) struct StoredSnapshot {
     condition: PutCondition,
-    pub version: u64,
-    checkpoint: Sequence,
+    pub manifest: Manifest,
     watermark: StoredWatermark,
-    packs: BTreeSet<PackId>,
     snapshots_until_sweep: u32,
     /// Since the claim.
     maintenance_count: u32,
@@ -46,10 +46,8 @@ impl StoredSnapshot {
     ) -> Self {
         Self {
             condition: PutCondition::Matches(manifest.version.clone()),
-            version: manifest.value.version,
-            checkpoint: manifest.value.checkpoint,
+            manifest: manifest.value.clone(),
             watermark,
-            packs: manifest.value.pack_sizes.iter().map(|(id, _)| *id).collect(),
             snapshots_until_sweep,
             maintenance_count: 0,
         }
@@ -62,7 +60,6 @@ struct Cut {
     last_lsn: Lsn,
     databases: Vec<DatabaseCut>,
     receipts: ReceiptCut,
-    replacements: Replacements,
 }
 
 struct DatabaseCut {
@@ -77,8 +74,29 @@ impl Shard {
     /// Writes a snapshot if the shard has changed, and deletes unused packs. Does nothing while the
     /// shard is being moved. Call it on `Pool::Background`.
     pub(crate) async fn run_maintenance(self: &Arc<Self>) {
+        let _turn = self.publication_lock.lock().await;
         let Ok(mut stored) = self.stored.try_lock() else { return };
         self.maintain_snapshot(&mut stored, false).await;
+    }
+
+    /// Returns once a manifest has the results of the compaction. It flushes no page, which would add layers.
+    pub(crate) async fn publish_compaction(self: &Arc<Self>) {
+        while self.compaction.get_results().is_some() {
+            {
+                let _turn = self.publication_lock.lock().await;
+                if let Ok(mut stored) = self.stored.try_lock() {
+                    self.publish_results(&mut stored).await;
+                    return self.delete_unused_packs(&stored);
+                }
+            }
+            self.context.runtime.sleep(PUBLICATION_RETRY_DELAY).await;
+        }
+    }
+
+    fn delete_unused_packs(&self, StoredSnapshot { manifest, .. }: &StoredSnapshot) {
+        let packs: BTreeSet<_> = manifest.pack_sizes.iter().map(|(id, _)| *id).collect();
+        let keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
+        self.context.store.enqueue_deletion(keys);
     }
 
     /// Returns once the stored manifest has all earlier records, or the shard has stopped. It does all the work of
@@ -104,9 +122,8 @@ impl Shard {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
         self.write_snapshot(stored, is_forced).await;
-        let keys =
-            self.packs.remove_unused_packs(stored.checkpoint, |id| stored.packs.contains(&id));
-        self.context.store.enqueue_deletion(keys);
+        self.delete_unused_packs(stored);
+        self.start_compaction().await;
         // A paced upload of the previous owner can end after the claim's sweep, and the shard may stay idle.
         stored.maintenance_count = stored.maintenance_count.saturating_add(1);
         if self.epoch > Epoch(1) && stored.maintenance_count == SNAPSHOTS_PER_SWEEP {
@@ -117,8 +134,6 @@ impl Shard {
             && let Ok(permit) = self.context.sweep_permits.clone().try_acquire_owned()
         {
             stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
-            // The previous owner's compaction is lost, and an idle shard has no snapshot to start another.
-            self.start_compaction(0);
             let shard = self.clone();
             self.context.runtime.spawn(Pool::Background, async move {
                 shard.stopped.run_until_cancelled(shard.delete_orphans()).await;
@@ -166,54 +181,79 @@ impl Shard {
         stored: &mut StoredSnapshot,
         is_forced: bool,
     ) {
-        let (context, checkpoint) = (&self.context, stored.checkpoint);
+        let (context, checkpoint) = (&self.context, stored.manifest.checkpoint);
         let cut = self.run_in_foreground(move |shard| shard.take_cut(checkpoint, is_forced));
-        let Some(mut cut) = cut.await else { return };
+        let Some(mut cut) = cut.await else { return self.publish_results(stored).await };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
         let (flushed_bytes, _) =
             join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
-        let mut manifest = Manifest {
-            version: stored.version + 1,
-            writer: Some(context.incarnation),
-            owner: Some(context.incarnation),
-            epoch: self.epoch,
-            ..describe_cut(&cut, &layers)
-        };
+        context.compactor.record_flush(flushed_bytes);
+        let mut manifest = describe_cut(&cut, &layers);
         self.describe_receipts(&cut.receipts, &mut manifest);
-        let manifest = self.store_manifest(stored, manifest).await;
-        self.manifest_version.store(manifest.value.version, Ordering::Relaxed);
-        stored.watermark.raise_to(context, self.id, &manifest.value).await;
-        let snapshots_until_sweep = stored.snapshots_until_sweep.max(1) - 1;
-        *stored = StoredSnapshot {
-            maintenance_count: stored.maintenance_count,
-            ..StoredSnapshot::new(&manifest, stored.watermark.clone(), snapshots_until_sweep)
+        let results = self.compaction.get_results();
+        self.store_manifest(stored, manifest, results.as_deref()).await;
+        stored.snapshots_until_sweep = stored.snapshots_until_sweep.saturating_sub(1);
+        let apply = move |shard: &Self| {
+            let replaced = shard.apply_snapshot(&cut, layers);
+            (replaced, results.map(|results| results.apply_to_shard(shard)), cut)
         };
         // The replaced pages and layers are freed here, in the background.
-        drop(self.run_in_foreground(|shard| (shard.apply_snapshot(&cut, layers), cut)).await);
+        drop(self.run_in_foreground(apply).await);
         self.snapshot_count.fetch_add(1, Ordering::Relaxed);
-        self.start_compaction(flushed_bytes);
         metrics::counter!("flotilla_snapshots_total").increment(1);
     }
 
-    /// Never returns if the shard has another owner.
+    /// Stores the last manifest again if a compaction has results for it.
+    async fn publish_results(self: &Arc<Self>, stored: &mut StoredSnapshot) {
+        let Some(results) = self.compaction.get_results().filter(|_| self.is_serving()) else {
+            return;
+        };
+        self.store_manifest(stored, stored.manifest.clone(), Some(&results)).await;
+        drop(self.run_in_foreground(move |shard| results.apply_to_shard(shard)).await);
+        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Completes `manifest` with `results`, its packs and its owner. Never returns if the shard has another owner.
     async fn store_manifest(
         &self,
         stored: &mut StoredSnapshot,
-        value: Manifest,
-    ) -> Versioned<Manifest> {
+        mut manifest: Manifest,
+        results: Option<&CompactionResults>,
+    ) {
+        results.inspect(|results| results.apply_to_manifest(&mut manifest));
+        manifest.pack_sizes = self.list_pack_sizes(&manifest);
+        (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
+        manifest.owner = Some(self.context.incarnation);
+        manifest.writer = manifest.owner;
         let (store, key) = (&self.context.store, format_manifest_key(self.id));
         if is_mutated(Mutation::IgnoreManifestEpoch) {
             stored.condition = create_condition(store.get(&key, None).await.as_ref());
         }
-        loop {
-            match store.put_if(&key, value.encode(), stored.condition.clone()).await {
-                PutOutcome::Stored(version) => return Versioned { value, version },
+        stored.condition = loop {
+            match store.put_if(&key, manifest.encode(), stored.condition.clone()).await {
+                PutOutcome::Stored(version) => break PutCondition::Matches(version),
                 PutOutcome::Superseded(object) => self.authorize_replacement(stored, object).await,
             }
+        };
+        self.manifest_version.store(manifest.version, Ordering::Relaxed);
+        stored.manifest = manifest;
+        stored.watermark.raise_to(&self.context, self.id, &stored.manifest).await;
+    }
+
+    /// `manifest` already lists the packs of its receipt files.
+    fn list_pack_sizes(&self, manifest: &Manifest) -> Vec<(PackId, u32)> {
+        let files = manifest.receipt_files.iter();
+        let receipt_packs: BTreeSet<_> =
+            files.flat_map(|file| [file.pack, file.get_index_copy()]).collect();
+        let mut sizes = BTreeMap::from_iter(manifest.pack_sizes.iter().copied());
+        sizes.retain(|id, _| receipt_packs.contains(id));
+        for layer in manifest.databases.iter().flat_map(|entry| &entry.layers) {
+            sizes.entry(layer.pack).or_insert_with(|| self.packs.get_pack_size(layer.pack));
         }
+        sizes.into_iter().collect()
     }
 
     /// Lets the next write replace `object` if that is a missing, corrupt or outdated manifest, and never returns
@@ -225,7 +265,7 @@ impl Shard {
     ) {
         let is_damaged = match object.as_ref().map(|object| Manifest::decode(&object.bytes)) {
             None | Some(Err(FormatError::Corrupt(_))) => true,
-            Some(Ok(current)) => current.version <= stored.version,
+            Some(Ok(current)) => current.version <= stored.manifest.version,
             Some(Err(_)) => false,
         };
         if is_damaged {
@@ -247,11 +287,9 @@ impl Shard {
     /// Returns `None` if nothing has changed since `checkpoint`, unless `is_forced`, or if the shard has
     /// stopped, and so may have freed its contents.
     fn take_cut(&self, checkpoint: Sequence, is_forced: bool) -> Option<Cut> {
-        let replacements = std::mem::take(&mut self.compaction.lock().replacements);
         let mut state = self.lock_if_serving().ok()?;
         if !is_forced
             && state.contents.sequence == checkpoint
-            && replacements.is_empty()
             && !state.contents.receipts.needs_snapshot(&self.context)
         {
             return None;
@@ -269,7 +307,6 @@ impl Shard {
             databases: databases.collect(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
-            replacements,
             last_lsn: state.positions.last_lsn,
         })
     }
@@ -316,9 +353,6 @@ async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Vec<Layers> {
     let mut all_layers = Vec::with_capacity(cut.databases.len());
     for DatabaseCut { version, layers, layers_transaction_id, .. } in &cut.databases {
         let mut layers = layers.clone();
-        for replacement in cut.replacements.get(&version.database_id).into_iter().flatten() {
-            replacement.apply(&mut layers);
-        }
         if version.transaction_id != *layers_transaction_id {
             layers = writer.flush_version(version, &layers, *layers_transaction_id).await;
         }
@@ -327,7 +361,7 @@ async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Vec<Layers> {
     all_layers
 }
 
-/// Returns a manifest of `cut` without its ownership fields.
+/// Returns a manifest of `cut` without its packs and its owner.
 fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
     let databases = cut.databases.iter().zip(all_layers).map(|(database, layers)| DatabaseEntry {
         name: database.name.clone(),
@@ -337,13 +371,5 @@ fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
         page_count: database.version.page_count,
         layers: layers.iter().map(|layer| layer.reference).collect(),
     });
-    let pack_sizes: BTreeMap<_, _> = (all_layers.iter().flat_map(|layers| layers.iter()))
-        .map(|layer| (layer.reference.pack, layer.get_pack_size()))
-        .collect();
-    Manifest {
-        checkpoint: cut.sequence,
-        databases: databases.collect(),
-        pack_sizes: pack_sizes.into_iter().collect(),
-        ..Manifest::default()
-    }
+    Manifest { checkpoint: cut.sequence, databases: databases.collect(), ..Manifest::default() }
 }

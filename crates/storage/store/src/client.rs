@@ -47,7 +47,7 @@ pub(crate) struct SharedState {
     pub runtime: Runtime,
     pub backends: StoreBackends,
     pub deletions: Mutex<DeletionQueue>,
-    link: Arc<Link>,
+    pub link: Arc<Link>,
     limits: RequestLimits,
     throttle: Mutex<Throttle>,
     last_success_time: Mutex<Duration>,
@@ -276,10 +276,10 @@ impl Store {
         size: u64,
     ) -> Option<StoredObject> {
         let link = &self.shared.link;
-        if self.class != TrafficClass::Deferrable && size > 0 {
+        if self.class < TrafficClass::Compaction && size > 0 {
             link.charge_download(size);
         }
-        let _permit = match size > MAX_SMALL_BYTES && self.class > TrafficClass::Log {
+        let _permit = match size > MAX_SMALL_BYTES && self.class.has_download_window() {
             true => Some(link.admit_download(self.class, self.fairness_key, size).await),
             false => None,
         };
@@ -290,7 +290,7 @@ impl Store {
         .await
     }
 
-    /// Delays a download of `TrafficClass::Move` or `Deferrable`. It is a step of its own, so that a
+    /// Delays a download of `TrafficClass::Move`, `Compaction` or `Deferrable`. It is a step of its own, so that a
     /// client's read can share that download without sharing this wait.
     pub async fn pace_download(&self, size: u64) {
         self.shared.link.pace_download(self.class, size).await;

@@ -18,7 +18,7 @@ pub use backend::{
 pub use client::{MAX_SMALL_BYTES, Method, Progress, PutOutcome, Store, try_put_if};
 pub use latency::Latencies;
 use latency::LatencyTracker;
-pub use link::Backlog;
+pub use link::{Backlog, CompactionDemand};
 pub use log_buckets::{
     ConnectionCheck, LogBucket, LogBucketRef, LogBucketSettings, LogBucketState, LogBuckets,
     StoreConnector, read_registry,

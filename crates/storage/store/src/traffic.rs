@@ -31,7 +31,9 @@ pub enum TrafficClass {
     Segment,
     /// Snapshots and the collection of garbage.
     Checkpoint,
-    /// Other prefetches, and compaction.
+    /// Merges of layers. Their pace follows their debt, and no other download delays them.
+    Compaction,
+    /// Other prefetches.
     Deferrable,
 }
 
@@ -43,8 +45,13 @@ impl TrafficClass {
             Self::Control | Self::Log | Self::Recovery | Self::Awaited => 32,
             Self::Move | Self::Segment => 8,
             Self::Checkpoint => 4,
-            Self::Deferrable => 1,
+            Self::Compaction | Self::Deferrable => 1,
         }
+    }
+
+    /// Returns whether its large downloads wait for others. Those of compaction have their own pace and limit.
+    pub(crate) fn has_download_window(self) -> bool {
+        self > Self::Log && self != Self::Compaction
     }
 
     /// Returns the pool on which requests of this class run.

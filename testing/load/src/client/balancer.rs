@@ -113,9 +113,7 @@ impl Balancer {
 
     /// Returns the peer address of each database's owner, by database name.
     pub async fn list_owners(&self) -> Result<BTreeMap<String, String>> {
-        let client = &self.nodes[self.choose_node(0, None)].admin_client;
-        let listing = client.get_json("/v1/namespaces").await?;
-        let entries = listing["namespaces"].as_array().context("the listing has no namespaces")?;
+        let entries = self.list_databases().await?;
         let parse_entry = |entry: &serde_json::Value| {
             Some((entry["name"].as_str()?.to_owned(), entry["owner"].as_str()?.to_owned()))
         };
@@ -124,6 +122,19 @@ impl Balancer {
             .map(parse_entry)
             .collect::<Option<_>>()
             .context("a listing entry has no owner")
+    }
+
+    pub async fn sum_database_bytes(&self) -> Result<u64> {
+        let sizes =
+            self.list_databases().await?.into_iter().map(|entry| entry["size_bytes"].as_u64());
+        sizes.sum::<Option<_>>().context("a listing entry has no size")
+    }
+
+    async fn list_databases(&self) -> Result<Vec<serde_json::Value>> {
+        let client = &self.nodes[self.choose_node(0, None)].admin_client;
+        let mut listing = client.get_json("/v1/namespaces").await?;
+        serde_json::from_value(listing["namespaces"].take())
+            .context("the listing has no namespaces")
     }
 }
 

@@ -143,13 +143,20 @@ pub struct ResourceSample {
     pub stored_bytes: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct NodeSample {
     pub memory_bytes: u64,
     pub descriptor_count: u64,
     pub backlog_bytes: u64,
     pub shard_count: u64,
     pub weight: f64,
+    pub layer_count: u64,
+    pub region_count: u64,
+    pub debt_bytes: u64,
+    /// The fetches of whole databases so far, and those of them that took more than three requests.
+    pub load_count: u64,
+    pub slow_load_count: u64,
 }
 
 /// What the final check found to be correct.

@@ -77,6 +77,11 @@ impl Monitor {
                 shard_count: metrics.get_value("flotilla_owned_shards") as u64,
                 // A node that has just started has no such series yet.
                 weight: metrics.0.get("flotilla_weight").copied().unwrap_or(1.0),
+                layer_count: metrics.get_value("flotilla_layers") as u64,
+                region_count: metrics.get_value("flotilla_regions") as u64,
+                debt_bytes: metrics.get_value("flotilla_compaction_debt_bytes") as u64,
+                load_count: count_loads(metrics, &["1", "2", "3", "more"]),
+                slow_load_count: count_loads(metrics, &["more"]),
             }));
             let Some(metrics) = metrics else { continue };
             if let Some(log) = &mut self.metrics_log
@@ -119,6 +124,12 @@ impl Monitor {
     async fn fetch_counters(&self) -> Option<Counters> {
         tokio::time::timeout(SCRAPE_TIMEOUT, self.store.as_ref()?.get_counters()).await.ok()?.ok()
     }
+}
+
+fn count_loads(metrics: &Metrics, labels: &[&str]) -> u64 {
+    let format_series =
+        |label| format!("flotilla_cache_database_loads_total{{requests=\"{label}\"}}");
+    labels.iter().map(|label| metrics.get_value(&format_series(label)) as u64).sum()
 }
 
 /// Returns `None` for each node that does not answer.

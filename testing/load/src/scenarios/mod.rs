@@ -1,5 +1,6 @@
 //! What happens beside the standard workload.
 
+mod aged;
 mod cold;
 mod degraded_node;
 mod downtime;
@@ -47,6 +48,8 @@ pub enum Scenario {
     DegradedNode(degraded_node::DegradedNode),
     /// The standard workload with updates only, so that the amount of data is fixed
     Soak,
+    /// An hour of updates of more data than the caches hold
+    Aged(aged::Aged),
     /// Fail nodes and measure the time until all of their databases commit again
     Takeover(takeover::Takeover),
     /// Drain and restart every node in turn
@@ -78,6 +81,9 @@ pub enum Scenario {
 impl Scenario {
     /// Applies the scenario's defaults, and checks its requirements.
     pub fn adjust_options(&self, options: &mut Options) -> Result<()> {
+        if let Self::Aged(scenario) = self {
+            scenario.adjust_options(options);
+        }
         let workload = &mut options.workload;
         if self.is_update_only() && workload.large_databases == 0 && workload.import_concurrency > 0
         {
@@ -109,6 +115,7 @@ impl Scenario {
 
     pub fn get_default_duration(&self) -> Duration {
         Duration::from_secs(match self {
+            Self::Aged(_) => 3600,
             Self::Soak => 1800,
             Self::DegradedNode(_) => 320,
             _ => 180,
@@ -135,6 +142,7 @@ impl Scenario {
                 scenario.get_added_rate(run)
             }
             Self::Faults(scenario) => scenario.get_added_rate(run),
+            Self::Aged(scenario) => scenario.get_rate(run),
             _ => 0.0,
         }
     }
@@ -185,14 +193,20 @@ impl Scenario {
         workers: &[Arc<Worker>],
         environment: &Environment,
     ) -> Result<Analysis> {
-        if let Self::DegradedNode(scenario) = self {
-            return scenario.execute(run, environment).await;
+        match self {
+            Self::DegradedNode(scenario) => return scenario.execute(run, environment).await,
+            Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
+            _ => {}
         }
         // The first and last quarters show the workload without the interference.
         let window = run.duration / 4..run.duration * 3 / 4;
         run.sleep_until(window.start.saturating_sub(PREPARATION_TIME)).await;
         match self {
-            Self::Standard | Self::Application | Self::Soak | Self::DegradedNode(_) => {
+            Self::Standard
+            | Self::Application
+            | Self::Soak
+            | Self::DegradedNode(_)
+            | Self::Aged(_) => {
                 run.sleep_until(run.duration).await;
                 return Ok(Box::new(|_, _| {}));
             }

@@ -142,6 +142,45 @@ pub async fn run_idle_after_stalled_merges(is_killed: bool) -> Result<(), Failur
     wait_for_condition(&description, || count_stored_bytes() < 3 * LIVE_BYTES).await
 }
 
+/// A database is overwritten while the uploads of its merges hang. Its writes must wait before its layers exceed
+/// their bound, those of other databases must not, and all must continue afterwards.
+pub async fn run_writes_ahead_of_merges() -> Result<(), Failure> {
+    const LIVE_BYTES: u64 = 1500 * 4096;
+    const BACKLOG_BYTES: u64 = 48 << 20;
+    let (cluster, name) = start_node_with_backlog(BACKLOG_BYTES).await?;
+    cluster.workload.create_databases(&cluster.create_client(Target::Any)).await?;
+    // Each snapshot has a quarter of the rows.
+    let held_merges = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.is_request_for(Method::Put, "layers/") && request.body.len() as u64 > LIVE_BYTES / 2
+    });
+    let overwrite_rows = async {
+        for index in 0..80 {
+            let sql =
+                format!("UPDATE items SET body = randomblob(3000) WHERE id % 4 = {}", index % 4);
+            // A write that waits for too long fails, and changes nothing.
+            drop(execute_sql(&cluster, &name, &sql).await);
+            sleep(3 * SNAPSHOT_PERIOD).await;
+        }
+        execute_sql(&cluster, &name, &format_write(1, "update", 0, 50)).await
+    };
+    let count_layer_bytes =
+        || -> u64 { list_layers(&cluster, &name).iter().map(|l| u64::from(l.length)).sum() };
+    let observe = async {
+        sleep(Duration::from_secs(24)).await;
+        let (result, bytes) = (cluster.write_all_databases(Target::Any).await, count_layer_bytes());
+        drop(held_merges);
+        result.map(|()| bytes)
+    };
+    let (last_write, peak_bytes) = join(overwrite_rows, observe).await;
+    let (peak_bytes, max_bytes) = (peak_bytes?, 4 * LIVE_BYTES + BACKLOG_BYTES / 3);
+    require((max_bytes / 2..max_bytes).contains(&peak_bytes), || {
+        format!("the layers had {peak_bytes} bytes, expected a little less than {max_bytes}")
+    })?;
+    last_write?;
+    wait_for_condition("the merge of the layers", || count_layer_bytes() < 3 * LIVE_BYTES).await?;
+    require_consistency(&execute_sql(&cluster, &name, &format_check(&[0, 1])).await?)
+}
+
 /// A manifest has a valid checksum, but arbitrary numbers in a database's layers. Requests for that database
 /// may fail, but the node must serve the others.
 pub async fn run_corrupt_layer_references() -> Result<(), Failure> {
@@ -188,7 +227,14 @@ pub async fn run_corrupt_layer_references() -> Result<(), Failure> {
 
 /// The node has no cache disk, and a snapshot of its database.
 async fn start_single_node() -> Result<(std::rc::Rc<Cluster>, DatabaseName), Failure> {
+    start_node_with_backlog(NodeConfig::new(String::new()).max_backlog_bytes).await
+}
+
+async fn start_node_with_backlog(
+    max_backlog_bytes: u64,
+) -> Result<(std::rc::Rc<Cluster>, DatabaseName), Failure> {
     let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.max_backlog_bytes = max_backlog_bytes;
     config.workload = config.workload.with_single_request_operations();
     config.node =
         NodeConfig { snapshot_period: SNAPSHOT_PERIOD, disk_cache_bytes: 0, ..config.node };

@@ -163,6 +163,10 @@ pub enum Scenario {
     MergesUnderFaults,
     /// Writes continue above a lost layer.
     MergesAboveDamage,
+    /// Updates of more data than the caches hold, and then deletions.
+    AgedLoad,
+    /// A database is overwritten while its merges cannot download.
+    WritesAheadOfMerges,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -466,6 +470,8 @@ impl Scenario {
             Self::UpdateDuringSnapshot => write_budget::run_update_during_snapshot().await,
             Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
             Self::MergesUnderFaults => compaction::run_merges_under_faults().await,
+            Self::AgedLoad => limited_links::run_aged_load().await,
+            Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
             Self::MergesAboveDamage => compaction::run_merges_above_damage().await,
             Self::IdleAfterStalledMerges => compaction::run_idle_after_stalled_merges(false).await,
             Self::TakeoverAfterStalledMerges => {

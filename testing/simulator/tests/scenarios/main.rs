@@ -80,6 +80,16 @@ fn guarantees_hold_under_random_faults() {
 }
 
 #[test]
+fn compaction_keeps_up_beside_cache_misses() {
+    assert_seeds_pass(Scenario::AgedLoad, 3);
+}
+
+#[test]
+fn writes_wait_for_merges_past_their_bound() {
+    assert_seeds_pass(Scenario::WritesAheadOfMerges, 2);
+}
+
+#[test]
 fn idle_shard_is_merged_after_a_failed_merge() {
     assert_seeds_pass(Scenario::IdleAfterStalledMerges, 2);
 }

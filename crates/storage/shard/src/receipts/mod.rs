@@ -187,6 +187,5 @@ impl Shard {
             manifest.receipt_files.push(ReceiptFileRef { age_ms, ..file.reference });
             manifest.pack_sizes.extend(file.list_packs());
         }
-        manifest.pack_sizes.sort_unstable();
     }
 }

@@ -128,7 +128,7 @@ impl Store {
     async fn wait_for_spacing(&self, limits: &OperationLimits) {
         let factor = match self.class {
             TrafficClass::Checkpoint => 2,
-            TrafficClass::Deferrable => 8,
+            TrafficClass::Compaction | TrafficClass::Deferrable => 8,
             _ => return,
         };
         if self.is_throttled() {

@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use strum::{EnumCount, IntoEnumIterator};
 use tokio::sync::watch;
 
-pub use self::pacer::Backlog;
-use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, CHUNK_TIME, Pacer};
+use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, CHUNK_TIME, PACED_DOWNLOADS, Pacer};
+pub use self::pacer::{Backlog, CompactionDemand};
 use self::transfer_queue::{TransferPermit, TransferQueue};
-use crate::TrafficClass;
+use crate::{Store, TrafficClass};
 
 /// Each class may have uploads in flight for this time at the paced rate.
 const UPLOAD_WINDOW_TIME: Duration = Duration::from_millis(200);
@@ -37,8 +37,15 @@ pub(crate) struct Link {
     pacer: Mutex<Pacer>,
     uploads: [ClassUploads; TrafficClass::COUNT],
     download_queue: TransferQueue,
-    /// Their holders start the next deferrable download, and that of a move.
-    download_locks: [tokio::sync::Mutex<()>; 2],
+    /// Their holders start the next download of each of `PACED_DOWNLOADS`.
+    download_locks: [tokio::sync::Mutex<()>; PACED_DOWNLOADS.len()],
+}
+
+impl Store {
+    /// Sets the pace of compaction.
+    pub fn record_compaction_demand(&self, demand: CompactionDemand) {
+        self.shared.link.pacer.lock().compaction = demand;
+    }
 }
 
 impl Link {
@@ -128,7 +135,7 @@ impl Link {
         let size = remaining_bytes.min(max_size * class.get_weight() / first_class.get_weight());
         let delay = {
             let (mut pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
-            if class == TrafficClass::Awaited || pacer.backlog.is_awaited {
+            if class == TrafficClass::Awaited || pacer.has_waiting_writes() {
                 pacer.awaited_uploads.add_bytes(size, now);
             }
             pacer.reserve_upload(size, rate, now)
@@ -158,15 +165,11 @@ impl Link {
 
     /// The bytes count only after the wait, so a cancelled download delays no other.
     pub async fn pace_download(&self, class: TrafficClass, size: u64) {
-        let is_move = match class {
-            TrafficClass::Move => true,
-            TrafficClass::Deferrable => false,
-            _ => return,
-        };
-        let _guard = self.download_locks[usize::from(is_move)].lock().await;
-        let start_time = self.pacer.lock().get_download_time(is_move);
+        let Some(index) = PACED_DOWNLOADS.iter().position(|paced| *paced == class) else { return };
+        let _guard = self.download_locks[index].lock().await;
+        let start_time = self.pacer.lock().download_end_times[index];
         self.wait_for_resumption(|pacer| pacer.download_resume_time.max(start_time)).await;
-        self.pacer.lock().record_download(is_move, size, self.runtime.get_monotonic_time());
+        self.pacer.lock().record_download(index, size, self.runtime.get_monotonic_time());
     }
 
     pub fn charge_download(&self, size: u64) {
@@ -187,8 +190,8 @@ impl Link {
         use metrics::gauge;
         gauge!("flotilla_upload_rate_bytes_per_second")
             .set(self.get_upload_rate(TrafficClass::Checkpoint).0);
-        use TrafficClass::{Awaited, Checkpoint, Deferrable, Segment};
-        let paced_classes = [Awaited, Segment, Checkpoint, Deferrable].iter();
+        use TrafficClass::{Awaited, Checkpoint, Compaction, Segment};
+        let paced_classes = [Awaited, Segment, Checkpoint, Compaction].iter();
         let uploads =
             paced_classes.map(|class| (class.into_str(), &self.uploads[*class as usize].queue));
         for (name, queue) in uploads.chain([("download", &self.download_queue)]) {

@@ -5,10 +5,20 @@
 
 use std::time::Duration;
 
+use crate::TrafficClass::{self, Compaction, Deferrable, Move};
+
 /// The upload rate of an idle node, in bytes per second.
 pub(super) const BASE_UPLOAD_RATE: f64 = 1e6;
 /// The excess over 1 is for compaction, and lets writes that wait for checkpoints raise the rate.
 const DEMAND_FACTOR: f64 = 1.25;
+/// The debt of compaction raises the pace up to this multiple of the demand, or else up to this rate. An inherited
+/// debt of any size therefore leaves the link to the log.
+const MAX_DEBT_FACTOR: f64 = 2.0;
+const MAX_DEBT_RATE: f64 = 16e6;
+/// A merge reads up to this multiple of what it writes.
+const MERGE_INPUT_FACTOR: f64 = 2.5;
+/// The classes whose downloads are paced, each by itself.
+pub(super) const PACED_DOWNLOADS: [TrafficClass; 3] = [Deferrable, Move, Compaction];
 /// The rate of all paced uploads while a client awaits one, at first, and the least rate of the downloads of moves.
 pub(super) const BURST_RATE: f64 = 32e6;
 /// A chunk has at most the bytes of this time at the paced rate. A log upload can wait behind one chunk.
@@ -43,11 +53,21 @@ pub struct Backlog {
     pub is_awaited: bool,
 }
 
+/// What the merges that are due have yet to upload.
+#[derive(Clone, Copy, Default)]
+pub struct CompactionDemand {
+    /// The bytes per second that upload it in time.
+    pub rate: f64,
+    /// Whether writes wait for it.
+    pub is_awaited: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Pacer {
     /// The bytes that accepted commits will need in segments and snapshots.
     pub demand: AverageRate<4>,
     pub backlog: Backlog,
+    pub compaction: CompactionDemand,
     /// Until these times, no chunk is sent and no paced download starts.
     pub upload_resume_time: Duration,
     pub download_resume_time: Duration,
@@ -56,7 +76,7 @@ pub(super) struct Pacer {
     pub move_downloads: AverageRate<1>,
     /// When the transfers so far will have ended at the paced rate.
     upload_end_time: Duration,
-    download_end_times: [Duration; 2],
+    pub download_end_times: [Duration; PACED_DOWNLOADS.len()],
 }
 
 /// Returns the delay until the bytes may be transferred.
@@ -72,9 +92,16 @@ impl Pacer {
     /// that a 10 MB import stays well below the link's rate, and a 1 GB import reaches it.
     pub fn get_upload_rate(&self, has_awaited_upload: bool, now: Duration) -> f64 {
         let awaited_rate = BURST_RATE.max(4.0 * self.awaited_uploads.get_rate(now));
+        let demand = self.demand.get_rate(now);
+        let debt_rate =
+            (demand + self.compaction.rate).min(MAX_DEBT_RATE.max(MAX_DEBT_FACTOR * demand));
         let rate =
-            BASE_UPLOAD_RATE + self.backlog.min_rate.max(DEMAND_FACTOR * self.demand.get_rate(now));
-        if has_awaited_upload || self.backlog.is_awaited { rate.max(awaited_rate) } else { rate }
+            BASE_UPLOAD_RATE + self.backlog.min_rate.max(DEMAND_FACTOR * demand).max(debt_rate);
+        if has_awaited_upload || self.has_waiting_writes() { rate.max(awaited_rate) } else { rate }
+    }
+
+    pub fn has_waiting_writes(&self) -> bool {
+        self.backlog.is_awaited || self.compaction.is_awaited
     }
 
     /// Returns the delay until the chunk may be sent.
@@ -82,26 +109,25 @@ impl Pacer {
         reserve_time(&mut self.upload_end_time, byte_count, rate, now)
     }
 
-    /// Returns when the next download of a move, or else the next deferrable one, may start.
-    pub fn get_download_time(&self, is_move: bool) -> Duration {
-        self.download_end_times[usize::from(is_move)]
-    }
-
-    /// Standbys need less than the demand.
-    pub fn record_download(&mut self, is_move: bool, byte_count: u64, now: Duration) {
-        let rate =
-            self.demand.get_rate(now).max(if is_move { BURST_RATE } else { BURST_RATE / 4.0 });
-        let end_time = &mut self.download_end_times[usize::from(is_move)];
+    /// Counts a download of class `PACED_DOWNLOADS[index]`. Standbys need less than the demand.
+    pub fn record_download(&mut self, index: usize, byte_count: u64, now: Duration) {
+        let demand = self.demand.get_rate(now);
+        let rate = match PACED_DOWNLOADS[index] {
+            Compaction => MERGE_INPUT_FACTOR * (self.get_upload_rate(false, now) - demand),
+            Move => demand.max(BURST_RATE),
+            _ => demand.max(BURST_RATE / 4.0),
+        };
+        let end_time = &mut self.download_end_times[index];
         reserve_time(end_time, byte_count, rate, now);
         *end_time = (now + MAX_DEBT_TIME).min(*end_time);
-        if is_move {
+        if PACED_DOWNLOADS[index] == Move {
             self.move_downloads.add_bytes(byte_count, now);
         }
     }
 
-    /// Delays deferrable downloads for another one. Those of moves go on, which bounds the time of a drain.
+    /// Delays deferrable downloads for another one. Those of moves and of compaction go on.
     pub fn charge_download(&mut self, byte_count: u64, now: Duration) {
-        self.record_download(false, byte_count, now);
+        self.record_download(0, byte_count, now);
         self.awaited_downloads.add_bytes(byte_count, now);
     }
 }
@@ -140,13 +166,25 @@ mod tests {
     #[test]
     fn deferrable_downloads_yield_to_others_for_a_bounded_time() {
         let (mut pacer, now) = (Pacer::default(), Duration::ZERO);
-        pacer.record_download(false, 80_000, now);
-        pacer.record_download(true, 160_000, now);
-        let list_times = |pacer: &Pacer| {
-            [false, true].map(|is_move| pacer.get_download_time(is_move).as_millis())
-        };
-        assert_eq!(list_times(&pacer), [10, 5]);
+        for (index, size) in [80_000, 160_000, 5000].into_iter().enumerate() {
+            pacer.record_download(index, size, now);
+        }
+        let list_times = |pacer: &Pacer| pacer.download_end_times.map(|time| time.as_millis());
+        assert_eq!(list_times(&pacer), [10, 5, 2]);
         pacer.charge_download(1 << 30, now);
-        assert_eq!(list_times(&pacer), [500, 5]);
+        assert_eq!(list_times(&pacer), [500, 5, 2]);
+    }
+
+    #[test]
+    fn debt_raises_the_pace_up_to_its_limit() {
+        let get_rate = |rate, is_awaited| {
+            let pacer =
+                Pacer { compaction: CompactionDemand { rate, is_awaited }, ..Pacer::default() };
+            pacer.get_upload_rate(false, Duration::ZERO) / 1e6
+        };
+        assert_eq!(
+            [get_rate(5e6, false), get_rate(1e9, false), get_rate(1e9, true)],
+            [6.0, 17.0, 32.0]
+        );
     }
 }

@@ -147,7 +147,7 @@ impl Dataset {
     }
 }
 
-fn format_database_name(database: usize) -> String {
+pub fn format_database_name(database: usize) -> String {
     format!("growing-{database}")
 }
 

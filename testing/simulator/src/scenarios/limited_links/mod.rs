@@ -1,11 +1,13 @@
 //! Steady load and recovery when bytes take time: each node has a limited link to the store.
 
+mod aging;
 mod dataset;
 mod fault_sequence;
 mod load;
 
 use std::time::Duration;
 
+pub use self::aging::run_aged_load;
 pub use self::fault_sequence::run_fault_sequence;
 use self::load::{CLIENT_TIMEOUT, LoadConfig, run_under_load};
 use super::script::{require_duration, wait_for_condition};
