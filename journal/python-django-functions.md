@@ -25,4 +25,4 @@ The time zones are compiled in, because nodes with different system files would 
 | A time plus a duration; a date plus a duration that is a float | NULL | The sum |
 | Variance | Exact, from a list of all values | Welford's method, in constant memory. It skips NULL |
 
-A test compares about 80 expressions on 400 rows with Django's own backend, in four time zones.
+A test compares about 100 expressions on 400 rows with Django's own backend, in four time zones.
