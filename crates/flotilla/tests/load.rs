@@ -105,3 +105,15 @@ async fn final_check_reports_each_damaged_database() {
         assert!(violations.examples.iter().any(is_match), "{message}: {violations:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takeover_scenario_loses_a_zone_and_verifies_without_its_log_store() {
+    let arguments = "takeover --local 3 --three-zones --fault kill-zone --verify-cold --node-flags=--shard-count=32";
+    let report = execute_load(arguments, ["--binary", BINARY]).await;
+    assert_eq!(report.violations.count, 0, "{report}");
+    assert_eq!(report.figures["failed_through_survivors"], 0.0, "{report}");
+    assert!(
+        report.takeovers.len() == 1 && report.latencies["commit.zone_down"].count > 0,
+        "{report}"
+    );
+}

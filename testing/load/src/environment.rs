@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use flotilla_testkit::{ADMIN_TOKEN, CacheState, Cluster, ClusterConfig, Metrics, wait_until};
+use flotilla_testkit::{
+    ADMIN_TOKEN, CacheState, Cluster, ClusterConfig, Metrics, ZONE_COUNT, wait_until,
+};
 use flotilla_teststore::ControlClient;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,7 +19,7 @@ const MIN_LOAD_SHARE: f64 = 0.8;
 
 pub struct Environment {
     pub balancer: Arc<Balancer>,
-    pub store_addresses: Vec<SocketAddr>,
+    store_addresses: Vec<SocketAddr>,
     local_cluster: Option<Cluster>,
     _health_checks: AbortOnDropHandle<()>,
 }
@@ -66,6 +68,20 @@ impl Environment {
         self.store_addresses.first().map(|address| ControlClient::new(&format!("http://{address}")))
     }
 
+    /// Returns that of the main store first.
+    pub fn list_store_controls(&self) -> Vec<ControlClient> {
+        let log_stores = self.local_cluster.iter().flat_map(Cluster::get_log_stores);
+        let log_controls = log_stores.map(|store| store.process.control.clone());
+        self.get_store_control().into_iter().chain(log_controls).collect()
+    }
+
+    /// Returns the stores whose bare PUTs are the floor of a commit.
+    pub fn list_floor_addresses(&self) -> Vec<SocketAddr> {
+        let log_stores = self.local_cluster.iter().flat_map(Cluster::get_log_stores);
+        let addresses: Vec<_> = log_stores.map(|store| store.process.address).collect();
+        if addresses.is_empty() { self.store_addresses.clone() } else { addresses }
+    }
+
     /// Waits until the shards or the load of `cluster` are balanced, and requests go to every node again.
     pub async fn wait_until_restored(&self, cluster: &Cluster) -> Result<()> {
         cluster.wait_until_healthy().await?;
@@ -110,13 +126,17 @@ fn build_cluster_config(options: &ClusterOptions, node_count: u16) -> Result<Clu
         None => std::env::current_exe()?.with_file_name("flotilla"),
     };
     ensure!(binary.is_file(), "{binary:?} does not exist: build it, or give --binary");
-    let mut store_flags = vec!["--latency".to_owned(), options.store_profile.clone()];
-    store_flags
-        .extend(options.stall_probability.map(|value| format!("--stall-probability={value}")));
+    let build_flags = |profile: &str| {
+        let stall_flag =
+            options.stall_probability.map(|value| format!("--stall-probability={value}"));
+        std::iter::once(format!("--latency={profile}")).chain(stall_flag).collect()
+    };
     Ok(ClusterConfig {
         node_flags: options.node_flags.iter().filter(|flag| !flag.is_empty()).cloned().collect(),
         store_binary: options.store_binary.as_ref().map(std::path::absolute).transpose()?,
-        store_flags,
+        store_flags: build_flags(if options.three_zones { "slow" } else { &options.store_profile }),
+        log_store_count: if options.three_zones { ZONE_COUNT } else { 0 },
+        log_store_flags: build_flags(&options.store_profile),
         node_cpu_lists: options.node_cpus.clone(),
         store_cpu_list: options.store_cpus.clone(),
         output_directory: options.output_directory.clone(),

@@ -39,6 +39,9 @@ pub struct ClusterOptions {
     /// With --local: the test store's latency profile
     #[arg(long, value_name = "PROFILE", default_value = "standard")]
     pub store_profile: String,
+    /// With --local: three zones, each with a log store of --store-profile, and a main store of 40-60 ms
+    #[arg(long, requires = "local")]
+    pub three_zones: bool,
     /// With --local: the probability that a store request stalls [default: the profile's]
     #[arg(long, value_name = "P")]
     pub stall_probability: Option<f64>,

@@ -99,7 +99,7 @@ impl Counters {
         sum
     }
 
-    pub(crate) fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.requests.extend(other.requests);
         for (class, totals) in other.stored {
             *self.stored.entry(class).or_default() += totals;

@@ -171,9 +171,12 @@ impl Run {
             tokio::time::sleep(get_delay(start_time)?.saturating_sub(SCRAPE_ALLOWANCE)).await;
         }
         let output_directory = self.options.cluster.output_directory.as_deref();
-        let monitor =
-            Monitor::new(self.balancer.clone(), environment.get_store_control(), output_directory)
-                .await?;
+        let monitor = Monitor::new(
+            self.balancer.clone(),
+            environment.list_store_controls(),
+            output_directory,
+        )
+        .await?;
         let start_time = start_at.unwrap_or_else(|| SystemTime::now() + START_DELAY);
         let delay = get_delay(start_time)?;
         self.start.get_or_init(|| Instant::now() + delay);
@@ -184,7 +187,7 @@ impl Run {
         let window = Duration::ZERO..length.unwrap_or(Duration::MAX);
         workload::start_commits_and_reads(&workers, 0, window.clone());
         workload::start_busy_commits(&workers[0], window.clone());
-        workload::start_floor(&floor_worker, &environment.store_addresses, window.clone());
+        workload::start_floor(&floor_worker, &environment.list_floor_addresses(), window.clone());
         import_worker.spawn_until_stopped(workload::run_imports(
             import_worker.clone(),
             owners,

@@ -23,7 +23,8 @@ const CPU_SERIES: &str = "process_cpu_seconds_total";
 
 pub struct Monitor {
     balancer: Arc<Balancer>,
-    store: Option<ControlClient>,
+    /// Each store, and its last counters. The main store is the first.
+    stores: Vec<(ControlClient, Counters)>,
     initial_counters: Counters,
     initial_generator_cpu_s: f64,
     /// The last successful scrape of each node.
@@ -36,20 +37,21 @@ impl Monitor {
     /// Reads the initial values of all counters.
     pub async fn new(
         balancer: Arc<Balancer>,
-        store: Option<ControlClient>,
+        controls: Vec<ControlClient>,
         output_directory: Option<&Path>,
     ) -> Result<Self> {
-        let initial_counters = match &store {
-            Some(store) => {
-                store.get_counters().await.context("cannot read the store's counters")?
-            }
-            None => Counters::default(),
-        };
+        let (mut stores, mut initial_counters) = (Vec::new(), Counters::default());
+        for control in controls {
+            let counters =
+                control.get_counters().await.context("cannot read the store's counters")?;
+            initial_counters.merge(counters.clone());
+            stores.push((control, counters));
+        }
         Ok(Self {
             node_metrics: scrape_nodes(&balancer).await,
             initial_generator_cpu_s: get_generator_cpu_seconds(),
             balancer,
-            store,
+            stores,
             initial_counters,
             resources: Resources::default(),
             metrics_log: output_directory.map(MetricsLog::create).transpose()?,
@@ -121,8 +123,17 @@ impl Monitor {
         });
     }
 
-    async fn fetch_counters(&self) -> Option<Counters> {
-        tokio::time::timeout(SCRAPE_TIMEOUT, self.store.as_ref()?.get_counters()).await.ok()?.ok()
+    /// Returns the sum over all stores, or `None` unless the main store answers.
+    async fn fetch_counters(&mut self) -> Option<Counters> {
+        let fetches = self.stores.iter_mut().map(async |(control, counters)| {
+            *counters =
+                tokio::time::timeout(SCRAPE_TIMEOUT, control.get_counters()).await.ok()?.ok()?;
+            Some(())
+        });
+        (*join_all(fetches).await.first()?)?;
+        let mut sum = Counters::default();
+        self.stores.iter().for_each(|(_, counters)| sum.merge(counters.clone()));
+        Some(sum)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum, value_parser};
-use flotilla_testkit::{CacheState, Cluster, Metrics, Node};
+use flotilla_testkit::{CacheState, Cluster, Metrics, Node, ZONE_COUNT};
 use flotilla_teststore::{ControlClient, Fault, FaultEffect, FaultId, KeyClass, RequestKind};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -34,6 +34,7 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that the fault stays in place after the takeover, which the bystanders' figures include.
 const OBSERVATION_TIME: Duration = Duration::from_secs(1);
+const ZONE_OBSERVATION_TIME: Duration = Duration::from_secs(30);
 const PHASE_SERIES_PREFIX: &str = "flotilla_last_takeover_phase_seconds{phase=\"";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -46,8 +47,22 @@ enum FaultKind {
     CutStore,
     /// The node's peer traffic is dropped in both directions
     CutPeers,
-    /// Each of the others in turn
+    /// Each of the above in turn
     All,
+    /// With --three-zones: SIGSTOP to the nodes and the log store of a zone
+    PauseZone,
+    /// With --three-zones: SIGKILL to them. It happens once, at the end, since the log store stays lost
+    KillZone,
+}
+
+impl FaultKind {
+    fn is_zone_fault(self) -> bool {
+        matches!(self, Self::PauseZone | Self::KillZone)
+    }
+
+    fn get_observation_time(self) -> Duration {
+        if self.is_zone_fault() { ZONE_OBSERVATION_TIME } else { OBSERVATION_TIME }
+    }
 }
 
 #[derive(Args)]
@@ -95,19 +110,26 @@ impl Takeover {
         let kinds =
             FaultKind::value_variants().iter().copied().filter(|kind| *kind != FaultKind::All);
         kinds
-            .filter(|kind| self.fault.contains(kind) || self.fault.contains(&FaultKind::All))
+            .filter(|kind| {
+                self.fault.contains(kind)
+                    || self.fault.contains(&FaultKind::All) && !kind.is_zone_fault()
+            })
             .collect()
     }
 
     pub async fn execute(&self, run: &Arc<Run>, environment: &Environment) -> Result<Analysis> {
         let cluster = environment.get_local_cluster().context("this scenario needs --local")?;
         let store = environment.get_store_control().context("this scenario needs a store")?;
-        let faults = self.list_faults();
+        let (last_faults, faults): (Vec<_>, Vec<_>) =
+            self.list_faults().into_iter().partition(|kind| *kind == FaultKind::KillZone);
+        let faults = [faults.repeat(self.repeat.into()), last_faults].concat();
+        ensure!(
+            run.options.cluster.three_zones || !faults.iter().any(|kind| kind.is_zone_fault()),
+            "a fault of a zone needs --three-zones"
+        );
         let mut measurements = Vec::new();
         let mut result = Ok(());
-        for (index, &fault) in
-            faults.iter().cycle().take(faults.len() * usize::from(self.repeat)).enumerate()
-        {
+        for (index, fault) in faults.into_iter().enumerate() {
             let throttles = self.add_throttles(cluster, &store).await?;
             tokio::time::sleep(if index == 0 {
                 run.duration.saturating_sub(run.get_elapsed())
@@ -172,9 +194,14 @@ impl Takeover {
             false => candidates.extend(run.active_set.list_databases(run.get_elapsed())),
         }
         let victim_count = 1 + usize::from(self.second_kill_after.is_some());
-        let victims = choose_victims(&nodes, takeover_index, victim_count, |node| {
+        let mut victims = choose_victims(&nodes, takeover_index, victim_count, |node| {
             candidates.iter().any(|&database| is_owner(node, database))
         })?;
+        let zone = victims[0].index % ZONE_COUNT;
+        if fault.is_zone_fault() {
+            ensure!(victim_count == 1, "--second-kill-after does not apply to a fault of a zone");
+            victims = nodes.iter().filter(|node| node.index % ZONE_COUNT == zone).collect();
+        }
         let victim_databases: BTreeSet<_> = (0..run.dataset.databases.len() as u32)
             .filter(|&database| victims.iter().any(|node| is_owner(node, database)))
             .collect();
@@ -201,6 +228,15 @@ impl Takeover {
                 let peers = (0..run.balancer.nodes.len()).filter(|index| *index != victim.index);
                 cluster.get_network().partition_node(victim.index, peers);
             }
+            FaultKind::PauseZone => {
+                cluster.get_log_store(zone).process.pause();
+                victims.iter().for_each(|node| node.pause());
+            }
+            FaultKind::KillZone => {
+                kills = victims.iter().map(|node| kill_node(node)).collect::<Result<_>>()?;
+                let store = cluster.get_log_store(zone);
+                kills.push(tokio::task::spawn_blocking(move || store.process.kill()));
+            }
             FaultKind::All => unreachable!("list_faults expands it"),
         }
         // The probes cover the second victim's databases too, so they must follow its fault.
@@ -208,15 +244,19 @@ impl Takeover {
             run.sleep_until(fault_time + delay).await;
             kills.push(kill_node(victims[1])?);
         }
-        let probing =
-            worker.spawn(probe_databases(worker.clone(), candidates, victim.index, fault_time));
+        let mut survivors: Vec<_> = nodes.iter().map(|node| node.index).collect();
+        survivors.retain(|index| victims.iter().all(|node| node.index != *index));
+        let probes =
+            probe_databases(worker.clone(), candidates, victim.index, survivors, fault_time);
+        let probing = worker.spawn(probes);
         let probe_result = probing.await?;
         let last_probe_time = run.get_elapsed();
-        tokio::time::sleep(OBSERVATION_TIME).await;
+        tokio::time::sleep(fault.get_observation_time()).await;
         let phases_ms = compare_phases(&metrics_before, &scrape_nodes(&run.balancer).await);
 
         try_join_all(kills).await?;
-        victim.resume();
+        cluster.get_log_stores().iter().for_each(|store| store.process.resume());
+        victims.iter().for_each(|node| node.resume());
         if let Some(id) = store_fault {
             store.remove_fault(id).await?;
         }
@@ -255,9 +295,10 @@ async fn probe_databases(
     worker: Arc<Worker>,
     databases: Vec<u32>,
     victim: usize,
+    survivors: Vec<usize>,
     fault_time: Duration,
 ) -> Result<()> {
-    let (worker, run) = (&worker, &worker.run);
+    let (worker, run, survivors) = (&worker, &worker.run, &survivors);
     let start_time = run.get_elapsed();
     let spacing = PROBE_START_PERIOD / databases.len() as u32;
     let probe_database = |(index, database): (u32, u32)| async move {
@@ -266,6 +307,8 @@ async fn probe_databases(
         while run.get_elapsed() < fault_time + TAKEOVER_TIMEOUT {
             let mut request =
                 worker.begin_request(Class::Probe, database, run.get_elapsed(), &mut rng);
+            // The health checks notice a paused node only after a second.
+            request.route.random_value = survivors[rng.random_range(0..survivors.len())] as u64;
             request.route.excluded_node = Some(victim);
             let commit =
                 PreparedCommit::new(run, database, (0, 1), &STANDARD_PAYLOAD_BYTES, &mut rng);
@@ -305,8 +348,18 @@ impl Measurement {
     fn analyze(self, samples: &[Sample], report: &mut Report) {
         let fault =
             self.fault.to_possible_value().expect("no variant is hidden").get_name().to_owned();
-        let commits =
-            filter_commits(samples, self.fault_time..self.last_probe_time + OBSERVATION_TIME);
+        let end_time = self.last_probe_time + self.fault.get_observation_time();
+        let commits = filter_commits(samples, self.fault_time..end_time);
+        if self.fault.is_zone_fault() {
+            let is_via_survivor = |commit: &&Sample| !self.victims.contains(&commit.node.into());
+            let failures =
+                commits.clone().filter(is_via_survivor).filter(|c| c.outcome != Outcome::Success);
+            *report.figures.entry("failed_through_survivors".to_owned()).or_default() +=
+                failures.count() as f64;
+            let later_commits = filter_commits(samples, self.last_probe_time..end_time);
+            let latencies = report.measure_latencies(later_commits.filter(is_via_survivor));
+            report.latencies.entry("commit.zone_down".to_owned()).or_default().merge(&latencies);
+        }
         let (affected_commits, bystander_commits): (Vec<&Sample>, Vec<_>) = commits
             .filter(|commit| !self.victims.contains(&commit.node.into()))
             .partition(|commit| self.victim_databases.contains(&commit.database));
