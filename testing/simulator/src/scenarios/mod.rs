@@ -24,6 +24,7 @@ mod script;
 mod stopped_shards;
 mod transactions;
 mod write_budget;
+mod zone_outages;
 mod zone_rules;
 
 use std::time::Duration;
@@ -69,6 +70,10 @@ pub enum Scenario {
     SealersWithDifferentTails,
     /// A sealer gets two damaged responses for an intact batch.
     DamagedResponsesDuringSeal,
+    /// Each batch and blob has a damaged copy in one or two log buckets.
+    DamagedCopies,
+    /// A log bucket is down under load, and returns.
+    BucketOutageUnderLoad,
     /// H1: a 10 MB commit beside small ones.
     LargeCommit,
     /// H2: later uploads overtake a stalled one.
@@ -420,6 +425,8 @@ impl Scenario {
             Self::DamagedResponsesDuringSeal => {
                 named_damage::run_damaged_responses_during_seal(2).await
             }
+            Self::DamagedCopies => zone_outages::run_damaged_copies().await,
+            Self::BucketOutageUnderLoad => zone_outages::run_bucket_outage_under_load().await,
             Self::LargeCommit => hazards::run_large_commit().await,
             Self::StalledUpload => hazards::run_stalled_upload().await,
             Self::PausedOwner => hazards::run_paused_owner().await,

@@ -33,6 +33,16 @@ fn damaged_response_does_not_make_a_sealer_record_damage() {
 }
 
 #[test]
+fn one_intact_copy_of_a_batch_or_blob_is_enough() {
+    assert_seeds_pass(Scenario::DamagedCopies, 30);
+}
+
+#[test]
+fn dead_log_bucket_gets_few_requests_and_keeps_no_garbage() {
+    assert_seeds_pass(Scenario::BucketOutageUnderLoad, 4);
+}
+
+#[test]
 fn quorum_rules_hold_in_their_races() {
     for scenario in [
         Scenario::SingleBatchCopy,
