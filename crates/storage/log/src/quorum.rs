@@ -20,11 +20,6 @@ const LATE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A bucket without a free permit for late requests gets a request only if the others take this long.
 const LAGGING_BUCKET_DELAY: Duration = Duration::from_millis(100);
 
-/// An experiment: a request goes to the third bucket only when one of two is late or has failed. It saves a third
-/// of the requests, and is off because it waits for the slower of two.
-static DEFERS_THIRD_COPY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("FLOTILLA_DEFER_THIRD_COPY").is_some());
-
 #[derive(Clone)]
 pub(crate) struct Member {
     pub store: Store,
@@ -163,24 +158,8 @@ impl BucketSet {
             .max_by_key(|(_, member)| member.get_state() != LogBucketState::Up)
             .map(|(index, _)| index)
             .filter(|_| self.list_voters().count() > quorum_size);
-        let mut delay = LAGGING_BUCKET_DELAY;
-        if *DEFERS_THIRD_COPY && self.list_voters().count() > quorum_size {
-            let own_zone = self.main_store.get_log_buckets().and_then(|known| known.get_zone());
-            let deferred_member = self.list_voters().max_by_key(|(_, member)| {
-                let zone = member.bucket.as_ref().and_then(|bucket| bucket.url.zone.as_ref());
-                (
-                    member.get_state() != LogBucketState::Up,
-                    member.is_lagging(),
-                    zone != own_zone,
-                    zone > own_zone,
-                )
-            });
-            if lagging_index.is_none() {
-                delay = self.get_upload_latencies().p90.min(LAGGING_BUCKET_DELAY) * 9 / 8;
-            }
-            lagging_index = deferred_member.map(|(index, _)| index);
-        }
-        let mut lagging_timer = lagging_index.map(|_| self.get_runtime().sleep(delay));
+        let mut lagging_timer =
+            lagging_index.map(|_| self.get_runtime().sleep(LAGGING_BUCKET_DELAY));
         let mut requests: Vec<_> = (self.list_voters())
             .filter(|(index, _)| Some(*index) != lagging_index)
             .map(|(_, member)| (member, send_request(member).boxed()))
