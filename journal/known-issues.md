@@ -1,35 +1,22 @@
 # Open bugs and untried leads
 
-The README describes each open bug. A test with "known issue" in its expected panic, a strict `xfail`, or a name that starts with "expected failure" asserts the right result, and fails CI once that holds.
+[The manual](../docs/known-issues.md) describes each open bug. A test with "known issue" in its expected panic, a strict `xfail`, or a name that starts with "expected failure" asserts the right result, and fails CI once that holds.
 
 | Bug | What was tried, and the test |
 |---|---|
-| The serverless client after a network error | [stock-client-errors.md](stock-client-errors.md), [serverless-session-after-refusal.md](bugs/serverless-session-after-refusal.md), [hidden-request-after-a-fence.md](bugs/hidden-request-after-a-fence.md) |
-| Django, Go, and Python's large integers | [stock-client-errors.md](stock-client-errors.md) |
-| SQLAlchemy's pool, and Python's scripts in an aborted transaction | [failed-commit-before-close.md](bugs/failed-commit-before-close.md), [script-after-failed-commit.md](bugs/script-after-failed-commit.md) |
 | The memory of idle streams | [memory-of-refused-streams.md](bugs/memory-of-refused-streams.md) |
-| A full node of 0.4.0 | [raised-limit-on-inherited-bytes.md](bugs/raised-limit-on-inherited-bytes.md) |
-| Conflict clauses in scripts, and in Rust | [queued-statement-after-rollback.md](bugs/queued-statement-after-rollback.md), [stock-client-errors.md](stock-client-errors.md) |
-| Deleted batches; an outdated manifest | [deleted-end-of-log.md](bugs/deleted-end-of-log.md), [outdated-manifest.md](outdated-manifest.md) |
 | Keyed requests after an upgrade; a late duplicate | [page-hash-collision.md](bugs/page-hash-collision.md), [late-duplicate-of-a-keyed-read.md](bugs/late-duplicate-of-a-keyed-read.md) |
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
-| Cold starts | [cold-start-with-slow-listings.md](bugs/cold-start-with-slow-listings.md), [abandoned-history-after-upgrade.md](bugs/abandoned-history-after-upgrade.md) |
-| An export that is ahead of the owner | [export-ahead-of-the-owner.md](bugs/export-ahead-of-the-owner.md) |
-| A browser's repeated write | [browser-resends-a-write.md](bugs/browser-resends-a-write.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
 | A restart during a cut | [restart-during-a-cut.md](bugs/restart-during-a-cut.md) |
-| Go's scripts and pool; scripts after a failed `COMMIT` | [hidden-rollback-in-scripts.md](bugs/hidden-rollback-in-scripts.md), [go-websocket-pool.md](bugs/go-websocket-pool.md), [go-transactions-without-begin.md](bugs/go-transactions-without-begin.md), [detached-script-regressions.md](bugs/detached-script-regressions.md) |
 | Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
 | Nearly full links | [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
-| A slow paste into the shell | [shell-discards-typed-lines.md](bugs/shell-discards-typed-lines.md) |
-| `repair` on a refused manifest | [repair-of-an-outdated-manifest.md](bugs/repair-of-an-outdated-manifest.md) |
 | `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](bugs/alter-column-changes-stored-columns.md), [correlated-vector-search.md](bugs/correlated-vector-search.md) |
 | A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](bugs/shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
-| An issuer's clock | [revocation-and-issuer-clock.md](bugs/revocation-and-issuer-clock.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
 
