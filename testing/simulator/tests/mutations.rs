@@ -92,6 +92,10 @@ define_mutation_tests! {
         CollectDamagedLog in RestoredObjects violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
+    applying_a_snapshot_over_a_large_commit_is_caught:
+        ApplySnapshotOverReplacement in FaultsBesideSpills violates P1Durability,
+    showing_undurable_layers_is_caught:
+        ShowUndurableLayers in ReadOfUndurableLayers violates P1Durability,
     ignoring_receipts_is_caught:
         IgnoreReceipts in LostReply violates ExactlyOnce,
     aging_receipts_in_an_outage_is_caught:

@@ -180,6 +180,10 @@ pub struct TuningArguments {
     /// Size of the page cache in --cache-dir
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().disk_cache_bytes))]
     pub disk_cache: ByteSize,
+
+    /// Limit on the files of large sorts and transactions in --cache-dir; one database gets at most half
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize::gib(64))]
+    pub scratch_space: ByteSize,
 }
 
 impl TuningArguments {

@@ -25,20 +25,13 @@ pub struct CacheFile {
 
 impl CacheFile {
     pub fn new(file: File) -> io::Result<Self> {
-        Ok(Self { file: file.into(), threads: DiskThreads::start()? })
+        Ok(Self { file: file.into(), threads: DiskThreads::start("cache-disk")? })
     }
 }
 
 impl CacheDevice for CacheFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let length = buffer.len();
-        let slices = &mut [IoSliceMut::new(buffer)];
-        if preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) != Ok(length) {
-            let (file, mut bytes) = (self.file.clone(), vec![0; length]);
-            let read = move || file.read_at(&mut bytes, offset).map(|()| bytes);
-            buffer.copy_from_slice(&self.threads.run_call(compute_timeout(length), read)?);
-        }
-        Ok(())
+        self.threads.read_file(&self.file, buffer, offset, compute_timeout(buffer.len()))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -51,7 +44,7 @@ fn compute_timeout(byte_count: usize) -> Duration {
     TIMEOUT * (1 + (byte_count >> 20) as u32)
 }
 
-struct DiskThreads {
+pub(super) struct DiskThreads {
     sender: mpsc::Sender<Box<dyn FnOnce() + Send>>,
     /// The calls that have timed out and not returned.
     overdue_count: Arc<AtomicUsize>,
@@ -69,20 +62,41 @@ impl Drop for OverdueCall {
 }
 
 impl DiskThreads {
-    fn start() -> io::Result<Self> {
+    pub fn start(thread_name: &str) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         let receiver = Arc::new(Mutex::new(receiver));
         for _ in 0..THREAD_COUNT {
             let receiver = receiver.clone();
             let calls = std::iter::from_fn(move || receiver.lock().recv().ok());
-            let builder = std::thread::Builder::new().name("cache-disk".to_owned());
+            let builder = std::thread::Builder::new().name(thread_name.to_owned());
             builder.spawn(|| calls.for_each(|call| call()))?;
         }
         Ok(Self { sender, overdue_count: Arc::default() })
     }
 
+    pub fn read_file(
+        &self,
+        file: &Arc<File>,
+        buffer: &mut [u8],
+        offset: u64,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        let length = buffer.len();
+        let slices = &mut [IoSliceMut::new(buffer)];
+        if preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) != Ok(length) {
+            let (file, mut bytes) = (file.clone(), vec![0; length]);
+            let read = move || file.read_at(&mut bytes, offset).map(|()| bytes);
+            buffer.copy_from_slice(&self.run_call(timeout, read)?);
+        }
+        Ok(())
+    }
+
+    pub fn start_call(&self, call: impl FnOnce() + Send + 'static) {
+        drop(self.sender.send(Box::new(call)));
+    }
+
     /// Fails at once while an earlier call is overdue. So no late write replaces a later one at its offset.
-    fn run_call<T: Send + 'static>(
+    pub fn run_call<T: Send + 'static>(
         &self,
         timeout: Duration,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -92,10 +106,10 @@ impl DiskThreads {
         }
         let ((sender, receiver), overdue) = (mpsc::sync_channel(1), Arc::new(OnceLock::new()));
         let thread_overdue = overdue.clone();
-        drop(self.sender.send(Box::new(move || {
+        self.start_call(move || {
             drop(sender.send(call()));
             drop(thread_overdue);
-        })));
+        });
         let result = receiver
             .recv_timeout(SUSPENSION_DELAY)
             .or_else(|_| suspend_job_during(|| receiver.recv_timeout(timeout)));
@@ -116,7 +130,8 @@ mod tests {
     #[test]
     fn calls_fail_from_a_timeout_until_the_stalled_call_returns() {
         const LONG_TIMEOUT: Duration = Duration::from_secs(30);
-        let (threads, (sender, receiver)) = (DiskThreads::start().unwrap(), mpsc::channel::<()>());
+        let (threads, (sender, receiver)) =
+            (DiskThreads::start("test-disk").unwrap(), mpsc::channel::<()>());
         let stall = move || Ok(receiver.recv_timeout(LONG_TIMEOUT));
         let error = threads.run_call(Duration::from_millis(10), stall).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);
@@ -135,7 +150,7 @@ mod tests {
         const JOB_COUNT: usize = 300;
         let platform = flotilla_system::SystemPlatform::with_core_count(2).unwrap();
         let runtime = flotilla_runtime::Runtime::new(platform.clone());
-        let threads = Arc::new(DiskThreads::start().unwrap());
+        let threads = Arc::new(DiskThreads::start("test-disk").unwrap());
         let measure_duration = || {
             let state = Arc::new((AtomicUsize::new(0), OnceLock::new()));
             let start_time = runtime.get_monotonic_time();

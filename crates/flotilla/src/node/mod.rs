@@ -5,6 +5,7 @@ mod cache_device;
 mod cache_file;
 mod log_queue;
 mod logging;
+mod scratch_disk;
 mod secrets;
 mod supervisor;
 
@@ -19,6 +20,7 @@ use flotilla_runtime::{CancellationToken, Runtime};
 use flotilla_server::{
     Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener, load_tls_acceptor,
 };
+use flotilla_sqlite::ScratchSpace;
 use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
 use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
 use tokio::net::TcpListener;
@@ -114,7 +116,12 @@ async fn serve_node(
     let client_url = arguments.advertise_url.clone();
     let client_url =
         client_url.unwrap_or_else(|| derive_client_url(scheme, client_address, &peer_address));
-    let node_config = arguments.tuning.build_config(peer_address, client_url)?;
+    let mut node_config = arguments.tuning.build_config(peer_address, client_url)?;
+    node_config.engine.scratch_space = Some(ScratchSpace::new(
+        scratch_disk::ScratchDirectory::new(arguments.cache_dir.clone())?,
+        arguments.tuning.scratch_space.as_u64(),
+        ScratchSpace::DEFAULT_SPILL_THRESHOLD_BYTES,
+    ));
 
     let opening = async {
         open_cluster(runtime, &store, arguments.shard_count).await?;

@@ -5,10 +5,11 @@ use flotilla_engine::{
     Access, Committer, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
     continues_transaction,
 };
-use flotilla_format::{DatabaseId, Receipt};
+use flotilla_format::{DatabaseId, DatabaseMetadata, Receipt};
+use flotilla_pages::PageError;
 use flotilla_runtime::CancellationToken;
 use flotilla_runtime::mutation::{Mutation, is_mutated, observe_commit};
-use flotilla_shard::{Commit, CommitTicket, ShardError};
+use flotilla_shard::{Commit, CommitTicket, LargeCommitError, ShardError};
 use futures::future::try_join;
 use tokio::sync::oneshot;
 
@@ -185,15 +186,31 @@ impl Execution {
         let credential = self.request.credential.clone();
         let (sender, receiver) = oneshot::channel();
         let committer = move |changes: PageChanges, response: &Bytes| {
-            let PageChanges { base_transaction_id, page_count, pages } = changes;
+            let PageChanges { base_transaction_id, page_count, pages, spilled_pages } = changes;
             // The copy has no spare capacity, which a receipt would hold on to.
             let receipt = receipt
                 .map(|receipt| Receipt { response: Bytes::copy_from_slice(response), ..receipt });
             let commit = Commit { base_transaction_id, page_count, pages, receipt };
-            let result = shard.commit(&name, id, commit, |database| {
+            let is_authorized = |database: &DatabaseMetadata| {
                 credential.is_still_valid_for(database)
                     && database.settings.restrictions.allows_writes()
-            });
+            };
+            let result = if spilled_pages.is_empty() {
+                shard.commit(&name, id, commit, is_authorized)
+            } else {
+                let read_pages = |range| spilled_pages.read_range(range);
+                match shard.commit_as_layers(&name, id, commit, read_pages, is_authorized) {
+                    Ok(ticket) => Ok(ticket),
+                    Err(LargeCommitError::Shard(error)) => Err(error),
+                    Err(LargeCommitError::Page(PageError::Timeout(_))) => {
+                        return Err(VolumeError::Closed);
+                    }
+                    Err(LargeCommitError::Page(error)) => {
+                        return Err(VolumeError::Failed(error.to_string()));
+                    }
+                    Err(LargeCommitError::Source(error)) => return Err(error),
+                }
+            };
             if result.is_ok() {
                 observe_commit(response);
             }

@@ -68,6 +68,10 @@ pub enum Mutation {
     CollectDamagedLog,
     /// A repair replaces the manifest of an owner that is not sealed.
     RepairLiveShard,
+    /// A snapshot that began before a large commit replaces that commit's layers.
+    ApplySnapshotOverReplacement,
+    /// A large commit releases the write lock before its record is durable.
+    ShowUndurableLayers,
     /// A repeated request runs again.
     IgnoreReceipts,
     /// Receipts age while the store is unreachable.

@@ -1,11 +1,14 @@
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_sqlite::MemoryLimits;
+use flotilla_sqlite::{MemoryLimits, ScratchSpace};
 
 /// The engine's limits. docs/limits.md states the defaults.
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     pub memory: MemoryLimits,
+    /// Without it, sorts, journals and uncommitted pages are limited by `memory`.
+    pub scratch_space: Option<Arc<ScratchSpace>>,
     pub max_response_bytes: usize,
     /// The execution time of all statements of one request.
     pub statement_timeout: Duration,
@@ -32,6 +35,7 @@ impl Default for EngineConfig {
     fn default() -> Self {
         Self {
             memory: MemoryLimits::default(),
+            scratch_space: None,
             max_response_bytes: 32 << 20,
             statement_timeout: Duration::from_secs(10),
             queue_timeout: Duration::from_secs(30),

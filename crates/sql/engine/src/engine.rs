@@ -51,7 +51,7 @@ pub struct Engine {
 impl Engine {
     /// Starts an engine whose work ends when `runtime` is cancelled.
     pub fn start(runtime: Runtime, config: EngineConfig) -> Arc<Self> {
-        let budget = MemoryBudget::new(config.memory);
+        let budget = MemoryBudget::with_scratch_space(config.memory, config.scratch_space.clone());
         let engine = Arc::new(Self {
             runtime: runtime.clone(),
             pool: ConnectionPool::new(budget.clone(), config.connection_pool_bytes),

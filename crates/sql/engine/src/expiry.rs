@@ -81,6 +81,9 @@ impl Engine {
     fn export_gauges(&self) {
         self.export_admission_gauges();
         metrics::gauge!("flotilla_sql_memory_bytes").set(self.get_memory_bytes() as f64);
+        let scratch_bytes =
+            self.config.scratch_space.as_ref().map_or(0, |space| space.get_used_bytes());
+        metrics::gauge!("flotilla_sql_scratch_bytes").set(scratch_bytes as f64);
         metrics::gauge!("flotilla_sql_idle_connections")
             .set(self.pool.get_connection_count() as f64);
     }

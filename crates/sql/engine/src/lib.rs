@@ -29,7 +29,10 @@ pub use admission::PageWait;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use flotilla_hrana::ErrorCode;
-pub use flotilla_sqlite::{MemoryLimits, Page, PageChanges, Snapshot, VolumeError};
+pub use flotilla_sqlite::{
+    MemoryLimits, Page, PageChanges, ScratchDisk, ScratchFile, ScratchSpace, Snapshot,
+    SpilledPages, VolumeError,
+};
 pub use plan::is_stream_close;
 pub use refusal::{
     BatonSummary, BodySummary, build_aborting_response, continues_transaction,

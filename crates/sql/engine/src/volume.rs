@@ -64,5 +64,5 @@ pub trait Volume: Send + Sync {
 ///
 /// The engine calls it at most once, at the end of the request, from the blocking job and with the
 /// write lock held. A request is therefore atomic across a crash, and can be retried if the call
-/// fails. It does not wait for the upload.
+/// fails. It waits for the upload only if pages have spilled.
 pub type Committer = Box<dyn FnOnce(PageChanges, &Bytes) -> Result<u64, VolumeError> + Send>;

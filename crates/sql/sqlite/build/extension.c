@@ -5,8 +5,10 @@
 
 struct sqlite3;
 struct sqlite3_context;
+struct sqlite3_file;
 struct sqlite3_module;
 struct sqlite3_value;
+struct sqlite3_vfs;
 struct Column;
 struct Expr;
 struct FKey;
@@ -58,11 +60,19 @@ struct {
 /* The limit on the total size of a function's arguments, in multiples of the limit on one value. */
 #define FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR 8
 
+#define FLOTILLA_MAX_MEMORY_JOURNAL_BYTES (128 << 10)
+
 /* Records `work`, and is true if the statement must stop. */
 #define FLOTILLA_CHARGE(db, work) \
   (__builtin_expect(((db)->flotilla.workBudget -= (work)) < 0, 0) && flotillaCheckProgress(db))
 #define FLOTILLA_CHECK(work) if( FLOTILLA_CHARGE(db, work) ) goto abort_due_to_interrupt
 #define FLOTILLA_CHECK_TEXT(value) if( (value)->flags & MEM_Str ) FLOTILLA_CHECK((value)->n)
+/* Runs `statement`, whose allocation does not raise `valueWork`. */
+#define FLOTILLA_ALLOCATE_BUFFER(db, statement) { \
+    i64 valueWork = (db)->flotilla.valueWork; \
+    statement \
+    (db)->flotilla.valueWork = valueWork; \
+  }
 /* Parsing the schema does not count, since it depends on which connection a request gets. */
 #define FLOTILLA_COUNT_ROW(cursor, count) \
   if( (cursor)->eCurType==CURTYPE_BTREE && !(cursor)->isEphemeral && !db->init.busy ) \
@@ -72,6 +82,7 @@ struct {
   if( (module)->xCreate && (module)->xCreate!=(module)->xConnect ) db->flotilla.readRowCount += (count)
 
 static int flotillaCheckProgress(struct sqlite3 *db);
+static void flotillaLimitJournal(struct sqlite3_vfs *vfs, struct sqlite3_file *file);
 static int flotillaChargeSearch(struct Walker *walker);
 static int flotillaHasOversizedArguments(struct sqlite3_context *call);
 static void flotillaOpenVirtualTable(const struct sqlite3_module *module);
@@ -145,6 +156,16 @@ static int flotillaCheckProgress(sqlite3 *db){
   }
   db->flotilla.workBudget = FLOTILLA_WORK_PER_PROGRESS_CHECK;
   return 0;
+}
+
+/* `sqlite3JournalOpen` would allocate the whole limit at the first write, for each small commit. */
+static void flotillaLimitJournal(sqlite3_vfs *vfs, sqlite3_file *file){
+  MemJournal *journal = (MemJournal*)file;
+  if( strcmp(vfs->zName, "flotilla") ) return;
+  journal->pVfs = vfs;
+  journal->flags = SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_EXCLUSIVE
+                 | SQLITE_OPEN_DELETEONCLOSE;
+  journal->nSpill = FLOTILLA_MAX_MEMORY_JOURNAL_BYTES;
 }
 
 static int flotillaHasOversizedArguments(sqlite3_context *call){

@@ -27,6 +27,9 @@ pub const PATCHES: &[Patch] = &[
     // loop fails, so nothing uses that loop's incomplete result.
     patch("if( db->xProgress ){\n    u32 iPrior", "db->xProgress", "0"),
     patch_unique("nVmStep++;", "$0 FLOTILLA_CHECK(FLOTILLA_OPCODE_WORK + db->flotilla.valueWork);"),
+    // No opcode processes the whole of these large blocks, so they must not make each one check the progress.
+    patch_unique("aNew = sqlite3Realloc(pSorter->list.aMemory, nNew);", "FLOTILLA_ALLOCATE_BUFFER(pSorter->db, $0)"),
+    patch_unique("sCheck.aPgRef = sqlite3MallocZero((sCheck.nCkPage / 8)+ 1);", "FLOTILLA_ALLOCATE_BUFFER(db, $0)"),
     // The opcodes with many operands. A parameter can be each of them without occupying more memory.
     patch_unique("applyAffinity(pIn1, aCol[i].affinity,", "FLOTILLA_CHECK_TEXT(pIn1); $0"),
     patch_unique("applyAffinity(pIn1, zAffinity[0],", "FLOTILLA_CHECK_TEXT(pIn1); $0"),
@@ -289,6 +292,12 @@ pub const PATCHES: &[Patch] = &[
         "case PragTyp_FLAG: {",
         "sqlite3ResetAllSchemasOfConnection(db);",
         "$0 if( !db->autoCommit ) db->mDbFlags |= DBFLAG_SchemaChange;",
+    ),
+    // With `journal_mode = MEMORY`, a large journal moves to a temporary file, which can spill to disk.
+    patch("static int pager_open_journal(Pager *pPager){", "sqlite3MemJournalOpen(pPager->jfd);", "$0 flotillaLimitJournal(pPager->pVfs, pPager->jfd);"),
+    patch_unique(
+        "rc = sqlite3JournalOpen(pPager->pVfs, 0, pPager->sjfd, flags, nStmtSpill);",
+        "$0 if( nStmtSpill<0 ) flotillaLimitJournal(pPager->pVfs, pPager->sjfd);",
     ),
     // See src/transaction_state.rs. SQLite's rollback hook omits some rollbacks of read transactions.
     patch_unique("if( db->xRollbackCallback && (inTrans", "db->flotilla.rollbackCount++; $0"),

@@ -137,6 +137,12 @@ impl Context {
         !self.is_stopping.replace(true)
     }
 
+    /// Like `record_work`, but fails only if the job must stop, which discards the connection.
+    pub fn record_rollback_work(&self, size_bytes: usize) -> Result<(), VolumeError> {
+        self.record_work(size_bytes);
+        self.check_volume()
+    }
+
     /// Does nothing while the handle opens.
     pub fn with_state<T: Default>(&self, function: impl FnOnce(&mut State) -> T) -> T {
         // SAFETY: The handle outlives every use of the context in a scope, and SQLite does not run during

@@ -26,6 +26,7 @@ mod like_guard;
 mod memory;
 mod meter;
 mod page_file;
+mod page_map;
 mod read_set;
 #[allow(unsafe_code)]
 mod regexp;
@@ -41,8 +42,10 @@ mod schema_change;
 mod schema_queries;
 #[allow(unsafe_code)]
 mod scope;
+mod scratch;
 mod session;
 mod snapshot;
+mod spilled_pages;
 #[allow(unsafe_code)]
 mod statement;
 mod temporary_file;
@@ -63,7 +66,9 @@ pub use rusqlite::types::{Value, ValueRef};
 pub use schema::{Schema, SchemaDigest, read_schema_cookie};
 pub use schema_change::CREATE_SEQUENCE_TABLE;
 pub use scope::run_with_memory_limit;
+pub use scratch::{ScratchDisk, ScratchFile, ScratchSpace};
 pub use session::{Session, get_default_setting, get_setting_mask};
 pub use snapshot::{Page, PageChanges, Snapshot, VolumeError};
+pub use spilled_pages::SpilledPages;
 pub use statement::{Statement, read_column};
 pub use transaction_state::TransactionState;

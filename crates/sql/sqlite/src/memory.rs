@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use flotilla_runtime::{MemoryPressure, get_memory_pressure, is_memory_exhausted};
 use parking_lot::Mutex;
+
+use crate::ScratchSpace;
 
 const MIB: usize = 1 << 20;
 /// The use of the burst pool by others, as a divisor of its size, up to which any database may start to grow.
@@ -70,11 +72,25 @@ pub struct MemoryBudget {
     limits: MemoryLimits,
     base_bytes: AtomicUsize,
     burst_bytes: AtomicUsize,
+    scratch_space: Option<Arc<ScratchSpace>>,
 }
 
 impl MemoryBudget {
     pub fn new(limits: MemoryLimits) -> Arc<Self> {
-        Arc::new(Self { limits, base_bytes: AtomicUsize::new(0), burst_bytes: AtomicUsize::new(0) })
+        Self::with_scratch_space(limits, None)
+    }
+
+    /// Without `scratch_space`, temporary files and uncommitted pages stay in memory.
+    pub fn with_scratch_space(
+        limits: MemoryLimits,
+        scratch_space: Option<Arc<ScratchSpace>>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            limits,
+            base_bytes: AtomicUsize::new(0),
+            burst_bytes: AtomicUsize::new(0),
+            scratch_space,
+        })
     }
 
     pub fn create_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
@@ -99,6 +115,7 @@ impl MemoryBudget {
             max_base_bytes,
             max_bytes,
             used_bytes: Mutex::new(0),
+            scratch_bytes: AtomicU64::new(0),
             is_throttled: AtomicBool::new(false),
             is_contending: AtomicBool::new(false),
             has_new_violation: AtomicBool::new(false),
@@ -121,6 +138,7 @@ pub struct MemoryAccount {
     max_base_bytes: usize,
     max_bytes: usize,
     used_bytes: Mutex<usize>,
+    pub(crate) scratch_bytes: AtomicU64,
     is_throttled: AtomicBool,
     /// Whether it is throttled because it has found the burst pool full.
     is_contending: AtomicBool,
@@ -160,13 +178,19 @@ impl MemoryAccount {
         self.is_throttled.load(Relaxed)
     }
 
+    pub(crate) fn get_scratch_space(&self) -> Option<&Arc<ScratchSpace>> {
+        self.budget.scratch_space.as_ref()
+    }
+
+    pub(crate) fn is_burst_pool_contended(&self) -> bool {
+        get_memory_pressure() != MemoryPressure::Normal
+            || self.budget.burst_bytes.load(Relaxed) > self.budget.limits.burst_pool_bytes / 2
+    }
+
     /// Returns the size up to which a pooled connection may bring compiled statements. While the burst pool may refuse
     /// the database, they must leave half of its base memory to its requests.
     pub(crate) fn get_statement_cache_limit(&self) -> usize {
-        let is_burst_pool_available = !self.is_throttled()
-            && get_memory_pressure() == MemoryPressure::Normal
-            && self.budget.burst_bytes.load(Relaxed) <= self.budget.limits.burst_pool_bytes / 2;
-        match is_burst_pool_available {
+        match !self.is_throttled() && !self.is_burst_pool_contended() {
             true => usize::MAX,
             false => (self.max_base_bytes / 2).saturating_sub(self.get_used_bytes()),
         }
@@ -258,7 +282,7 @@ impl Reservation {
         self.size_bytes
     }
 
-    pub fn get_account(&self) -> &MemoryAccount {
+    pub fn get_account(&self) -> &Arc<MemoryAccount> {
         &self.account
     }
 

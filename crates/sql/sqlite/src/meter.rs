@@ -36,6 +36,10 @@ impl Meter {
         self.reserved_bytes.load(Relaxed)
     }
 
+    pub fn get_account(&self) -> Arc<MemoryAccount> {
+        self.reservation.lock().get_account().clone()
+    }
+
     pub fn get_failed_allocation_count(&self) -> usize {
         self.failed_allocation_count.load(Relaxed)
     }
@@ -101,6 +105,12 @@ impl Charge {
             self.size_bytes = size_bytes;
         }
         Ok(())
+    }
+
+    pub fn grow_beyond_limit(&mut self, size_bytes: usize) {
+        let was_enforced = self.meter.is_enforced.swap(false, Relaxed);
+        self.grow(size_bytes).expect("no limit is enforced");
+        self.meter.set_enforced(was_enforced);
     }
 
     pub fn add_bytes(&mut self, size_bytes: usize) -> Result<(), MemoryLimitError> {

@@ -2,12 +2,12 @@
 //! not published, under the pages of its open transaction (journal/page-capture.md).
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rusqlite::ffi;
 
-use crate::meter::{Charge, Meter};
+use crate::meter::Meter;
+use crate::page_map::{PageMap, Residency};
 use crate::read_set::ReadSet;
 use crate::schema::get_schema_cookie;
 use crate::{Error, Page, PageChanges, Snapshot, VolumeError, scope};
@@ -21,14 +21,14 @@ fn get_change_counter(first_page: &[u8]) -> u32 {
 
 #[derive(Default)]
 struct Overlay {
-    pages: BTreeMap<u32, Page>,
+    pages: PageMap,
     /// `None` until the first write or truncation.
     page_count: Option<u32>,
 }
 
 impl Overlay {
     fn set_page_count(&mut self, page_count: u32) {
-        self.pages.split_off(&(page_count + 1));
+        self.pages.truncate(page_count + 1);
         self.page_count = Some(page_count);
     }
 }
@@ -36,7 +36,7 @@ impl Overlay {
 /// A snapshot under commits that are not published.
 struct CommittedSnapshot {
     base: Arc<dyn Snapshot>,
-    pages: BTreeMap<u32, Page>,
+    pages: PageMap,
     page_count: u32,
 }
 
@@ -50,7 +50,7 @@ impl Snapshot for CommittedSnapshot {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        self.pages.get(&page_number).cloned().map_or_else(|| self.base.read_page(page_number), Ok)
+        self.pages.read_page(page_number)?.map_or_else(|| self.base.read_page(page_number), Ok)
     }
 }
 
@@ -63,7 +63,7 @@ pub(crate) struct PageFile {
     pub read_set: Option<ReadSet>,
     committed: Overlay,
     pending: Overlay,
-    charge: Charge,
+    residency: Residency,
     lock_level: i32,
     pub is_writable: bool,
     /// The number of commits by the connection's current session, modulo 2^32.
@@ -84,7 +84,7 @@ impl PageFile {
             read_set: None,
             committed: Overlay::default(),
             pending: Overlay::default(),
-            charge: Charge::new(meter),
+            residency: Residency::new(meter, page_size as usize, 1),
             lock_level: ffi::SQLITE_LOCK_NONE,
             is_writable: false,
             commit_count: 0,
@@ -209,16 +209,12 @@ impl PageFile {
         else {
             return Ok(());
         };
-        if let Some(first_page) = pages.get(&1) {
+        if let Some(first_page) = &pages.read_page(1)? {
             self.check_base_version(first_page)?;
             self.commit_count = self.commit_count.wrapping_add(1);
             self.schema_cookie = Some(get_schema_cookie(first_page));
         }
-        if self.committed.pages.is_empty() {
-            self.committed.pages = pages;
-        } else {
-            self.committed.pages.extend(pages);
-        }
+        self.committed.pages.append(pages);
         self.committed.set_page_count(page_count);
         self.shrink_charge();
         Ok(())
@@ -244,9 +240,10 @@ impl PageFile {
     /// The pages stay charged until `set_snapshot`, since publishing them may wait.
     pub fn take_changes(&mut self) -> Option<PageChanges> {
         let page_count = self.committed.page_count.take()?;
-        let pages = std::mem::take(&mut self.committed.pages);
+        let PageMap { resident: pages, spilled: spilled_pages } =
+            std::mem::take(&mut self.committed.pages);
         let base_transaction_id = self.snapshot.take()?.get_transaction_id();
-        Some(PageChanges { base_transaction_id, page_count, pages })
+        Some(PageChanges { base_transaction_id, page_count, pages, spilled_pages })
     }
 
     fn get_committed_page_count(&self) -> u32 {
@@ -259,9 +256,10 @@ impl PageFile {
     }
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
-        let overlays = [&self.pending, &self.committed];
-        if let Some(page) = overlays.iter().find_map(|overlay| overlay.pages.get(&page_number)) {
-            return Ok(page.clone());
+        for overlay in [&self.pending, &self.committed] {
+            if let Some(page) = overlay.pages.read_page(page_number)? {
+                return Ok(page);
+            }
         }
         let snapshot = self.snapshot.as_ref().ok_or(VolumeError::Closed)?;
         if let Some(page) = self.first_page.get().filter(|_| page_number == 1) {
@@ -318,18 +316,14 @@ impl PageFile {
     }
 
     fn insert_page(&mut self, page_number: u32, page: Page) -> Result<(), Error> {
-        self.charge.grow(self.get_overlay_bytes() + self.page_size)?;
+        self.residency.reserve_page(&mut [&mut self.committed.pages, &mut self.pending.pages])?;
         self.pending.page_count = Some(self.get_page_count().max(page_number));
-        self.pending.pages.insert(page_number, page);
+        self.pending.pages.resident.insert(page_number, page);
         Ok(())
     }
 
-    fn get_overlay_bytes(&self) -> usize {
-        (self.committed.pages.len() + self.pending.pages.len()) * self.page_size
-    }
-
     fn shrink_charge(&mut self) {
-        self.charge.shrink(self.get_overlay_bytes());
+        self.residency.release_pages(&[&mut self.committed.pages, &mut self.pending.pages]);
     }
 }
 

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::SpilledPages;
+
 pub type Page = Arc<Vec<u8>>;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -42,4 +44,6 @@ pub struct PageChanges {
     pub page_count: u32,
     /// The pages that were written, all numbered from 1 to `page_count`.
     pub pages: BTreeMap<u32, Page>,
+    /// Further pages of a large request. Those of `pages` are newer.
+    pub spilled_pages: SpilledPages,
 }

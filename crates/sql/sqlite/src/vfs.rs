@@ -1,5 +1,5 @@
-//! The VFS. It never touches the file system: the main file is the connection's `PageFile`, and every
-//! other file is a `TemporaryFile`.
+//! The VFS. It opens no path: the main file is the connection's `PageFile`, and every other file is a
+//! `TemporaryFile`.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::Once;
@@ -23,6 +23,7 @@ struct File {
     context: *const Context,
     /// `None` for the main database file.
     temporary: Option<TemporaryFile>,
+    is_journal: bool,
 }
 
 static IO_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
@@ -83,6 +84,7 @@ unsafe extern "C" fn open_file(
         base: ffi::sqlite3_file { pMethods: &IO_METHODS },
         context,
         temporary: name.is_null().then(|| TemporaryFile::new(context.meter.clone())),
+        is_journal: flags & (ffi::SQLITE_OPEN_TEMP_JOURNAL | ffi::SQLITE_OPEN_SUBJOURNAL) != 0,
     });
     // SAFETY: `file` has `szOsFile` bytes with 8-byte alignment. `output_flags` is valid or null.
     unsafe {
@@ -167,12 +169,16 @@ unsafe extern "C" fn read_file(
     unsafe {
         buffer.write_bytes(0, size as usize);
         let buffer = slice::from_raw_parts_mut(buffer.cast(), size as usize);
+        let is_journal = (*file.cast::<File>()).is_journal;
         access_file(file, ffi::SQLITE_IOERR_READ, |context, temporary| {
-            if !context.record_work(buffer.len()) {
+            // Only a rollback reads a journal, and it must end after the deadline too.
+            if is_journal {
+                context.record_rollback_work(buffer.len())?;
+            } else if !context.record_work(buffer.len()) {
                 return Ok(ffi::SQLITE_IOERR_READ);
             }
             let is_complete = match temporary {
-                Some(temporary) => temporary.read(offset as usize, buffer),
+                Some(temporary) => temporary.read(offset as u64, buffer)?,
                 None => context.file.borrow().read(offset as u64, buffer)?,
             };
             context.interrupt_after_deadline();
@@ -191,10 +197,10 @@ unsafe extern "C" fn write_file(
     unsafe {
         let data = slice::from_raw_parts(data.cast(), size as usize);
         access_file(file, ffi::SQLITE_FULL, |context, temporary| {
-            // The memory limit bounds the writes, and a rollback needs them, so they only yield.
+            // A rollback needs the writes, so they only yield.
             context.record_work(data.len());
             match temporary {
-                Some(temporary) => temporary.write(offset as usize, data)?,
+                Some(temporary) => temporary.write(offset as u64, data)?,
                 None => context.file.borrow_mut().write(offset as u64, data)?,
             }
             Ok(ffi::SQLITE_OK)
@@ -207,7 +213,7 @@ unsafe extern "C" fn truncate_file(file: *mut ffi::sqlite3_file, size: i64) -> c
     unsafe {
         access_file(file, ffi::SQLITE_IOERR_TRUNCATE, |context, temporary| {
             match temporary {
-                Some(temporary) => temporary.resize(size as usize)?,
+                Some(temporary) => temporary.resize(size as u64)?,
                 None => context.file.borrow_mut().truncate(size as u64)?,
             }
             Ok(ffi::SQLITE_OK)

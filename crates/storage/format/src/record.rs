@@ -7,7 +7,7 @@ use crate::compression::compress_block;
 use crate::envelope::{FormatError, create_corruption_error, serialize_after};
 use crate::validation::decode_page_size;
 use crate::{
-    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PageDiff,
+    DatabaseId, DatabaseName, DatabaseSettings, IncarnationId, LayerRef, PackId, PageDiff,
     decode_extensible, v1,
 };
 
@@ -46,6 +46,13 @@ pub enum Change {
     },
     /// The request changed nothing, and the record holds only its receipt.
     Unchanged,
+    /// A commit whose pages are in layers already. `layers` has the whole database, in the order of a manifest.
+    Replace {
+        transaction_id: u64,
+        page_count: u32,
+        layers: Vec<LayerRef>,
+        pack_sizes: Vec<(PackId, u32)>,
+    },
 }
 
 /// The response to the request that made a change, which a repetition of that request gets.

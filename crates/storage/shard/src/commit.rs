@@ -30,7 +30,7 @@ pub struct Commit {
 }
 
 /// Resolves when the commit enters the log, from where it is never withdrawn.
-pub struct CommitTicket(oneshot::Receiver<Lsn>);
+pub struct CommitTicket(pub(crate) oneshot::Receiver<Lsn>);
 
 impl Shard {
     /// Makes `commit` the latest version of the database. Call it from a blocking job that holds the
@@ -158,7 +158,7 @@ impl Shard {
     }
 
     /// Appends the database's commits to the log, in order, up to the first that is still uploading.
-    fn log_ready_commits(&self, state: &mut ShardState, name: &DatabaseName) {
+    pub(crate) fn log_ready_commits(&self, state: &mut ShardState, name: &DatabaseName) {
         let ShardState { contents, positions, .. } = state;
         let Some(database) = contents.databases.get_mut(name) else { return };
         database.get_durable_version(self.context.log.get_durable_lsn());

@@ -55,9 +55,11 @@ impl ShardContents {
             (_, Some(database)) if database.metadata.id != record.database_id => {
                 Some("it has another id")
             }
-            (Change::Commit { transaction_id, .. }, Some(database))
-                if transaction_id.checked_sub(1)
-                    != Some(database.get_logged_version().transaction_id) =>
+            (
+                Change::Commit { transaction_id, .. } | Change::Replace { transaction_id, .. },
+                Some(database),
+            ) if transaction_id.checked_sub(1)
+                != Some(database.get_logged_version().transaction_id) =>
             {
                 Some("the previous transaction is missing")
             }
@@ -132,6 +134,21 @@ impl ShardContents {
             (Change::Commit { page_count, diffs, .. }, Some(database)) => {
                 let reservation = reservation.expect("only a replay applies a commit");
                 database.get_version_for_replay().apply_diffs(page_count, diffs, reservation)?;
+                self.backlog.count_pages(database);
+                database.metadata.last_commit_at_ms = unix_time_ms;
+                database.metadata.written_bytes += record_bytes as u64;
+            }
+            (
+                Change::Replace { transaction_id, page_count, layers, pack_sizes },
+                Some(database),
+            ) => {
+                pack_sizes.into_iter().for_each(|(id, size)| packs.register_pack(id, size));
+                let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+                packs.retain_until_checkpoint(&layers, sequence);
+                let page_size = database.stored.page_size;
+                database.stored =
+                    Version::new(database_id, transaction_id, page_size, page_count, opened_layers);
+                *database.get_version_for_replay() = database.stored.clone();
                 self.backlog.count_pages(database);
                 database.metadata.last_commit_at_ms = unix_time_ms;
                 database.metadata.written_bytes += record_bytes as u64;

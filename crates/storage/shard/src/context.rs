@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::compaction::Compactor;
+use crate::large_commit::MAX_CONCURRENT_PACKS;
 use crate::receipts::{ReceiptLimits, RetentionClock, SenderProgress};
 
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(1);
@@ -48,6 +49,7 @@ pub struct ShardContext {
     pub(crate) new_record_bytes: AtomicU64,
     /// The same for the pages that commits have added to the backlog.
     pub(crate) new_page_bytes: AtomicU64,
+    pub(crate) large_commit_permits: Arc<Semaphore>,
     pub(crate) sweep_permits: Arc<Semaphore>,
     pub(crate) compactor: Compactor,
     /// For each shard that this incarnation has stopped, its last record.
@@ -80,6 +82,7 @@ impl ShardContext {
             receipt_limits: ReceiptLimits::new(config.max_receipt_bytes),
             config,
             budget,
+            large_commit_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PACKS)),
             sweep_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_SWEEPS)),
             stopped_shards: Mutex::default(),
             new_record_bytes: AtomicU64::new(0),

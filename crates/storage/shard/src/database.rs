@@ -37,7 +37,7 @@ pub(crate) struct Database {
     pub unlogged: VecDeque<UnloggedCommit>,
     /// The record that created or last configured the database.
     pub metadata_lsn: Lsn,
-    /// The state in the stored snapshot, or at its creation. It has no changed pages.
+    /// The state in the stored snapshot, or at its creation or its last `Change::Replace`. It has no changed pages.
     pub stored: Version,
     /// Its part of the shard's `Backlog`.
     pub counted_page_bytes: u64,

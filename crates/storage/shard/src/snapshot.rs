@@ -323,7 +323,10 @@ impl Shard {
                 *database_cut.version;
             let contents = &mut self.state.lock().contents;
             let database = contents.databases.get_mut(&database_cut.name);
+            // A later `Change::Replace` has layers of its own.
             if let Some(database) = database.filter(|database| database.metadata.id == database_id)
+                && (database.stored.transaction_id <= transaction_id
+                    || is_mutated(Mutation::ApplySnapshotOverReplacement))
             {
                 database.get_durable_version(durable_lsn);
                 let stored =

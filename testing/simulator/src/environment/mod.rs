@@ -6,6 +6,7 @@ mod link;
 mod log_buckets;
 mod network;
 mod platform;
+mod scratch_disk;
 mod store;
 mod store_request;
 
@@ -15,5 +16,6 @@ pub use link::{Link, LinkProfile};
 pub use log_buckets::{ZONE_COUNT, format_bucket_key, format_zone_name};
 pub use network::{Network, NetworkProfile};
 pub use platform::{EXTENSIBLE_REQUEST_TIMEOUT, SimulatedPlatform};
+pub use scratch_disk::SimulatedScratchDisk;
 pub use store::{Store, StoreProfile};
 pub use store_request::{Method, StoreRequest};

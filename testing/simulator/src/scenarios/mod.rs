@@ -13,6 +13,7 @@ mod hand_over;
 mod hazards;
 mod idempotency;
 mod impairments;
+mod large_transactions;
 mod limited_links;
 mod named_damage;
 mod random_faults;
@@ -76,6 +77,12 @@ pub enum Scenario {
     BucketOutageUnderLoad,
     /// H1: a 10 MB commit beside small ones.
     LargeCommit,
+    /// Random faults under a load whose large writes spill, and commit as layers.
+    FaultsBesideSpills,
+    /// Nodes are killed during transactions that change several regions.
+    KilledLargeTransactions,
+    /// A write transaction reads a large commit whose record is not durable.
+    ReadOfUndurableLayers,
     /// H2: later uploads overtake a stalled one.
     StalledUpload,
     /// H3: a paused owner wakes up after its log was collected.
@@ -427,6 +434,11 @@ impl Scenario {
             }
             Self::DamagedCopies => zone_outages::run_damaged_copies().await,
             Self::BucketOutageUnderLoad => zone_outages::run_bucket_outage_under_load().await,
+            Self::FaultsBesideSpills => large_transactions::run_faults_beside_spills().await,
+            Self::KilledLargeTransactions => {
+                large_transactions::run_killed_large_transactions().await
+            }
+            Self::ReadOfUndurableLayers => large_transactions::run_read_of_undurable_layers().await,
             Self::LargeCommit => hazards::run_large_commit().await,
             Self::StalledUpload => hazards::run_stalled_upload().await,
             Self::PausedOwner => hazards::run_paused_owner().await,

@@ -28,6 +28,13 @@ pub async fn run_random_faults(has_zones: bool) -> Result<(), Failure> {
         let bucket_count = choose_item(&[0, 1, 3, 3, 3, 3, 3, 3]);
         config.log_bucket_numbers = Some((0..bucket_count).collect());
     }
+    inject_random_faults(config, has_zones).await
+}
+
+pub(super) async fn inject_random_faults(
+    config: ClusterConfig,
+    has_zones: bool,
+) -> Result<(), Failure> {
     let cluster = Cluster::new(config);
     draw_background_faults(&cluster);
     let spare_count = random::generate_integer(0..cluster.machines.len().min(2));
@@ -78,7 +85,7 @@ fn choose_duration(milliseconds: &[u64]) -> Duration {
     Duration::from_millis(choose_item(milliseconds))
 }
 
-fn draw_cluster_config() -> ClusterConfig {
+pub(super) fn draw_cluster_config() -> ClusterConfig {
     let machine_count = choose_item(&[1, 2, 2, 3, 3, 3, 4, 5]);
     let shard_count = choose_item(&[1, 2, 3, 4, 8]);
     let mut config = ClusterConfig::new(machine_count, shard_count, random::generate_integer(1..6));

@@ -100,6 +100,25 @@ fn writes_wait_for_merges_past_their_bound() {
 }
 
 #[test]
+fn guarantees_hold_for_commits_that_spill() {
+    let summary = assert_seeds_pass(Scenario::FaultsBesideSpills, 200);
+    for event in ["flotilla_large_commits_total", "fault.scratch_write"] {
+        assert!(summary.coverage.get_count(event) >= 10, "{event} is too rare");
+    }
+}
+
+#[test]
+fn kill_leaves_all_of_a_large_transaction_or_none() {
+    let summary = assert_seeds_pass(Scenario::KilledLargeTransactions, 20);
+    assert_eq!(summary.coverage.get_count("flotilla_large_commits_total"), 20);
+}
+
+#[test]
+fn large_commit_is_not_shown_before_it_is_durable() {
+    assert_seeds_pass(Scenario::ReadOfUndurableLayers, 2);
+}
+
+#[test]
 fn idle_shard_is_merged_after_a_failed_merge() {
     assert_seeds_pass(Scenario::IdleAfterStalledMerges, 2);
 }

@@ -112,7 +112,7 @@ impl Execution<'_> {
             failure => self.explain_timeout(failure),
         });
         self.update_transaction(kind, result.as_ref().err());
-        result.map_err(|failure| explain_vacuum_failure(kind, failure))
+        result
     }
 
     pub(super) fn describe(&mut self, sql: &str) -> Result<(), Failure> {
@@ -236,21 +236,6 @@ fn rewrite_statement<'a>(
         connection.prepare(sql, Preparation::Description)?;
     }
     Ok(kind.rewrite(sql))
-}
-
-fn explain_vacuum_failure(kind: StatementKind, failure: Failure) -> Failure {
-    match failure {
-        Failure::Sqlite(error)
-            if kind == StatementKind::Vacuum && error.get_code_name() == "SQLITE_NOMEM" =>
-        {
-            let message = format!(
-                "{error}. VACUUM needs about three times the compacted size; to compact a larger \
-                 database, export it as SQL and import the dump"
-            );
-            Error::new("SQLITE_NOMEM", message).into()
-        }
-        failure => failure,
-    }
 }
 
 pub(super) fn step_statement(

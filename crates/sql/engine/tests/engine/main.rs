@@ -22,6 +22,7 @@ mod reachable_functions;
 mod regexp;
 mod schema_guards;
 mod schema_sharing;
+mod scratch_space;
 mod sql_features;
 mod sqlite_defects;
 mod streams;

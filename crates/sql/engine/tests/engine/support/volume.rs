@@ -142,7 +142,8 @@ impl MemoryVolume {
         let pages: BTreeMap<_, _> = (1..)
             .zip(file.chunks(self.page_size as usize).map(|page| Page::new(page.to_vec())))
             .collect();
-        self.commit(PageChanges { base_transaction_id: 0, page_count: pages.len() as u32, pages })
+        let (page_count, spilled_pages) = (pages.len() as u32, Default::default());
+        self.commit(PageChanges { base_transaction_id: 0, page_count, pages, spilled_pages })
             .unwrap();
     }
 
@@ -151,7 +152,10 @@ impl MemoryVolume {
         Box::new(move |changes, _| volume.commit(changes))
     }
 
-    fn commit(&self, changes: PageChanges) -> Result<u64, VolumeError> {
+    fn commit(&self, mut changes: PageChanges) -> Result<u64, VolumeError> {
+        for (page_number, page) in changes.spilled_pages.read_range(0..=u32::MAX)? {
+            changes.pages.entry(page_number).or_insert(page);
+        }
         let mut state = self.state.lock();
         if let Some(error) = state.commit_error.take() {
             return Err(error);

@@ -1,0 +1,44 @@
+# Transactions larger than memory
+
+## Problem
+
+Sorter runs, temporary tables, the rollback journal and uncommitted pages were all memory, in an account of 256 MiB. So `CREATE INDEX` failed
+with `SQLITE_NOMEM` on 137 MB, and `DROP COLUMN` on 164 MB, although a database may have 10 GiB and neither statement can be split.
+
+## Where the bytes go
+
+| Option | Result |
+|---|---|
+| One shared file with a block allocator | Not built. It needs hole punching that races with reuse, and mixes tenants in one file |
+| **A sparse unnamed file for each of SQLite's files, with page `n` at offset `n`** | Chosen. No allocator, a rewritten page takes no space, and a crash leaves nothing. Memory keeps 4 bytes of checksum for each page |
+
+Each transaction of a script gets its own file, so its commit inside the request moves no byte, and its rollback closes the file.
+
+A failed write leaves the pages in memory, so a node with a dead disk still runs everything that it ran before. A failed read fails the whole
+request, and not only the statement: SQLite ignores some read errors, and the page may belong to an earlier commit of the same request.
+The seeded comparison with plain SQLite found one bug: a failed write damaged the previous copy of a page, which the commit then read although memory hid it.
+
+| Option for the journal | Result |
+|---|---|
+| `journal_mode = OFF`, since a rollback only discards our overlay | Not built. Statement and savepoint rollbacks need the journal |
+| `journal_mode = DELETE` on a temporary file | Not built. Every small transaction would test for a hot journal, and open and delete one |
+| `sqlite3JournalOpen` with a spill size | Not built. It allocates that size at the first write |
+| **Two patches that set the spill size of the open memory journal** | Chosen. A small commit pays one string comparison |
+
+## The commit
+
+A larger blob in the log would make a takeover grow with the transaction. So the commit writes one layer for each changed region, with the base's
+unsnapshotted pages too, and logs `Change::Replace` with the database's whole layer list. Replay reads no page.
+
+| Hazard | Rule | Evidence |
+|---|---|---|
+| A running snapshot rebases the database onto its own layers | It skips a database whose stored version is newer | Without it, 26 of 100 seeds of `faults-beside-spills` fail |
+| A page in a layer counts as durable | The committer keeps the write lock until its record is | Without it, 10 of 10 seeds of `read-of-undurable-layers` fail |
+| A snapshot rebases an unlogged version | The record waits for earlier commits and for its own blob, and is then logged at once | An assertion |
+| The record names packs that no manifest has | `retain_until_checkpoint`, also in replay | No seed needed it: a snapshot that frees them also covers the record |
+
+## A wrong guess
+
+`CREATE INDEX` on 500 MB first took 11 s against SQLite's 1.2 s, and we suspected the disk. The profile had 60% in `sched_yield`. Each opcode is charged for the
+largest block that its request has allocated, and the sorter's buffer of 1 MiB made every opcode a progress check. That buffer, and the bitmap of
+`integrity_check`, no longer count as values.
