@@ -136,7 +136,16 @@ paths:
         content: &database_content
           application/vnd.sqlite3: {}
           application/sql: {}
-      responses: *namespace
+      responses:
+        "200":
+          description: The database, with any warnings
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - { $ref: "#/components/schemas/Namespace" }
+                  - { type: object, properties: { warnings: { type: array, items: { type: string } } } }
+        default: *error
   /v1/namespaces/{name}/export:
     parameters: *name
     get:
@@ -403,6 +412,11 @@ components:
                 minimum: 0
                 maximum: 4294967295
                 description: 0 removes the limit
+              statement_timeout_ms:
+                type: [integer, "null"]
+                minimum: 0
+                maximum: 4294967295
+                description: 0 restores the node's default
   responses:
     Namespace:
       description: The database
@@ -434,6 +448,7 @@ components:
         - block_writes
         - delete_protection
         - max_requests_per_second
+        - statement_timeout_ms
         - commit_count
         - written_bytes
       properties:
@@ -448,7 +463,7 @@ components:
         block_writes: { type: boolean }
         delete_protection: { type: boolean }
         max_requests_per_second: { type: integer, description: 0 for no limit }
-        warnings: { type: array, items: { type: string }, description: "Only in the response to an import, if it has any" }
+        statement_timeout_ms: { type: integer, description: 0 for the node's default }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
     Activity:

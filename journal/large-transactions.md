@@ -25,6 +25,9 @@ The seeded comparison with plain SQLite found one bug: a failed write damaged th
 | `sqlite3JournalOpen` with a spill size | Not built. It allocates that size at the first write |
 | **Two patches that set the spill size of the open memory journal** | Chosen. A small commit pays one string comparison |
 
+SQLite's tests of journals, savepoints, transactions, conflicts, sorts and `VACUUM` ran with assertions in its `inmemory_journal` permutation, with those two patches at a spill
+size of 4 KiB, and gave the same results as without. That needs two properties of our connections: deleting a missing journal succeeds, and no pager with a memory journal is exclusive.
+
 ## The commit
 
 A larger blob in the log would make a takeover grow with the transaction. So the commit writes one layer for each changed region, with the base's

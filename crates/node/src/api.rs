@@ -131,6 +131,7 @@ pub struct RestrictionChanges {
     pub block_writes: Option<bool>,
     pub delete_protection: Option<bool>,
     pub max_requests_per_second: Option<u32>,
+    pub statement_timeout_ms: Option<u32>,
 }
 
 impl RestrictionChanges {
@@ -142,6 +143,7 @@ impl RestrictionChanges {
             max_requests_per_second: self
                 .max_requests_per_second
                 .unwrap_or(old.max_requests_per_second),
+            statement_timeout_ms: self.statement_timeout_ms.unwrap_or(old.statement_timeout_ms),
         }
     }
 }

@@ -14,6 +14,7 @@ mod node;
 mod ownership;
 mod protocol;
 mod routing;
+mod statement_timeout;
 mod status;
 mod token_keys;
 mod warnings;

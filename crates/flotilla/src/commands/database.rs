@@ -93,6 +93,14 @@ pub struct Settings {
     /// Rate limit on SQL requests; 0 removes it
     #[arg(long, value_name = "COUNT")]
     max_requests_per_second: Option<u32>,
+    /// Limit on the execution time of one request's statements, such as 2m; 0s restores the node's default
+    #[arg(long, value_name = "DURATION", value_parser = parse_milliseconds)]
+    #[serde(rename = "statement_timeout_ms")]
+    statement_timeout: Option<u32>,
+}
+
+fn parse_milliseconds(text: &str) -> Result<u32> {
+    Ok(humantime::parse_duration(text)?.as_micros().div_ceil(1000).try_into()?)
 }
 
 pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) -> Result<()> {
@@ -215,11 +223,13 @@ fn format_details(client: &ApiClient, database: &Namespace) -> String {
 
 fn format_restrictions(restrictions: Restrictions) -> String {
     let rate_limit = format!("{} requests per second", restrictions.max_requests_per_second);
+    let timeout = format!("statement timeout of {} ms", restrictions.statement_timeout_ms);
     let descriptions = [
         restrictions.block_reads.then_some("reads blocked"),
         (!restrictions.allows_writes()).then_some("writes blocked"),
         restrictions.delete_protection.then_some("delete protection"),
         (restrictions.max_requests_per_second > 0).then_some(&rate_limit),
+        (restrictions.statement_timeout_ms > 0).then_some(&timeout),
         (restrictions == Restrictions::default()).then_some("none"),
     ];
     descriptions.into_iter().flatten().collect::<Vec<_>>().join(", ")

@@ -12,6 +12,7 @@ mod differential;
 mod fencing;
 mod fixture;
 mod hazards;
+mod large_transactions;
 mod minio;
 mod missing_pack;
 mod moves;

@@ -1,10 +1,11 @@
 //! Presents a database of a shard to the SQL engine.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use flotilla_engine::{Engine, Page, Snapshot, Volume, VolumeError, VolumeId};
-use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey};
+use flotilla_format::{DatabaseId, DatabaseName, ReceiptKey, Restrictions};
 use flotilla_log::ConfirmationTicket;
 use flotilla_pages::{PageError, ReadHistory};
 use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPin};
@@ -12,6 +13,7 @@ use flotilla_shard::{DatabaseView, Shard, ShardContext, VersionChoice, VersionPi
 use super::restrictions::RateCharge;
 use super::{Execution, Executor};
 use crate::Credential;
+use crate::statement_timeout::compute_statement_timeout;
 
 pub(crate) fn create_volume_id(shard: &Shard, database_id: DatabaseId) -> VolumeId {
     VolumeId { database_id: database_id.0, epoch: shard.epoch.0 }
@@ -26,6 +28,8 @@ pub(super) struct ShardVolume {
     ticket: ConfirmationTicket,
     database_id: DatabaseId,
     page_size: u32,
+    size_bytes: u64,
+    restrictions: Restrictions,
     executor: Weak<Executor>,
     receipt_key: Option<ReceiptKey>,
     rate_charge: Option<RateCharge>,
@@ -57,6 +61,8 @@ impl ShardVolume {
             credential: request.credential.clone(),
             database_id: database.metadata.id,
             page_size: database.version.page_size,
+            size_bytes: database.version.get_size(),
+            restrictions: database.metadata.settings.restrictions,
             executor: Arc::downgrade(executor),
             receipt_key: receipt.as_ref().map(|receipt| receipt.key.clone()),
             rate_charge,
@@ -83,6 +89,10 @@ impl Volume for ShardVolume {
 
     fn get_page_size(&self) -> u32 {
         self.page_size
+    }
+
+    fn get_statement_timeout(&self, default_timeout: Duration) -> Duration {
+        compute_statement_timeout(default_timeout, self.restrictions, self.size_bytes)
     }
 
     fn check_access(&self) -> Result<u64, VolumeError> {

@@ -8,12 +8,13 @@ mod forwarded_bodies;
 mod open_requests;
 mod retry;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::{CallError, Cluster, Member, Route};
-use flotilla_format::{IncarnationId, ShardId};
+use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime, get_memory_pressure};
 use flotilla_shard::{MAX_KEPT_RESPONSE_BYTES, OwnedShards, Shard};
 
@@ -24,9 +25,12 @@ use self::retry::{Decision, RetryPolicy};
 use crate::errors::Failure;
 use crate::execution::{Executor, Origin};
 use crate::protocol::{Attempt, ForwardReply, ForwardedRequest, PeerRequest};
-use crate::{NodeConfig, NodeError, Operation, Reply, Request};
+use crate::statement_timeout::compute_statement_timeout;
+use crate::{Credential, NodeConfig, NodeError, Operation, Reply, Request};
 
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(1);
+/// The last part of the request timeout, in which a SQL request looks up its statement timeout.
+const LOOKUP_TIME_DIVISOR: u32 = 4;
 /// The cluster signals each change, so this only bounds a wait.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -52,6 +56,7 @@ pub(crate) struct Router {
     forwarded_bodies: ForwardedBodies,
     shard_count: u32,
     request_timeout: Duration,
+    statement_timeout: Duration,
 }
 
 /// The progress of one request.
@@ -105,6 +110,7 @@ impl Router {
             forwarded_bodies: ForwardedBodies::default(),
             shard_count,
             request_timeout: config.request_timeout,
+            statement_timeout: config.engine.statement_timeout,
         });
         router.runtime.spawn(Pool::Foreground, router.clone().watch_cluster());
         router
@@ -124,17 +130,73 @@ impl Router {
         claims: &impl ShardClaims,
         request: Request,
     ) -> Result<Reply, NodeError> {
-        let (shard, timeout) = (request.database.get_shard(self.shard_count), self.request_timeout);
-        let mut delivery =
-            Delivery { request, shard, open_request: None, policy: RetryPolicy::default() };
-        let attempts =
-            self.runtime.run_with_timeout(timeout, self.run_attempts(claims, &mut delivery));
+        let database =
+            matches!(request.operation, Operation::Sql(_)).then(|| request.database.clone());
+        let mut delivery = self.create_delivery(request);
+        let attempts = async {
+            let mut attempts = pin!(self.run_attempts(claims, &mut delivery));
+            let first_timeout = self.request_timeout - self.request_timeout / LOOKUP_TIME_DIVISOR;
+            if let Some(result) = self.runtime.run_with_timeout(first_timeout, &mut attempts).await
+            {
+                return Ok(result);
+            }
+            // Boxed, so that it does not enlarge the future of each request.
+            let timeout = Box::pin(self.wait_for_timeout(claims, database));
+            tokio::select! {
+                biased;
+                result = attempts => Ok(result),
+                timeout = timeout => Err(timeout),
+            }
+        };
         let cause = match self.runtime.run_until_cancelled(attempts).await {
-            Some(Some(result)) => return result,
-            Some(None) => format!("the request timed out after {timeout:?}"),
+            Some(Ok(result)) => return result,
+            Some(Err(timeout)) => format!("the request timed out after {timeout:?}"),
             None => "the node was fenced".to_owned(),
         };
         Err(delivery.policy.create_error(&cause))
+    }
+
+    fn create_delivery(&self, request: Request) -> Delivery<'_> {
+        let shard = request.database.get_shard(self.shard_count);
+        Delivery { request, shard, open_request: None, policy: RetryPolicy::default() }
+    }
+
+    /// Waits for the last part of the request timeout, and returns the whole. A SQL request to `database` also gets the
+    /// time by which its statement timeout exceeds the node's, if the owner and the store answer in that part.
+    async fn wait_for_timeout(
+        &self,
+        claims: &impl ShardClaims,
+        database: Option<DatabaseName>,
+    ) -> Duration {
+        let fetch_extension = async {
+            let (credential, operation) = (Credential::Admin, Operation::Describe);
+            let request = Request {
+                database: database?,
+                credential,
+                idempotency_key: None,
+                operation,
+                body: Bytes::new(),
+            };
+            let Ok(Reply::Info(info)) =
+                self.run_attempts(claims, &mut self.create_delivery(request)).await
+            else {
+                return None;
+            };
+            let timeout = compute_statement_timeout(
+                self.statement_timeout,
+                info.restrictions,
+                info.size_bytes,
+            );
+            timeout.checked_sub(self.statement_timeout)
+        };
+        let lookup_time = self.request_timeout / LOOKUP_TIME_DIVISOR;
+        let lookup = self.runtime.run_with_timeout(lookup_time, fetch_extension);
+        let (extension, ()) = futures::join!(lookup, self.runtime.sleep(lookup_time));
+        let Some(extension) = extension.flatten().filter(|extension| !extension.is_zero()) else {
+            return self.request_timeout;
+        };
+        self.runtime.sleep(extension).await;
+        self.request_timeout + extension
     }
 
     async fn run_attempts<'a>(

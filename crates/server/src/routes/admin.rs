@@ -49,6 +49,7 @@ struct DatabaseSettings {
     block_writes: Option<bool>,
     delete_protection: Option<bool>,
     max_requests_per_second: Option<u32>,
+    statement_timeout_ms: Option<u32>,
     allow_attach: Disabled,
     block_reason: Disabled,
     bottomless_db_id: Disabled,
@@ -64,9 +65,13 @@ struct DatabaseSettings {
 
 impl DatabaseSettings {
     fn get_restrictions(&self) -> RestrictionChanges {
-        let Self { block_reads, block_writes, delete_protection, max_requests_per_second, .. } =
-            *self;
-        RestrictionChanges { block_reads, block_writes, delete_protection, max_requests_per_second }
+        RestrictionChanges {
+            block_reads: self.block_reads,
+            block_writes: self.block_writes,
+            delete_protection: self.delete_protection,
+            max_requests_per_second: self.max_requests_per_second,
+            statement_timeout_ms: self.statement_timeout_ms,
+        }
     }
 }
 
@@ -118,7 +123,7 @@ async fn create_database(
     Options { body, .. }: Options<DatabaseSettings>,
 ) -> NamespaceResult {
     if body.get_restrictions().apply_to(Restrictions::default()) != Restrictions::default() {
-        let message = "blocks, delete_protection and max_requests_per_second are set with /config";
+        let message = "blocks, delete_protection, max_requests_per_second and statement_timeout_ms are set with /config";
         return Err(ApiError::new(ErrorCode::BadRequest, message));
     }
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());

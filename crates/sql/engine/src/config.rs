@@ -10,7 +10,7 @@ pub struct EngineConfig {
     /// Without it, sorts, journals and uncommitted pages are limited by `memory`.
     pub scratch_space: Option<Arc<ScratchSpace>>,
     pub max_response_bytes: usize,
-    /// The execution time of all statements of one request.
+    /// The execution time of all statements of one request, unless its `Volume` has another.
     pub statement_timeout: Duration,
     /// The time that a request may wait for the write lock or for a thread.
     pub queue_timeout: Duration,

@@ -150,10 +150,11 @@ impl Engine {
             };
             abandonment.run_until_cancelled(transaction_timeout).await;
             if has_effects {
-                self.runtime.sleep(self.config.statement_timeout).await;
+                let timeout = volume.get_statement_timeout(self.config.statement_timeout);
+                self.runtime.sleep(timeout).await;
                 // The repetition would start from nothing, and be interrupted at the same point.
                 while transaction_deadline.is_none() && volume.check_for_repetition() {
-                    self.runtime.sleep(self.config.statement_timeout).await;
+                    self.runtime.sleep(timeout).await;
                 }
             }
             token.cancel();

@@ -1,6 +1,7 @@
 //! What the engine requires of page storage.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,6 +25,11 @@ pub trait Volume: Send + Sync {
 
     /// Returns the page size, which never changes.
     fn get_page_size(&self) -> u32;
+
+    /// Returns the limit on the execution time of the request's statements.
+    fn get_statement_timeout(&self, default_timeout: Duration) -> Duration {
+        default_timeout
+    }
 
     /// Returns the database's present size limit, or `Closed` if the request's credential is no longer
     /// valid. Both can change while a request waits, so the engine calls it for each statement, after

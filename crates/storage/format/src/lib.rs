@@ -12,6 +12,7 @@ mod log_buckets;
 mod metadata;
 mod receipt_file;
 mod record;
+mod restrictions;
 mod segment;
 mod v1;
 mod v2;

@@ -86,6 +86,7 @@ pub struct DatabaseSettings {
     pub token_generation: u32,
     /// Tokens that were issued elsewhere before this time are revoked.
     pub tokens_valid_from_ms: u64,
+    #[serde(with = "crate::restrictions")]
     pub restrictions: Restrictions,
 }
 
@@ -98,6 +99,8 @@ pub struct Restrictions {
     pub delete_protection: bool,
     /// 0 for no limit.
     pub max_requests_per_second: u32,
+    /// 0 for the node's default.
+    pub statement_timeout_ms: u32,
 }
 
 impl Restrictions {

@@ -21,6 +21,7 @@ const SETTINGS: DatabaseSettings = DatabaseSettings {
         block_writes: false,
         delete_protection: false,
         max_requests_per_second: 0,
+        statement_timeout_ms: 0,
     },
 };
 const PAGE_SIZE: u32 = 512;
@@ -405,5 +406,33 @@ proptest! {
         }
         entries.sort_by_key(|entry| (entry.shard, entry.sequence));
         prop_assert_eq!(decoded, entries);
+    }
+}
+
+#[test]
+fn records_that_version_4_has_added_match_their_golden_files() {
+    let restrictions = Restrictions {
+        max_requests_per_second: u32::MAX,
+        statement_timeout_ms: 90_000,
+        ..SETTINGS.restrictions
+    };
+    let layers = vec![create_layer(&create_sample_pages()).0];
+    for (name, change) in [
+        (
+            "record-timeout",
+            Change::Configure { settings: DatabaseSettings { restrictions, ..SETTINGS } },
+        ),
+        (
+            "record-replace",
+            Change::Replace {
+                transaction_id: 2,
+                page_count: 7,
+                layers,
+                pack_sizes: vec![(PACK, 999)],
+            },
+        ),
+    ] {
+        let record = Record { change, ..create_records().remove(0) };
+        assert_eq!(Record::decode(&read_golden_file(name, 4, &record.encode())), Ok(record));
     }
 }

@@ -179,7 +179,7 @@ impl<'a> Execution<'a> {
             aborts_on_step_error: client.rewrites_scripts || job.plan.is_closing_transaction(),
             is_in_batch: false,
             output: Output::new(endpoint, database, engine.config.max_response_bytes),
-            deadline: now + engine.config.statement_timeout,
+            deadline: now + volume.get_statement_timeout(engine.config.statement_timeout),
             statement_count: 0,
             snapshot_choice: None,
             tracks_reads,

@@ -180,7 +180,7 @@ impl Execution<'_> {
             return failure;
         }
         self.database.account.record_violation();
-        let timeout = self.engine.config.statement_timeout;
+        let timeout = self.volume.get_statement_timeout(self.engine.config.statement_timeout);
         let message = format!("the request's statements exceeded the time limit of {timeout:?}");
         Error::new("STATEMENT_TIMEOUT", message).into()
     }

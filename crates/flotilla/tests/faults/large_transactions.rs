@@ -1,0 +1,67 @@
+//! Statements that exceed a database's memory, and those that exceed the node's timeouts.
+
+use anyhow::{Result, ensure};
+use flotilla_testkit::{CacheState, Cluster};
+use futures::future::try_join_all;
+use serde_json::json;
+
+use crate::fixture::configure_cluster;
+use crate::tenants::ENDLESS_QUERY;
+
+/// 80 MB in each of twelve databases. In memory, an update took twice that, and all had 512 MiB.
+#[tokio::test(flavor = "multi_thread")]
+async fn large_updates_of_many_databases_succeed_at_once_and_survive_a_kill() -> Result<()> {
+    const FILL_TABLE: [&str; 2] = [
+        "CREATE TABLE items (value, padding)",
+        "INSERT INTO items SELECT 0, zeroblob(4000) FROM generate_series(1, 20000)",
+    ];
+    let cluster =
+        Cluster::start(configure_cluster(1).with_node_flag("--statement-timeout", "2m")).await?;
+    let (client, names) =
+        (&cluster.get_client(0), Vec::from_iter((0..12).map(|index| format!("app-{index}"))));
+    try_join_all(names.iter().map(|name| client.create_database(name))).await?;
+    for statements in [&FILL_TABLE[..], &["UPDATE items SET value = rowid"]] {
+        try_join_all(names.iter().map(|name| client.execute_sql(name, statements))).await?;
+    }
+    ensure!(cluster.sum_metric("flotilla_large_commits_total").await? == 24.0);
+
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Deleted).await?;
+    cluster.wait_until_healthy().await?;
+    let query = "SELECT count(*) FROM items WHERE value = rowid AND (SELECT * FROM pragma_quick_check) = 'ok'";
+    let counts = try_join_all(names.iter().map(|name| client.query_integer(name, query))).await?;
+    ensure!(counts == [20_000; 12], "{counts:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_timeout_of_a_database_is_durable_and_extends_the_request_timeout() -> Result<()>
+{
+    let config = configure_cluster(2)
+        .with_node_flag("--statement-timeout", "100ms")
+        .with_node_flag("--request-timeout", "4s");
+    let cluster = Cluster::start(config).await?;
+    let client = cluster.get_client(0);
+    client.create_database("app").await?;
+    let set_timeout = async |timeout_ms: u32| {
+        let body = json!({"statement_timeout_ms": timeout_ms});
+        client.post_json("/v1/namespaces/app/config", &body).await?.require_success()
+    };
+    let check_timeout = async |node_index, expected: &str| {
+        let error =
+            cluster.get_client(node_index).query_integer("app", ENDLESS_QUERY).await.unwrap_err();
+        ensure!(
+            error.to_string().contains(&format!("exceeded the time limit of {expected}")),
+            "{error}"
+        );
+        Ok(())
+    };
+    set_timeout(5000).await?;
+    cluster.kill_all_nodes();
+    cluster.start_stopped_nodes(CacheState::Deleted).await?;
+    cluster.wait_until_settled().await?;
+    ensure!(client.describe_database("app").await?["statement_timeout_ms"] == 5000);
+    try_join_all([check_timeout(0, "5s"), check_timeout(1, "5s")]).await?;
+    set_timeout(0).await?;
+    check_timeout(0, "100ms").await
+}
