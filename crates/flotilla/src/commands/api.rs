@@ -15,7 +15,7 @@ use super::exit::Failure;
 use crate::node::ADMIN_TOKEN_VARIABLE;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Twice the time for which a node holds a request by default. Transfers have no timeout here.
+/// Twice the time for which a node holds a request by default. Transfers and `post_json` have no timeout here.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The first probe opens the connection of all later ones, before the node can reach its limit on connections.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -135,12 +135,17 @@ impl ApiClient {
         self.fetch_json(self.build_request(Method::GET, path)).await
     }
 
+    /// It has no timeout of its own, since a database's statements may run for any time. The node enforces one.
     pub async fn post_json<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &serde_json::Value,
     ) -> Result<T> {
-        self.fetch_json(self.build_request(Method::POST, path).json(body)).await
+        let response = self.fetch_json(self.build_transfer_request(Method::POST, path).json(body));
+        self.run_while_responsive(response).await.unwrap_or_else(|error| {
+            let error = BrokenConnection { url: self.url.to_string(), cause: error.to_string() };
+            Err(error).context(Failure::OutcomeUnknown)
+        })
     }
 
     pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
