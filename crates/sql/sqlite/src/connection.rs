@@ -61,8 +61,6 @@ pub struct Connection {
     is_schema_verified: Cell<bool>,
     pub(crate) renames: RefCell<Vec<Rename>>,
     pub(crate) dropped_parents: RefCell<Vec<DroppedParent>>,
-    /// See `record_foreign_key_suspension`.
-    pub(crate) has_suspended_keys: Cell<bool>,
     /// The results of `query` during `run_with_metered_results`.
     result_charge: RefCell<Option<Charge>>,
     /// Set during `run_in_open_transaction`.
@@ -106,7 +104,6 @@ impl Connection {
             is_schema_verified: Cell::new(true),
             renames: RefCell::default(),
             dropped_parents: RefCell::default(),
-            has_suspended_keys: Cell::new(false),
             result_charge: RefCell::default(),
             requires_transaction: Cell::new(false),
         };

@@ -48,7 +48,7 @@ impl Connection {
     /// Call it before `sql`, which is a COMMIT or a RELEASE. `account` is that of the connection.
     pub fn check_commit(&self, sql: &str, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let is_release = Lexer::new(sql).accept(&["RELEASE"]);
-        self.recount_deferred_violations(account, is_release)?;
+        self.recount_deferred_violations(account)?;
         let is_outermost_savepoint = || {
             let name = Lexer::new(sql).last().map(|token| convert_name(&token.get_name()));
             let name = name.expect("the statement has a keyword");
@@ -67,45 +67,18 @@ impl Connection {
         self.check_uncommitted_drops()
     }
 
-    fn recount_deferred_violations(
-        &self,
-        account: &Arc<MemoryAccount>,
-        is_release: bool,
-    ) -> Result<(), Error> {
+    fn recount_deferred_violations(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let (has_skipped_keys, has_counted_violations) = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys != 0, state.has_counted_violations != 0)
         });
-        let omits_unresolved_keys = if self.is_autocommit() {
+        if self.is_autocommit() || !has_skipped_keys {
             return Ok(());
-        } else if has_skipped_keys {
-            // By itself, neither a plain drop nor a key without a matching unique index fails a commit.
-            !has_counted_violations
-        } else if self.has_suspended_keys.get() && has_counted_violations && !is_release {
-            // Such a key fails only a commit that SQLite would fail too, so its violation cannot be dropped.
-            !self.has_violations()
-        } else {
-            return Ok(());
-        };
-        let violations = self.list_violations(omits_unresolved_keys)?;
+        }
+        // By itself, neither a missing parent table nor a key without a matching unique index counts.
+        let violations = self.list_violations(!has_counted_violations)?;
         let count = self.count_new_violations(violations, account)?;
         // SAFETY: The handle is open.
         unsafe { extension::flotilla_set_violation_count(self.get_handle(), count) };
-        Ok(())
-    }
-
-    /// If foreign keys are off, makes the COMMIT count the rows, provided that SQLite counts a violation now or later.
-    /// The repair of an uncounted violation would offset that one, and its own repair may not be counted.
-    pub fn record_foreign_key_suspension(&self) -> Result<(), Error> {
-        if !self.handle.db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY)?
-            && !self.has_suspended_keys.replace(true)
-        {
-            let has_violations = self.has_violations();
-            self.context.with_state(|state| {
-                if state.has_skipped_foreign_keys == 0 {
-                    state.has_counted_violations = has_violations.into();
-                }
-            });
-        }
         Ok(())
     }
 
@@ -256,7 +229,6 @@ impl Connection {
         }
         self.renames.take();
         self.dropped_parents.borrow_mut().retain(DroppedParent::is_committed);
-        self.has_suspended_keys.set(false);
         let initial_foreign_keys = self.context.with_state(|state| {
             (state.has_skipped_foreign_keys, state.has_kept_violations) = (0, 0);
             state.has_disabled_keys_in_transaction = 0;

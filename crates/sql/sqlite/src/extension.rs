@@ -26,7 +26,6 @@ pub(crate) struct State {
     /// Nonzero if a schema change of this transaction has ignored foreign keys.
     pub has_skipped_foreign_keys: c_int,
     /// Nonzero if SQLite's count of deferred violations was not zero at that change, or at any time since.
-    /// Without such a change, it starts at `record_foreign_key_suspension`.
     pub has_counted_violations: c_int,
     /// Nonzero if `PRAGMA foreign_keys = IMMEDIATE` has kept violations in this transaction.
     pub has_kept_violations: c_int,
