@@ -31,13 +31,26 @@ impl CacheFile {
 
 impl CacheDevice for CacheFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.threads.read_file(&self.file, buffer, offset, compute_timeout(buffer.len()))
+        match read_without_blocking(&self.file, buffer, offset) {
+            Ok(true) => Ok(()),
+            _ => self.threads.read_file(&self.file, buffer, offset, compute_timeout(buffer.len())),
+        }
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let (file, bytes) = (self.file.clone(), bytes.to_vec());
         self.threads.run_call(compute_timeout(bytes.len()), move || file.write_at(&bytes, offset))
     }
+}
+
+/// Returns whether the kernel had all of the bytes in memory.
+pub(super) fn read_without_blocking(
+    file: &File,
+    buffer: &mut [u8],
+    offset: u64,
+) -> rustix::io::Result<bool> {
+    let length = buffer.len();
+    Ok(preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)? == length)
 }
 
 fn compute_timeout(byte_count: usize) -> Duration {
@@ -81,13 +94,9 @@ impl DiskThreads {
         offset: u64,
         timeout: Duration,
     ) -> io::Result<()> {
-        let length = buffer.len();
-        let slices = &mut [IoSliceMut::new(buffer)];
-        if preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) != Ok(length) {
-            let (file, mut bytes) = (file.clone(), vec![0; length]);
-            let read = move || file.read_at(&mut bytes, offset).map(|()| bytes);
-            buffer.copy_from_slice(&self.run_call(timeout, read)?);
-        }
+        let (file, mut bytes) = (file.clone(), vec![0; buffer.len()]);
+        let read = move || file.read_at(&mut bytes, offset).map(|()| bytes);
+        buffer.copy_from_slice(&self.run_call(timeout, read)?);
         Ok(())
     }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_sqlite::{Page, ScratchDisk, ScratchFile};
+use rustix::io::Errno;
 
-use super::cache_device::DiskThreads;
+use super::cache_device::{DiskThreads, read_without_blocking};
 
 /// A timeout fails a transaction, so it allows for the kernel's throttling of a heavy writer.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -50,7 +51,12 @@ impl UnnamedFile {
 
 impl ScratchFile for UnnamedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.threads.read_file(self.get_file(), buffer, offset, TIMEOUT)
+        match read_without_blocking(self.get_file(), buffer, offset) {
+            Ok(true) => Ok(()),
+            // As on tmpfs. A hand-off to another thread for each page would dominate a large statement.
+            Err(Errno::OPNOTSUPP) => self.get_file().read_exact_at(buffer, offset),
+            _ => self.threads.read_file(self.get_file(), buffer, offset, TIMEOUT),
+        }
     }
 
     fn write_pages(&self, pages: Vec<(u64, Page)>) -> io::Result<()> {

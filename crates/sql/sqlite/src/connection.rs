@@ -1,6 +1,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, c_int};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use flotilla_runtime::Runtime;
@@ -158,6 +159,7 @@ impl Connection {
 
     pub fn set_max_size(&self, max_size_bytes: u64) {
         self.context.file.borrow_mut().max_size_bytes = max_size_bytes;
+        self.context.meter.max_database_bytes.store(max_size_bytes, Relaxed);
     }
 
     /// Sets the monotonic time at which statements fail with `Error::Timeout`.

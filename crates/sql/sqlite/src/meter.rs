@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
@@ -19,6 +19,8 @@ pub(crate) struct Meter {
     reservation: Mutex<Reservation>,
     is_enforced: AtomicBool,
     failed_allocation_count: AtomicUsize,
+    /// The size limit of the connection's database, from which that of its scratch space follows.
+    pub max_database_bytes: AtomicU64,
 }
 
 impl Meter {
@@ -29,6 +31,7 @@ impl Meter {
             reservation: Mutex::new(account.create_reservation()),
             is_enforced: AtomicBool::new(true),
             failed_allocation_count: AtomicUsize::new(0),
+            max_database_bytes: AtomicU64::new(u64::MAX),
         })
     }
 

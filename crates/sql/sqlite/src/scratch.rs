@@ -8,8 +8,13 @@ use std::{fmt, io};
 
 use crate::{MemoryAccount, Page};
 
-/// Each file counts as at least this fraction of the quota, which so bounds the descriptors too.
-const MAX_FILE_COUNT: u64 = 1024;
+/// Each file counts as at least the smaller of this size and this fraction of the quota, which so bounds the descriptors too.
+const MIN_FILE_BYTES: u64 = 64 << 20;
+const MIN_FILE_DIVISOR: u64 = 1024;
+/// A database may hold this multiple of its size limit. VACUUM needs three times its size.
+const SIZE_LIMIT_FACTOR: u64 = 4;
+/// A sort can be much larger than a small database.
+const MIN_DATABASE_LIMIT_BYTES: u64 = 1 << 30;
 
 /// It may fail, or return wrong bytes, at any time. Its calls may block, but not forever.
 pub trait ScratchDisk: Send + Sync {
@@ -40,6 +45,10 @@ pub(crate) enum ScratchError {
          its {max_bytes} bytes (--scratch-space) free"
     )]
     Quota { account_bytes: u64, max_bytes: u64 },
+    #[error(
+        "the database's requests need more than {limit_bytes} bytes of scratch space, which its max_size_bytes allows"
+    )]
+    Database { limit_bytes: u64 },
     #[error("the node cannot write to its scratch space: {0}")]
     Io(#[from] io::Error),
 }
@@ -68,9 +77,12 @@ impl ScratchSpace {
     pub(crate) fn create_file(
         self: &Arc<Self>,
         account: Arc<MemoryAccount>,
+        max_database_bytes: u64,
     ) -> Result<(Box<dyn ScratchFile>, ScratchCharge), ScratchError> {
-        let mut charge = ScratchCharge { space: self.clone(), account, size_bytes: 0 };
-        charge.grow(self.max_bytes.div_ceil(MAX_FILE_COUNT).max(1))?;
+        let limit_bytes =
+            max_database_bytes.saturating_mul(SIZE_LIMIT_FACTOR).max(MIN_DATABASE_LIMIT_BYTES);
+        let mut charge = ScratchCharge { space: self.clone(), account, limit_bytes, size_bytes: 0 };
+        charge.grow((self.max_bytes / MIN_FILE_DIVISOR).clamp(1, MIN_FILE_BYTES))?;
         Ok((self.disk.create_file()?, charge))
     }
 }
@@ -85,6 +97,8 @@ impl fmt::Debug for ScratchSpace {
 pub(crate) struct ScratchCharge {
     space: Arc<ScratchSpace>,
     account: Arc<MemoryAccount>,
+    /// For all charges of `account`.
+    limit_bytes: u64,
     size_bytes: u64,
 }
 
@@ -97,6 +111,9 @@ impl ScratchCharge {
             return Ok(());
         }
         let account_bytes = self.account.scratch_bytes.load(Relaxed);
+        if account_bytes + increase > self.limit_bytes {
+            return Err(ScratchError::Database { limit_bytes: self.limit_bytes });
+        }
         let limit = max_bytes.saturating_sub(account_bytes + increase);
         let add = |used_bytes: u64| Some(used_bytes + increase).filter(|&sum| sum <= limit);
         (self.space.used_bytes.try_update(Relaxed, Relaxed, add))
@@ -111,5 +128,41 @@ impl Drop for ScratchCharge {
     fn drop(&mut self) {
         self.space.used_bytes.fetch_sub(self.size_bytes, Relaxed);
         self.account.scratch_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryBudget, MemoryLimits};
+
+    struct NullDisk;
+
+    impl ScratchDisk for NullDisk {
+        fn create_file(&self) -> io::Result<Box<dyn ScratchFile>> {
+            Ok(Box::new(Self))
+        }
+    }
+
+    impl ScratchFile for NullDisk {
+        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+            unreachable!("the test only counts files")
+        }
+
+        fn write_pages(&self, _: Vec<(u64, Page)>) -> io::Result<()> {
+            unreachable!("the test only counts files")
+        }
+    }
+
+    #[test]
+    fn database_gets_the_smaller_of_its_own_limit_and_half_of_the_quota() {
+        let space = ScratchSpace::new(NullDisk, 64 << 30, 0);
+        for (max_database_bytes, expected_gib) in [(1 << 20, 1), (2 << 30, 8), (100 << 30, 32)] {
+            let account = MemoryBudget::new(MemoryLimits::default()).create_account();
+            let create_file = || space.create_file(account.clone(), max_database_bytes).ok();
+            let _files: Vec<_> = std::iter::from_fn(create_file).collect();
+            assert_eq!(space.get_used_bytes(), expected_gib << 30);
+        }
+        assert_eq!(space.get_used_bytes(), 0);
     }
 }

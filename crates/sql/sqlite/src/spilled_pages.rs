@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -140,7 +141,9 @@ impl SpilledPages {
                 .get_scratch_space()
                 .expect("only an account with scratch space spills")
                 .clone();
-            let (file, disk_charge) = scope::leave(|| space.create_file(account))?;
+            let (file, disk_charge) = scope::leave(|| {
+                space.create_file(account, meter.max_database_bytes.load(Relaxed))
+            })?;
             let (checksums, memory_charge) = (BTreeMap::new(), Charge::new(meter.clone()));
             let file = SpillFile {
                 file,
