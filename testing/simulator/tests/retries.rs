@@ -45,7 +45,7 @@ fn revoked_token_commits_no_waiting_write() {
 }
 
 #[test]
-fn replaced_owner_answers_no_read_of_an_open_transaction() {
+fn replaced_owner_stops_answering_an_open_transaction() {
     assert_seeds_pass(Scenario::RevocationAfterTakeover, 10);
 }
 

@@ -13,8 +13,8 @@ use crate::{ErrorCode, NodeError, Operation, Reply};
 
 /// Every request to a damaged database fails, and one log line for each would flood the log.
 const STORAGE_LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// Shorter than the detection of a failure, so that a replaced owner also stops answering the writes of
-/// its open transactions. Their `COMMIT` fails in any case, whatever the clock does.
+/// Shorter than the detection of a failure, so that a replaced owner also stops answering its open
+/// transactions. Whatever the clock does, they see only their confirmed snapshots, and their writes never commit.
 const RECENT_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
 
 /// Returns whether `code` follows from the request itself or from this node's load, or reports no outcome.

@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_engine::{
-    Access, Committer, PageChanges, SqlError, SqlOutcome, SqlRequest, VolumeError,
-    continues_transaction,
+    Access, Committer, Confirmation, PageChanges, ReleaseCondition, SqlError, SqlOutcome,
+    SqlRequest, StreamEffect, VolumeError, continues_transaction,
 };
 use flotilla_format::{DatabaseId, DatabaseMetadata, Receipt};
 use flotilla_pages::PageError;
@@ -115,11 +115,16 @@ impl Execution {
             Err(error) => return Err(self.convert_error(error).await),
         };
         let Some(ticket) = ticket else {
-            if let Some(origin) = origin.filter(|_| outcome.has_changed_stream) {
+            if let Some(origin) = origin.filter(|_| outcome.stream_effect != StreamEffect::None) {
                 executor.attempts.keep_stream_outcome(&origin.get_key(), volume_id, &outcome);
             }
-            let holds_write = outcome.has_changed_stream && outcome.may_write;
-            if let Some(key) = outcome_key.filter(|_| outcome.has_consumed_baton || holds_write) {
+            let is_unrepeatable = match outcome.stream_effect {
+                StreamEffect::None => false,
+                // A repetition would wait for this attempt's write lock.
+                StreamEffect::Opened => outcome.may_write,
+                StreamEffect::Continued => true,
+            };
+            if let Some(key) = outcome_key.filter(|_| is_unrepeatable) {
                 executor.keyed_outcomes.keep_outcome(key, &outcome);
             }
             return self.release_outcome(database_id, outcome, client_receipt).await;
@@ -145,12 +150,15 @@ impl Execution {
         outcome: SqlOutcome,
         client_receipt: Option<Receipt>,
     ) -> Result<Reply, Failure> {
-        // Only the present owner knows that no other attempt with the client's key has committed.
-        let needs_confirmation = outcome.needs_confirmation
-            || outcome.has_lost_stream
-            || client_receipt.is_some()
-            || outcome.needs_recent_confirmation && !self.has_recent_confirmation();
-        let durability = self.wait_until_state_is_durable(id, outcome.transaction_id);
+        let ReleaseCondition { transaction_id, confirmation } = outcome.condition;
+        let needs_confirmation = match confirmation {
+            // Only the present owner knows that no other attempt with the client's key has committed.
+            _ if client_receipt.is_some() => true,
+            Confirmation::None => false,
+            Confirmation::Recent => !self.has_recent_confirmation(),
+            Confirmation::Fresh => true,
+        };
+        let durability = self.wait_until_state_is_durable(id, transaction_id);
         match (client_receipt, &outcome.response) {
             (Some(receipt), Ok(body))
                 if outcome.may_write && !is_mutated(Mutation::SkipFailureReceipt) =>

@@ -58,7 +58,8 @@ async fn execute(engine: &Arc<Engine>, volume: &Arc<MemoryVolume>, body: Bytes) 
         abandonment: Default::default(),
     };
     let outcome = engine.execute(volume.clone(), request, volume.create_committer(), || ()).await;
-    assert!(!outcome.expect("the request was refused").needs_confirmation, "it did not commit");
+    let confirmation = outcome.expect("the request was refused").condition.confirmation;
+    assert_eq!(confirmation, flotilla_engine::Confirmation::None, "it did not commit");
 }
 
 fn get_cpu_time() -> Duration {

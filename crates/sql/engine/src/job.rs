@@ -11,7 +11,8 @@ use crate::database::Database;
 use crate::plan::Plan;
 use crate::stream::Stream;
 use crate::{
-    Access, Engine, ErrorCode, SessionState, SqlError, SqlOptions, SqlOutcome, Volume, VolumeError,
+    Access, Confirmation, Engine, ErrorCode, ReleaseCondition, SessionState, SqlError, SqlOptions,
+    SqlOutcome, StreamEffect, Volume, VolumeError,
 };
 
 pub(crate) struct Job {
@@ -21,7 +22,8 @@ pub(crate) struct Job {
     pub access: Access,
     /// The baton that the request consumed, or that stands for the one which its client has lost.
     pub baton: Option<Baton>,
-    /// See `SqlOutcome::has_lost_stream`.
+    /// Whether the baton found no stream to continue, or an aborted transaction. The stream may be intact on a
+    /// successor, so the node must confirm that it has none.
     pub has_lost_stream: bool,
 }
 
@@ -115,15 +117,13 @@ impl Job {
 
     /// Returns an outcome that shows no state of the database.
     pub fn create_outcome(&self, response: Result<Bytes, SqlError>) -> SqlOutcome {
+        let confirmation =
+            if self.has_lost_stream { Confirmation::Fresh } else { Confirmation::None };
         SqlOutcome {
             response,
-            transaction_id: 0,
-            needs_confirmation: false,
-            needs_recent_confirmation: false,
+            condition: ReleaseCondition { transaction_id: 0, confirmation },
+            stream_effect: self.baton.map_or(StreamEffect::None, |_| StreamEffect::Continued),
             may_write: self.access == Access::ReadWrite && self.plan.may_write(),
-            has_changed_stream: self.baton.is_some(),
-            has_consumed_baton: self.baton.is_some(),
-            has_lost_stream: self.has_lost_stream,
         }
     }
 }

@@ -40,7 +40,8 @@ pub use refusal::{
     write_errors,
 };
 pub use request::{
-    Access, BatonLoss, ClientTraits, Endpoint, SqlError, SqlOptions, SqlOutcome, SqlRequest,
+    Access, BatonLoss, ClientTraits, Confirmation, Endpoint, ReleaseCondition, SqlError,
+    SqlOptions, SqlOutcome, SqlRequest, StreamEffect,
 };
 pub use session_url::{SESSION_SEGMENT, SessionState};
 pub use sql::prepares_later_statements;

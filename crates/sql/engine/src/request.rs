@@ -81,29 +81,53 @@ pub struct SqlRequest {
     pub abandonment: CancellationToken,
 }
 
-/// A response, and the conditions on which it may be sent.
+/// The proof of its ownership that a node needs before it sends a response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Confirmation {
+    /// The response shows no state of the database, or its own commit is the proof.
+    #[default]
+    None,
+    /// One from just before the request. The response shows only its transaction's own writes, and a snapshot
+    /// that was confirmed when it was taken (journal/interactive-transactions.md).
+    Recent,
+    /// A store request that was sent after the request arrived.
+    Fresh,
+}
+
+/// What the output gate awaits before a response may leave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReleaseCondition {
+    /// The highest transaction id that the response can show, which must be durable.
+    pub transaction_id: u64,
+    pub confirmation: Confirmation,
+}
+
+impl ReleaseCondition {
+    /// Adds the condition of another part of the response.
+    pub fn require(&mut self, transaction_id: u64, confirmation: Confirmation) {
+        self.transaction_id = self.transaction_id.max(transaction_id);
+        self.confirmation = self.confirmation.max(confirmation);
+    }
+}
+
+/// What a request has done to streams. After any but `None`, another attempt would get another response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamEffect {
+    None,
+    /// It has left state in a new stream.
+    Opened,
+    /// It has consumed a baton.
+    Continued,
+}
+
 #[derive(Clone)]
 pub struct SqlOutcome {
     /// A body with status 200, or an error that can depend on what the statements have read.
     pub response: Result<Bytes, SqlError>,
-    /// The highest transaction id that the response can show, which must be durable first.
-    pub transaction_id: u64,
-    /// Whether the node must confirm that it still owns the database. False if the request called
-    /// its `Committer`, or shows no database state.
-    pub needs_confirmation: bool,
-    /// Whether the response shows the success of writes in a transaction that was confirmed when it began.
-    /// They stand only if it commits, so a confirmation from just before the request is enough.
-    pub needs_recent_confirmation: bool,
+    pub condition: ReleaseCondition,
+    pub stream_effect: StreamEffect,
     /// Whether another attempt at the request could commit, even if this one has not.
     pub may_write: bool,
-    /// Whether the request has consumed a baton or left state in a stream, so that another attempt
-    /// would not get the same response.
-    pub has_changed_stream: bool,
-    /// Whether the request had a baton.
-    pub has_consumed_baton: bool,
-    /// Whether the baton found no stream to continue, or an aborted transaction. The stream may be intact on a
-    /// successor, so the node must confirm that it has none.
-    pub has_lost_stream: bool,
 }
 
 /// A failure of a whole request. Nothing was published.

@@ -105,7 +105,7 @@ impl Session<'_> {
     }
 
     /// Executes `statement` in the open transaction of `baton`, and replaces the baton.
-    async fn continue_stream(
+    pub async fn continue_stream(
         &mut self,
         statement: Value,
         baton: &mut Option<String>,

@@ -18,8 +18,9 @@ const DATABASE: &str = "counters";
 const ROW_COUNT: u32 = 40;
 const STORE_LATENCY: Duration = Duration::from_millis(50);
 
-/// Transactions on rows in different pages share store round trips. One that reads a commit which is not
-/// durable gets no response, and neither does a write on an owner that has lost the store.
+/// Transactions on rows in different pages share store round trips, and those on one row need one each, however often
+/// they read. One that reads a commit which is not durable gets no response, and neither does a statement on an owner
+/// that has lost the store.
 pub async fn run_independent_transactions() -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 1, 1), async |cluster| {
         let creation = create_request(DATABASE, Operation::Create { max_size_bytes: None }, Bytes::new());
@@ -40,6 +41,13 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
         result?;
         require_duration("independent transactions", duration, STORE_LATENCY * ROW_COUNT / 4)?;
 
+        let (query, update) = ("SELECT x FROM t WHERE id = 2", format_update(2));
+        let statements = ["BEGIN IMMEDIATE", query, query, &update, query, query, &update, "COMMIT"];
+        let transactions = try_join_all((0..10).map(|_| execute_requests(cluster, &statements)));
+        let (result, duration) = measure_duration(transactions).await;
+        result?;
+        require_duration("dependent transactions", duration, STORE_LATENCY * 15)?;
+
         cluster.client_timeout.set(Duration::from_millis(500));
         let held_uploads = cluster.hold_requests(0, Method::Put, "log/");
         require_no_response(execute_requests(cluster, &[&format_update(0)]).await)?;
@@ -51,8 +59,10 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
 
         sleep(Duration::from_secs(120)).await;
         let baton = execute_requests(cluster, &["BEGIN IMMEDIATE"]).await?;
+        let reader_baton = execute_requests(cluster, &["BEGIN", query]).await?;
         let _outage = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
         sleep(Duration::from_millis(250)).await;
+        require_no_response(execute_request(cluster, DATABASE, &reader_baton, query).await)?;
         require_no_response(execute_request(cluster, DATABASE, &baton, &format_update(1)).await)
     })
     .await

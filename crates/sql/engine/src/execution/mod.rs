@@ -34,8 +34,8 @@ use crate::job::Job;
 use crate::plan::find_last_transaction_end;
 use crate::stream::{ABORTED_CODE, Stream, Transaction};
 use crate::{
-    Access, ClientTraits, Committer, Endpoint, Engine, ErrorCode, SqlError, SqlOptions, SqlOutcome,
-    Volume, VolumeError, sql,
+    Access, ClientTraits, Committer, Confirmation, Endpoint, Engine, ErrorCode, ReleaseCondition,
+    SqlError, SqlOptions, SqlOutcome, StreamEffect, Volume, VolumeError, sql,
 };
 
 struct Execution<'a> {
@@ -399,14 +399,15 @@ impl<'a> Execution<'a> {
         }
         let has_committed = changes.is_some();
         if let Some(changes) = changes {
-            outcome.transaction_id = committer(changes, &body)?;
-            outcome.needs_confirmation = false;
+            let transaction_id = committer(changes, &body)?;
+            outcome.condition =
+                ReleaseCondition { transaction_id, confirmation: Confirmation::None };
         }
 
         let now = database.runtime.get_monotonic_time();
         if let Some(connection) = &stream.connection {
             if has_committed && connection.take_schema_invalidation() {
-                database.last_schema_change_id.store(outcome.transaction_id, Relaxed);
+                database.last_schema_change_id.store(outcome.condition.transaction_id, Relaxed);
             }
             connection.release_snapshot(|| volume.get_latest_snapshot());
         }
@@ -424,16 +425,19 @@ impl<'a> Execution<'a> {
                 baton: baton_text.as_deref(),
                 base_url: base_url.as_deref(),
                 session: stream.session,
-                shown_id: outcome.transaction_id,
+                shown_id: outcome.condition.transaction_id,
             };
             let transaction = &mut stream.transaction;
             let durable_id =
                 start.find_equivalent_commit(engine, database, job, transaction, &response);
-            outcome.transaction_id = durable_id.unwrap_or(outcome.transaction_id);
+            outcome.condition.transaction_id =
+                durable_id.unwrap_or(outcome.condition.transaction_id);
         }
         let _write_lock = stream.write_lock.take_if(|_| !is_writing);
         if let Some(baton) = baton {
-            outcome.has_changed_stream |= stream.has_state();
+            if job.baton.is_none() && stream.has_state() {
+                outcome.stream_effect = StreamEffect::Opened;
+            }
             database.streams.lock().insert(&baton, access, Some(stream), now);
         }
         Ok(outcome)

@@ -18,8 +18,6 @@ const MAX_BYTES_PER_TEXT_BYTE: usize = 6;
 
 pub(super) struct Output {
     pub writer: ResponseWriter,
-    /// The number of statements whose results have columns.
-    pub query_count: usize,
     runtime: Runtime,
     reservation: Reservation,
     max_bytes: usize,
@@ -49,7 +47,6 @@ impl Output {
     pub fn new(endpoint: Endpoint, database: &Database, max_bytes: usize) -> Self {
         Self {
             writer: endpoint.create_writer(),
-            query_count: 0,
             runtime: database.runtime.clone(),
             reservation: database.account.create_reservation(),
             max_bytes,

@@ -103,7 +103,7 @@ impl ReplayStart {
         if is_equal {
             *replay_base = Some(ReplayBase { snapshot, skipped_id: response.shown_id });
         }
-        is_equal.then_some(shown_state.transaction_id)
+        is_equal.then_some(shown_state.condition.transaction_id)
     }
 }
 

@@ -256,7 +256,6 @@ pub(super) fn step_statement(
     let mut write_result = || {
         if request.is_some() {
             let columns = output::get_columns(&statement);
-            output.query_count += usize::from(!columns.is_empty());
             // A write that has ended cannot fail any more. `check_total_size` bounds its columns.
             if has_row || statement.is_read_only() {
                 output.reserve_columns(&columns)?;

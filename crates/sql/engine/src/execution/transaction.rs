@@ -9,7 +9,7 @@ use super::failure::{Failure, convert_to_request_error};
 use super::output::Output;
 use crate::sql::StatementKind;
 use crate::stream::{Transaction, create_temporary_objects_error};
-use crate::{Access, ErrorCode, SqlError, SqlOutcome, VolumeError};
+use crate::{Access, Confirmation, ErrorCode, ReleaseCondition, SqlError, SqlOutcome, VolumeError};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SnapshotChoice {
@@ -22,33 +22,27 @@ pub(super) enum SnapshotChoice {
 /// What the statements of a request show of the database.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ShownState {
-    /// The last commit that their results can show.
-    pub transaction_id: u64,
+    /// The condition of their results.
+    pub condition: ReleaseCondition,
     /// The last commit in their snapshots, which an error of the whole request can show.
     snapshot_id: u64,
-    has_read: bool,
-    has_continued_writing: bool,
 }
 
 impl ShownState {
     fn record_read(&mut self, transaction_id: u64) {
-        self.transaction_id = self.transaction_id.max(transaction_id);
-        self.has_read = true;
+        self.condition.require(transaction_id, Confirmation::Fresh);
     }
 
-    pub fn apply_to_success(self, outcome: SqlOutcome) -> SqlOutcome {
-        SqlOutcome {
-            transaction_id: self.transaction_id,
-            needs_confirmation: self.has_read,
-            needs_recent_confirmation: self.has_continued_writing,
-            ..outcome
+    pub fn apply_to_success(self, mut outcome: SqlOutcome) -> SqlOutcome {
+        outcome.condition.require(self.condition.transaction_id, self.condition.confirmation);
+        outcome
+    }
+
+    pub fn apply_to_failure(mut self, outcome: SqlOutcome) -> SqlOutcome {
+        if self.condition.confirmation != Confirmation::None {
+            self.record_read(self.snapshot_id);
         }
-    }
-
-    pub fn apply_to_failure(self, outcome: SqlOutcome) -> SqlOutcome {
-        let transaction_id = self.transaction_id.max(self.snapshot_id);
-        let needs_confirmation = self.has_read || self.has_continued_writing;
-        SqlOutcome { transaction_id, needs_confirmation, ..outcome }
+        self.apply_to_success(outcome)
     }
 }
 
@@ -86,7 +80,6 @@ impl Execution<'_> {
         let is_query = kind == StatementKind::Query || kind.is_transaction_control();
         self.stream.has_written =
             !is_query || self.stream.has_written && !connection.is_autocommit();
-        let query_count = self.output.query_count;
         // A COMMIT without changes relies on its snapshot: SQLite skips the write of an equal value.
         let commits_writes = connection.is_writing() && kind != StatementKind::Rollback;
         let initial_state = connection.get_transaction_state();
@@ -101,19 +94,14 @@ impl Execution<'_> {
         }
         let (shown, snapshot_id) = (&mut self.shown_state, get_transaction_id(connection));
         let read_id = connection.find_last_read_commit().filter(|_| result.is_ok());
-        shown.transaction_id = shown.transaction_id.max(read_id.unwrap_or(snapshot_id));
         shown.snapshot_id = shown.snapshot_id.max(snapshot_id);
-        let is_continuation = self.snapshot_choice.is_none();
-        let is_blind_write = result.is_ok()
-            && connection.is_writing()
-            && (kind.changes_rows() || kind == StatementKind::Savepoint)
-            && self.output.query_count == query_count;
-        if is_continuation && is_blind_write {
-            shown.has_continued_writing = true;
-        } else {
-            // A read of a pinned snapshot is confirmed too: a successor may have revoked the token.
-            shown.has_read |= !(is_continuation && is_mutated(Mutation::TrustPinnedSnapshot));
-        }
+        let confirmation = match self.snapshot_choice {
+            None if is_mutated(Mutation::TrustPinnedSnapshot) => Confirmation::None,
+            // An earlier request took the snapshot, and its client has the baton only after its confirmation.
+            None if result.is_ok() => Confirmation::Recent,
+            _ => Confirmation::Fresh,
+        };
+        shown.condition.require(read_id.unwrap_or(snapshot_id), confirmation);
         result
     }
 

@@ -2,6 +2,8 @@
 
 use flotilla_engine::Volume;
 
+use flotilla_engine::Confirmation::{Fresh, Recent};
+
 use crate::support::*;
 
 const UPDATE_FIRST_ROW: &str = "UPDATE rows SET value = value + 1 WHERE id = 1";
@@ -97,19 +99,20 @@ fn database_with_a_virtual_table_waits_for_every_commit() {
 }
 
 #[test]
-fn only_a_successful_write_without_rows_continues_on_a_recent_confirmation() {
+fn only_a_successful_statement_continues_on_a_recent_confirmation() {
     let (mut client, _) = create_client_with_paused_uploads(&[]);
     for (statements, expected) in [
-        (&["BEGIN IMMEDIATE"][..], true),
-        (&[UPDATE_FIRST_ROW, "SAVEPOINT point"], false),
-        (&["UPDATE rows SET value = 1 WHERE id = 1 RETURNING value"], true),
-        (&["UPDATE rows SET value = 1 WHERE id = 0 RETURNING value"], true),
-        (&[UPDATE_FIRST_ROW, "SELECT 1 FROM rows WHERE id = 0"], true),
-        (&["INSERT INTO rows VALUES (1, 0, 0)"], true),
+        (&["BEGIN IMMEDIATE"][..], Fresh),
+        (&[UPDATE_FIRST_ROW, "SAVEPOINT point"], Recent),
+        (&["UPDATE rows SET value = 1 WHERE id = 1 RETURNING value"], Recent),
+        (&[UPDATE_FIRST_ROW, "SELECT 1 FROM rows WHERE id = 0"], Recent),
+        (&["SELECT 1", "INSERT INTO rows VALUES (1, 0, 0)"], Fresh),
+        (&["ROLLBACK", "BEGIN IMMEDIATE", UPDATE_FIRST_ROW], Fresh),
+        (&["ROLLBACK", "BEGIN", "SELECT 1"], Fresh),
+        // The constant query has taken no snapshot.
+        (&["SELECT count(*) FROM rows"], Fresh),
     ] {
-        let response = client.send_statements(statements);
-        assert_eq!(response.needs_confirmation, expected, "{statements:?}");
-        assert!(expected || response.needs_recent_confirmation, "{statements:?}");
+        assert_eq!(client.send_statements(statements).confirmation, expected, "{statements:?}");
     }
 }
 
@@ -154,7 +157,7 @@ fn commit_without_changes_waits_for_the_commit_that_made_its_write_redundant() {
     client.execute_all(&["BEGIN IMMEDIATE", update]);
     let response = client.send_statements(&["COMMIT"]);
     assert_eq!(client.volume.get_transaction_id(), durable_id + 1);
-    assert_eq!((response.transaction_id, response.needs_confirmation), (durable_id + 1, true));
+    assert_eq!((response.transaction_id, response.confirmation), (durable_id + 1, Fresh));
 }
 
 #[test]

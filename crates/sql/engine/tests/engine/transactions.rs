@@ -1,12 +1,13 @@
 //! Commits, snapshots, the write lock, and the conditions on which a response may be sent.
 
+use flotilla_engine::Confirmation::{self, Fresh, Recent};
 use flotilla_engine::{Access, SqlError, Volume, VolumeError};
 use serde_json::json;
 
 use crate::support::*;
 
-fn get_conditions(response: Response) -> (u64, bool) {
-    (response.transaction_id, response.needs_confirmation)
+fn get_conditions(response: Response) -> (u64, Confirmation) {
+    (response.transaction_id, response.confirmation)
 }
 
 #[test]
@@ -15,7 +16,7 @@ fn request_publishes_its_commits_once() {
     let response = client
         .send_statements(&[INSERT, "BEGIN", INSERT, "COMMIT", "BEGIN", INSERT, "ROLLBACK", COUNT]);
     assert_eq!(format_rows(&response.results[7]), "2");
-    assert_eq!(get_conditions(response), (2, false));
+    assert_eq!(get_conditions(response), (2, Confirmation::None));
     assert_eq!(client.open_stream().execute(COUNT), "2");
 }
 
@@ -23,24 +24,27 @@ fn request_publishes_its_commits_once() {
 fn request_without_changes_needs_confirmation() {
     let mut client = Client::with_table();
     for sql in [COUNT, "DELETE FROM items WHERE 0", "INSERT INTO missing VALUES (1)"] {
-        assert_eq!(get_conditions(client.send_statements(&[sql])), (1, true), "{sql}");
+        assert_eq!(get_conditions(client.send_statements(&[sql])), (1, Fresh), "{sql}");
     }
-    assert_eq!(get_conditions(client.send(json!([{"type": "describe", "sql": COUNT}]))), (1, true));
-    assert_eq!(get_conditions(client.send(json!([{"type": "close"}]))), (0, false));
+    assert_eq!(
+        get_conditions(client.send(json!([{"type": "describe", "sql": COUNT}]))),
+        (1, Fresh)
+    );
+    assert_eq!(get_conditions(client.send(json!([{"type": "close"}]))), (0, Confirmation::None));
 }
 
 #[test]
-fn every_read_of_a_transaction_is_confirmed() {
+fn each_snapshot_of_a_transaction_is_confirmed_by_the_request_that_takes_it() {
     let mut client = Client::with_table();
-    assert_eq!(get_conditions(client.send_statements(&["BEGIN"])), (0, false));
+    assert_eq!(get_conditions(client.send_statements(&["BEGIN"])), (0, Confirmation::None));
     client.open_stream().execute(INSERT);
-    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, true));
+    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, Fresh));
     client.open_stream().execute(INSERT);
-    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, true));
+    assert_eq!(get_conditions(client.send_statements(&[COUNT])), (2, Recent));
     assert_eq!(client.execute(COUNT), "1");
     let response = client.send_statements(&["COMMIT", COUNT]);
     assert_eq!(format_rows(&response.results[1]), "2");
-    assert_eq!(get_conditions(response), (3, true));
+    assert_eq!(get_conditions(response), (3, Fresh));
 }
 
 #[test]
@@ -78,7 +82,7 @@ fn reader_sees_neither_rows_nor_schema_that_are_not_durable() {
         format_error(&response.results[0]),
         "SQLITE_ERROR: table items has 2 columns",
     );
-    assert_eq!(get_conditions(response), (2, true));
+    assert_eq!(get_conditions(response), (2, Fresh));
     assert_eq!(count_columns(&client.send(describe.clone())), 1);
     client.volume.set_uploads_paused(false);
     assert_eq!(count_columns(&client.send(describe)), 2);
@@ -209,7 +213,7 @@ fn stale_snapshot_error_waits_for_the_commit_that_it_shows() {
     client.open_stream().execute(INSERT);
     let response = client.send_statements(&[INSERT]);
     assert_starts_with(format_error(&response.results[0]), "SQLITE_BUSY");
-    assert_eq!(get_conditions(response), (2, true));
+    assert_eq!(get_conditions(response), (2, Fresh));
 }
 
 #[test]

@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use flotilla_engine::{
-    Access, Endpoint, Engine, EngineConfig, SqlError, SqlOptions, SqlOutcome, SqlRequest,
+    Access, Confirmation, Endpoint, Engine, EngineConfig, SqlError, SqlOptions, SqlOutcome,
+    SqlRequest,
 };
 use flotilla_runtime::{CancellationToken, Runtime};
 use futures::FutureExt;
@@ -40,8 +41,7 @@ pub struct Response {
     pub results: Vec<Value>,
     pub baton: Value,
     pub transaction_id: u64,
-    pub needs_confirmation: bool,
-    pub needs_recent_confirmation: bool,
+    pub confirmation: Confirmation,
 }
 
 impl Client {
@@ -113,22 +113,15 @@ impl Client {
     pub fn start(&self, requests: Value) -> BoxFuture<'static, Result<Response, SqlError>> {
         let body = json!({"baton": self.baton, "requests": requests}).to_string();
         let decode_response = |outcome: SqlOutcome| {
-            let SqlOutcome {
-                response,
-                transaction_id,
-                needs_confirmation,
-                needs_recent_confirmation,
-                ..
-            } = outcome;
+            let SqlOutcome { response, condition, .. } = outcome;
             let mut body: Value = serde_json::from_slice(&response?).unwrap();
             assert_eq!(body.get("base_url"), Some(&Value::Null));
             let Value::Array(results) = body["results"].take() else { panic!("no results") };
             Ok(Response {
                 results,
                 baton: body["baton"].take(),
-                transaction_id,
-                needs_confirmation,
-                needs_recent_confirmation,
+                transaction_id: condition.transaction_id,
+                confirmation: condition.confirmation,
             })
         };
         self.start_body(Endpoint::Pipeline, body)
