@@ -31,7 +31,7 @@ transaction, where SQLite ignores it.
 |---|---|
 | `ON` after `OFF` returns to the default | Not built. A program that loads data under `OFF` and then expects SQLite's cascade would get an error |
 | **`OFF` inside a transaction restores the default for its drops** | Chosen. Knex's rebuild succeeds |
-| **Fail the commit if a drop has run actions, and another table was then renamed to its name** | Also chosen. It covers tools that send no `OFF`, and Drizzle's scripts, which send `ON` between two rebuilds. A plain drop, or a drop and `CREATE`, still cascades |
+| **Fail the commit if a drop has run actions, and another table was then renamed to its name** | Also chosen. It covers tools that send no `OFF`, as Knex 3.3's `dropColumn` in a transaction, and Drizzle's scripts, which send `ON` between two rebuilds. A plain drop, or a drop and `CREATE`, still cascades |
 
 ## Deferred keys
 

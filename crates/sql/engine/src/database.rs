@@ -43,7 +43,25 @@ impl Drop for CounterGuard {
 
 pub(crate) struct WriteLock {
     _permit: Permit,
+    /// Later by the time that `exempt_execution` has exempted.
     pub acquisition_time: Duration,
+}
+
+impl WriteLock {
+    /// Exempts a request from the limit on holding a contended lock, for up to the time by which its database's
+    /// statement timeout exceeds the node's. A migration could otherwise not end beside any other writer.
+    pub fn exempt_execution(
+        &mut self,
+        volume: &dyn Volume,
+        config: &EngineConfig,
+        deadline: Duration,
+        now: Duration,
+    ) {
+        let timeout = volume.get_statement_timeout(config.statement_timeout);
+        let execution_time = (now + timeout).saturating_sub(deadline);
+        self.acquisition_time +=
+            execution_time.min(timeout.saturating_sub(config.statement_timeout));
+    }
 }
 
 pub(crate) struct Database {

@@ -434,6 +434,9 @@ impl<'a> Execution<'a> {
                 durable_id.unwrap_or(outcome.condition.transaction_id);
         }
         let _write_lock = stream.write_lock.take_if(|_| !is_writing);
+        if let Some(write_lock) = &mut stream.write_lock {
+            write_lock.exempt_execution(volume, &engine.config, self.deadline, now);
+        }
         if let Some(baton) = baton {
             if job.baton.is_none() && stream.has_state() {
                 outcome.stream_effect = StreamEffect::Opened;

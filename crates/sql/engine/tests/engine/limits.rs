@@ -195,6 +195,21 @@ fn abandoned_transaction_yields_to_a_waiting_writer() {
 }
 
 #[test]
+fn long_statement_within_its_database_timeout_keeps_the_lock_from_a_waiting_writer() {
+    let mut client = Client::with_table();
+    client.volume.statement_timeout.set(Duration::from_secs(60)).unwrap();
+    client.execute("BEGIN IMMEDIATE");
+    client.platform.schedule_clock_advance(1, Duration::from_secs(20));
+    client.execute("INSERT INTO items SELECT value FROM generate_series(1, 100000)");
+    let writer = client.open_stream().start(build_requests(&[INSERT])).map(Result::unwrap);
+    client.execute(INSERT);
+    // Its idle time still counts.
+    client.platform.advance_clock(Duration::from_secs(6));
+    assert_transaction_is_aborted(&mut client, "TRANSACTION_TIMEOUT");
+    format_rows(&wait_for(writer).results[0]);
+}
+
+#[test]
 fn active_transaction_ends_at_its_time_limit() {
     let mut client = Client::with_table();
     client.execute("BEGIN");

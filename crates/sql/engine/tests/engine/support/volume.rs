@@ -1,9 +1,10 @@
 //! A volume in memory, whose durability and failures a test controls.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use flotilla_engine::{Committer, Page, PageChanges, Snapshot, Volume, VolumeError, VolumeId};
@@ -71,6 +72,7 @@ pub struct MemoryVolume {
     max_size_bytes: AtomicU64,
     /// The number of further calls for which `check_for_repetition` returns true.
     pub repetition_count: AtomicU32,
+    pub statement_timeout: OnceLock<Duration>,
 }
 
 impl MemoryVolume {
@@ -82,6 +84,7 @@ impl MemoryVolume {
             has_write_capacity: watch::Sender::new(true),
             max_size_bytes: AtomicU64::new(1 << 30),
             repetition_count: AtomicU32::new(0),
+            statement_timeout: OnceLock::new(),
         })
     }
 
@@ -95,6 +98,7 @@ impl MemoryVolume {
             has_write_capacity: watch::Sender::new(true),
             max_size_bytes: AtomicU64::new(1 << 30),
             repetition_count: AtomicU32::new(0),
+            statement_timeout: OnceLock::new(),
         })
     }
 
@@ -188,6 +192,10 @@ impl Volume for MemoryVolume {
 
     fn check_for_repetition(&self) -> bool {
         self.repetition_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
+    fn get_statement_timeout(&self, default_timeout: Duration) -> Duration {
+        self.statement_timeout.get().copied().unwrap_or(default_timeout)
     }
 
     fn get_page_size(&self) -> u32 {
