@@ -30,6 +30,10 @@ paths:
           in: query
           description: Return only databases with a greater name
           schema: { type: string }
+        - name: prefix
+          in: query
+          description: Return only databases whose names start with this text
+          schema: { type: string }
       responses:
         "200":
           description: The databases

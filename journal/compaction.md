@@ -62,6 +62,11 @@ Merging at the miss, from the bytes just fetched, was not built. By calculation 
 In the first version, the policy with only the limits reached 28 layers. A merge awaited one download while its stream of other downloads, which it did not poll meanwhile, held the pacer's turn. All merges of the node
 stopped for good. Each download is now a task.
 
+### A deletion after a stop
+
+One of 1,500 seeds of `catalog-under-faults` lost pages. A drain stopped a shard, which cancelled a snapshot whose manifest was in flight. A compaction that had waited for that snapshot then deleted every pack that
+the *previous* manifest lacked. A stopped shard now deletes nothing (`stop-during-manifest-write`).
+
 ## The backlog's pages
 
 A record counted only the growth of its database's changed pages. Pages that were overwritten during a snapshot stayed charged after

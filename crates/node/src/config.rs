@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub max_backlog_bytes: u64,
     /// The limit on the responses that one database keeps for `Idempotency-Key`.
     pub max_receipt_bytes: u64,
+    /// The size of a catalog block. A manifest also keeps about a third of this in idle databases.
+    pub catalog_block_bytes: usize,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
@@ -55,6 +57,7 @@ impl NodeConfig {
             snapshot_period: Duration::from_secs(40),
             max_backlog_bytes: 768 << 20,
             max_receipt_bytes: 4 << 30,
+            catalog_block_bytes: 8 << 10,
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),

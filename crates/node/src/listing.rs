@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_runtime::Pool;
+use flotilla_shard::DatabaseCursor;
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 
-use crate::errors::report_unavailability;
+use crate::errors::{report_storage_failure, report_unavailability};
 use crate::execution::describe_database;
 use crate::protocol::PeerRequest;
 use crate::{DatabaseInfo, Node, NodeError};
@@ -22,10 +24,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SURPLUS_DATABASE_COUNT: usize = 32;
 
 /// Selects databases in the order of their names.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ListQuery {
     pub after: Option<DatabaseName>,
+    pub prefix: Option<String>,
     pub limit: Option<NonZeroU32>,
 }
 
@@ -40,11 +43,14 @@ struct Listing {
     shards: BTreeMap<ShardId, Vec<DatabaseInfo>>,
     /// Databases with a greater name may be missing from `shards`.
     last_name: Option<DatabaseName>,
+    /// Why a serving shard is missing from `shards`.
+    error: Option<String>,
 }
 
 impl Listing {
     fn merge_listing(&mut self, other: Self) {
         self.shards.extend(other.shards);
+        self.error = self.error.take().or(other.error);
         self.last_name = self.last_name.take().into_iter().chain(other.last_name).min();
     }
 
@@ -62,6 +68,17 @@ impl Listing {
 }
 
 impl ListQuery {
+    fn get_prefix(&self) -> &str {
+        self.prefix.as_deref().unwrap_or_default()
+    }
+
+    fn get_start(&self) -> Bound<String> {
+        match self.after.as_ref().filter(|after| after.as_str() >= self.get_prefix()) {
+            Some(after) => Bound::Excluded(after.to_string()),
+            None => Bound::Included(self.get_prefix().to_owned()),
+        }
+    }
+
     fn get_max_count(&self) -> usize {
         self.limit.unwrap_or(NonZeroU32::MAX).get() as usize
     }
@@ -95,6 +112,9 @@ impl Node {
             for member_listing in peer_listings.into_iter().flatten().chain([own_listing]) {
                 listing.merge_listing(member_listing);
             }
+            if let Some(error) = listing.error.take() {
+                return Err(report_storage_failure(error));
+            }
             let mut shards = (0..self.shard_count).map(ShardId);
             let Some(missing_shard) = shards.find(|shard| !listing.shards.contains_key(shard))
             else {
@@ -123,29 +143,56 @@ impl Node {
 
     async fn list_own_shards(&self, query: &ListQuery) -> Listing {
         let (log, owner) = (&self.context.log, &self.config.peer_address);
-        let ticket = log.begin_read();
+        let mut ticket = log.begin_read();
         let shards = self.shards.get_all();
         // Names hash evenly to shards, so a member has a proportional share of any range of names.
         let share_count = query.get_max_count() * shards.len() / self.shard_count as usize;
         let max_count = 2 * share_count + SURPLUS_DATABASE_COUNT;
 
         // Merges the shards in the order of names, with the next database of each in `heads`.
-        let read_next = |index: usize, after: Option<&DatabaseName>| {
-            let (name, view) = shards[index].find_next_database(after)?;
-            Some((name, (index, view)))
+        let read_next = async |index: usize, mut cursor: DatabaseCursor| {
+            let next = cursor.read_next().await.map_err(|error| (index, error.to_string()))?;
+            let next = next.filter(|(name, _)| name.as_str().starts_with(query.get_prefix()));
+            Ok(next.map(|(name, view)| (name, (index, view, cursor))))
         };
-        let mut heads: BTreeMap<_, _> =
-            (0..shards.len()).filter_map(|index| read_next(index, query.after.as_ref())).collect();
+        let open_cursor =
+            |index: usize| DatabaseCursor::new(shards[index].clone(), query.get_start());
+        let mut reads =
+            join_all((0..shards.len()).map(|index| read_next(index, open_cursor(index)))).await;
         let (mut databases, mut last_name) = (vec![Vec::new(); shards.len()], None);
-        for count in 1..=max_count {
-            let Some((name, (index, view))) = heads.pop_first() else { break };
-            heads.extend(read_next(index, Some(&name)));
-            last_name = (count == max_count && !heads.is_empty()).then(|| name.clone());
+        let (mut heads, mut errors) = (BTreeMap::new(), BTreeMap::new());
+        for count in 0..=max_count {
+            for read in reads.drain(..) {
+                match read {
+                    Ok(head) => heads.extend(head),
+                    Err((index, error)) => drop(errors.insert(index, error)),
+                }
+            }
+            if heads.is_empty() {
+                last_name = None;
+            }
+            let Some((name, (index, view, cursor))) =
+                heads.pop_first().filter(|_| count < max_count)
+            else {
+                break;
+            };
+            reads.push(read_next(index, cursor).await);
+            last_name = Some(name.clone());
             databases[index].push(describe_database(name, owner, &view));
         }
-        let serving_shards = shards.iter().zip(databases).filter(|(shard, _)| shard.is_serving());
-        let shards = serving_shards.map(|(shard, databases)| (shard.id, databases)).collect();
+        // A block may be missing only because a successor has replaced it.
+        if !errors.is_empty() {
+            ticket = log.begin_read();
+        }
+        let mut listing = Listing { last_name, ..Listing::default() };
+        for (index, (shard, databases)) in shards.iter().zip(databases).enumerate() {
+            match errors.remove(&index) {
+                _ if !shard.is_serving() => {}
+                Some(error) => listing.error = Some(error),
+                None => drop(listing.shards.insert(shard.id, databases)),
+            }
+        }
         join(log.wait_until_durable(log.get_last_lsn()), log.confirm_read(ticket)).await;
-        Listing { shards, last_name }
+        listing
     }
 }

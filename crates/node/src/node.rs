@@ -72,7 +72,12 @@ impl Node {
         };
         let page_store = PageStore::new(store.clone(), services.cache_device, cache_config);
         let NodeConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes, .. } = config;
-        let shard_config = ShardConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes };
+        let shard_config = ShardConfig {
+            snapshot_period,
+            max_backlog_bytes,
+            max_receipt_bytes,
+            catalog_block_bytes: config.catalog_block_bytes,
+        };
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {

@@ -109,7 +109,9 @@ impl Environment {
     pub async fn restart_with_empty_caches(&self, cluster: &Cluster) -> Result<()> {
         eprintln!("Killing all nodes and restarting them with empty caches");
         cluster.kill_all_nodes();
+        let start = std::time::Instant::now();
         cluster.start_stopped_nodes(CacheState::Deleted).await?;
+        eprintln!("The nodes were ready after {:.1?}", start.elapsed());
         self.wait_until_restored(cluster).await
     }
 

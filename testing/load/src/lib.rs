@@ -101,6 +101,11 @@ async fn execute_phases(
     let create_client =
         || Arc::new(Client::new(environment.balancer.clone(), MAX_UNMEASURED_CONNECTIONS_PER_NODE));
     let dataset = Arc::new(prepare_dataset(scenario, options, create_client()).await?);
+    if let Scenario::LongTail(tail) = scenario
+        && options.run.phases.contains(&Phase::Setup)
+    {
+        tail.create_databases(options, &create_client()).await?;
+    }
     let mut report = Report::default();
     if options.run.phases.contains(&Phase::Run) {
         let run = Run::new(options, scenario, &environment.balancer, &dataset)?;

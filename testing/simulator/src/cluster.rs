@@ -195,6 +195,24 @@ impl Cluster {
         name.get_shard(self.config.shard_count)
     }
 
+    /// Returns the entries of the stored manifest, and the current ones of its catalog.
+    pub fn list_stored_databases(&self, shard: ShardId) -> Vec<flotilla_format::DatabaseEntry> {
+        let manifest = self.read_manifest(shard).unwrap_or_default();
+        let read_block = |block: &flotilla_format::CatalogBlockRef| {
+            let pack = self
+                .store
+                .get_object(&flotilla_format::keys::format_pack_key(shard, block.pack))?;
+            block.decode_entries(&pack.bytes[block.offset as usize..][..block.length as usize]).ok()
+        };
+        let entries = manifest
+            .catalog
+            .blocks
+            .iter()
+            .flat_map(|block| read_block(block).expect("the block is intact"));
+        let current = entries.filter(|entry| !manifest.supersedes_entry(&entry.name));
+        current.chain(manifest.databases.iter().cloned()).collect()
+    }
+
     pub fn read_manifest(&self, shard: ShardId) -> Option<Manifest> {
         self.read_value(&format_manifest_key(shard))
     }

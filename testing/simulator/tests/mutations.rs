@@ -90,6 +90,10 @@ define_mutation_tests! {
         ServeDuringRelease in RollingRestart violates P1Durability,
     collecting_a_damaged_log_is_caught:
         CollectDamagedLog in RestoredObjects violates P1Durability,
+    collecting_the_packs_of_idle_databases_is_caught:
+        CollectIdlePacks in CatalogUnderFaults violates P1Durability,
+    deleting_packs_after_a_stop_is_caught:
+        DeletePacksAfterStop in StopDuringManifestWrite violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
     applying_a_snapshot_over_a_large_commit_is_caught:

@@ -98,7 +98,7 @@ impl FleetArguments {
                     failures.insert(name.clone(), format!("{error:#}"));
                     // Each of the others would wait for `RETRY_TIMEOUT` too.
                     if is_disconnected {
-                        for name in names.iter().filter(|name| !outputs.contains_key(name)) {
+                        for name in names.iter().filter(|name| !outputs.contains_key(*name)) {
                             failures.entry(name.clone()).or_insert(format!("{error:#}"));
                         }
                         break;

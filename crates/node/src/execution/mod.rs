@@ -19,8 +19,9 @@ use std::time::Duration;
 use flotilla_engine::Engine;
 use flotilla_format::{IncarnationId, Receipt, ReceiptKey};
 use flotilla_log::ConfirmationTicket;
+use flotilla_pages::PageError;
 use flotilla_runtime::{CancellationToken, Pool, Runtime};
-use flotilla_shard::{Shard, ShardContext};
+use flotilla_shard::{DatabaseLease, Shard, ShardContext};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -164,8 +165,23 @@ impl Executor {
 
 impl Execution {
     async fn run_request(mut self, origin: Option<Origin>) -> Result<Reply, Failure> {
-        let result = self.execute_operation(origin).await;
+        let (_lease, result) = match self.load_database(origin).await {
+            Ok(lease) => (Some(lease), self.execute_operation(origin).await),
+            Err(failure) => (None, Err(failure)),
+        };
         self.release_result(result).await
+    }
+
+    async fn load_database(&mut self, origin: Option<Origin>) -> Result<DatabaseLease, Failure> {
+        let load = self.shard.load_database(&self.request.database);
+        let error = match self.wait_unless_abandoned(load).await? {
+            Ok(lease) => return Ok(lease),
+            Err(PageError::Timeout(_)) => return Err(Failure::Moved),
+            Err(error) => error,
+        };
+        let failure = Box::pin(self.report_page_failure(error.to_string())).await;
+        let is_repeated = origin.is_some_and(|origin| origin.attempt.unknown_count > 0);
+        Err(if is_repeated { failure.into_unknown_outcome() } else { failure })
     }
 
     async fn execute_operation(&mut self, origin: Option<Origin>) -> Result<Reply, Failure> {

@@ -66,6 +66,10 @@ pub enum Mutation {
     ServeDuringRelease,
     /// Garbage collection takes a shard whose records are in a damaged object for one without records.
     CollectDamagedLog,
+    /// Garbage collection keeps only the packs of loaded databases.
+    CollectIdlePacks,
+    /// A stopped shard deletes the packs that only a manifest in flight needs.
+    DeletePacksAfterStop,
     /// A repair replaces the manifest of an owner that is not sealed.
     RepairLiveShard,
     /// A snapshot that began before a large commit replaces that commit's layers.

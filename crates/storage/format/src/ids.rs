@@ -1,3 +1,4 @@
+use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
 
@@ -69,6 +70,12 @@ impl DatabaseName {
 
     pub fn get_shard(&self, shard_count: u32) -> ShardId {
         ShardId((xxh3_64(self.0.as_bytes()) % u64::from(shard_count)) as u32)
+    }
+}
+
+impl Borrow<str> for DatabaseName {
+    fn borrow(&self) -> &str {
+        &self.0
     }
 }
 

@@ -41,6 +41,19 @@ pub struct LayerRef {
 }
 
 impl LayerRef {
+    /// Describes bytes of a pack that hold no pages.
+    pub fn from_extent(pack: PackId, offset: u32, length: u32, hash: u64) -> Self {
+        Self {
+            region: 0,
+            pack,
+            offset,
+            length,
+            index_length: length,
+            index_hash: hash,
+            page_count: 0,
+        }
+    }
+
     /// Decodes the layer's first `index_length` bytes.
     pub fn decode_index(&self, bytes: &[u8]) -> Result<LayerIndex, FormatError> {
         let index = LayerIndex::decode(bytes)?;

@@ -1,5 +1,6 @@
 //! The formats of all stored objects. `docs/storage-format.md` describes them.
 
+mod catalog;
 mod compression;
 mod counters;
 mod diff;
@@ -18,6 +19,7 @@ mod v1;
 mod v2;
 mod validation;
 
+pub use catalog::{Catalog, CatalogBlock, CatalogBlockRef};
 pub use counters::{Epoch, Lsn, Sequence, Slot};
 pub use diff::{PageDiff, hash_page};
 pub use envelope::{

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
-    BatchPart, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef, LogBucketId,
-    Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat,
+    BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
+    LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat,
     decode_extensible, v1, v2,
 };
 
@@ -172,12 +172,14 @@ pub struct Manifest {
     /// The logs of earlier owners with records after `checkpoint`, from oldest to newest.
     pub inherited: Vec<InheritedLog>,
     pub lost: LostRecords,
+    /// Sorted by name. The others are in `catalog`.
     pub databases: Vec<DatabaseEntry>,
-    /// The size of every pack that `databases` and `receipt_files` refer to.
+    /// The size of every pack that `databases`, `receipt_files` and `catalog` refer to.
     pub pack_sizes: Vec<(PackId, u32)>,
     /// Those of forwarded requests in progress. Format version 1 has those of clients here too.
     pub receipts: Vec<Receipt>,
     pub receipt_files: Vec<ReceiptFileRef>,
+    pub catalog: Catalog,
 }
 
 impl Manifest {
@@ -191,6 +193,12 @@ impl Manifest {
         let is_needed =
             |log: &InheritedLog| log.incarnation == incarnation && log.last_sequence > sequence;
         self.owner == Some(incarnation) || self.inherited.iter().any(is_needed)
+    }
+
+    /// Returns whether an entry for `name` in a catalog block no longer counts.
+    pub fn supersedes_entry(&self, name: &DatabaseName) -> bool {
+        self.databases.binary_search_by(|entry| entry.name.cmp(name)).is_ok()
+            || self.catalog.deleted.binary_search(name).is_ok()
     }
 
     pub fn has_pack(&self, id: PackId) -> bool {
@@ -207,9 +215,14 @@ impl Manifest {
 
 impl StoredFormat for Manifest {
     const KIND: [u8; 4] = *b"SHRD";
+    const VERSION: u16 = 4;
 
     fn decode_v1(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible::<v1::Manifest>(payload).map(Self::from)
+    }
+
+    fn decode_v2(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible::<v2::Manifest>(payload).map(Self::from)
     }
 }
 

@@ -79,6 +79,12 @@ impl Record {
         encode_compressed(self)
     }
 
+    /// Decodes only `name`, which is the first field in every version.
+    pub fn decode_name(bytes: &[u8]) -> Result<DatabaseName, FormatError> {
+        let name = postcard::take_from_bytes(&decompress_value(bytes)?.1).map(|(name, _)| name);
+        name.map_err(create_corruption_error)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         match decompress_value(bytes)? {
             (false, serialized) => decode_extensible::<v1::Record>(&serialized).map(Self::from),

@@ -105,7 +105,7 @@ impl From<Manifest> for crate::Manifest {
             databases: manifest.databases.into_iter().map(|Database(entry)| entry).collect(),
             pack_sizes: manifest.pack_sizes,
             receipts: manifest.receipts,
-            receipt_files: Vec::new(),
+            ..Self::default()
         }
     }
 }

@@ -131,7 +131,7 @@ fn create_manifest() -> Manifest {
         }],
         pack_sizes: vec![(PACK, 999)],
         receipts: create_receipts(),
-        receipt_files: Vec::new(),
+        ..Manifest::default()
     }
 }
 
@@ -229,10 +229,55 @@ fn check_golden_files(version: u16) {
     }
 }
 
+fn describe_block(block: &CatalogBlock) -> CatalogBlockRef {
+    let bytes = block.encode();
+    let extent = LayerRef::from_extent(PACK, 7, bytes.len() as u32, xxh3_64(&bytes));
+    CatalogBlockRef::new(block.0[0].name.clone(), extent)
+}
+
+proptest! {
+    #[test]
+    fn catalog_blocks_keep_their_entries_and_refuse_other_bytes(
+        layer_counts in proptest::collection::vec(0..40usize, 0..100),
+        block_bytes in 1..5000usize,
+    ) {
+        let template = create_manifest().databases.remove(0);
+        let create_entry = |(index, &layer_count)| DatabaseEntry {
+            name: format!("app-{index:03}").parse().unwrap(),
+            layers: vec![template.layers[0]; layer_count],
+            ..template.clone()
+        };
+        let entries: Vec<_> = layer_counts.iter().enumerate().map(create_entry).collect();
+        let blocks = CatalogBlock::split_entries(entries.clone(), block_bytes);
+        let decode = |block: &CatalogBlock| describe_block(block).decode_entries(&block.encode()).unwrap();
+        prop_assert_eq!(&blocks.iter().flat_map(decode).collect::<Vec<_>>(), &entries);
+        for block in &blocks {
+            let earlier_entries = CatalogBlock(block.0[..block.0.len() - 1].to_vec());
+            prop_assert!(earlier_entries.encode().len() < block_bytes + 32);
+            prop_assert!(describe_block(block).decode_entries(&earlier_entries.encode()).is_err());
+        }
+        let mut catalog = Catalog::default();
+        entries.iter().for_each(|entry| catalog.add_live_bytes(entry));
+        for entry in entries.iter().filter(|entry| !entry.layers.is_empty()) {
+            prop_assert!(catalog.live_bytes.contains_key(&PACK));
+            catalog.remove_live_bytes(entry);
+        }
+        prop_assert_eq!(catalog, Catalog::default());
+    }
+}
+
 #[test]
 fn golden_files_of_every_version_decode_to_the_same_values() {
     (1..=2).for_each(check_golden_files);
     check_golden_file("heartbeat", 4, Heartbeat(42));
+    let mut manifest = create_manifest();
+    let block = CatalogBlock(manifest.databases.clone());
+    manifest.catalog.blocks.push(describe_block(&block));
+    manifest.catalog.deleted.push("gone".parse().unwrap());
+    manifest.catalog.add_live_bytes(&block.0[0]);
+    check_golden_file("catalog-block", 4, block);
+    check_golden_file("watermark", 4, ManifestWatermark::from(&manifest));
+    check_golden_file("manifest", 4, manifest);
     let ids = [1, 2, u64::MAX].map(LogBucketId);
     check_golden_file("node", 4, NodeRecord { log_buckets: ids.into(), ..create_node_record() });
     check_golden_file("identity", 4, ids[2]);

@@ -51,6 +51,26 @@ fn get_block_position(layer: &LayerRef, block: usize) -> PackPosition {
 }
 
 impl PageStore {
+    /// Decodes all bytes of `extent`. A compaction's read does not fill the cache. Call it on `Pool::Background`.
+    pub async fn read_extent<T>(
+        self: &Arc<Self>,
+        extent: &Arc<Layer>,
+        class: TrafficClass,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T, PageError> {
+        let range = 0..extent.reference.length as usize;
+        if let Some(value) = self.read_from_cache(&extent.reference, range.clone(), &decode) {
+            Ok(value)
+        } else if class == TrafficClass::Compaction {
+            let result = decode(self.download_layer(extent).await?);
+            Ok(result.map_err(|error| {
+                ObjectError::Unreadable(extent.pack.get_key().to_owned(), error)
+            })?)
+        } else {
+            self.read_from_store(extent, range, class, decode).await
+        }
+    }
+
     /// Decodes bytes `range` of `layer` if they are cached and `decode` accepts them.
     pub(crate) fn read_from_cache<T>(
         &self,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use flotilla_format::keys::format_pack_key;
@@ -58,6 +58,8 @@ pub struct Layer {
     pub(crate) initial_load: OnceCell<()>,
     /// Held during the fetch of the index, so that concurrent reads share it.
     pub(crate) index_lock: tokio::sync::Mutex<()>,
+    /// Whether its blocks stay cached once it is closed.
+    is_retained: AtomicBool,
     page_store: Weak<PageStore>,
 }
 
@@ -85,6 +87,7 @@ impl Layer {
             pack,
             initial_load: OnceCell::new(),
             index_lock: ().into(),
+            is_retained: false.into(),
             page_store: Weak::new(),
         })
     }
@@ -95,6 +98,11 @@ impl Layer {
 
     pub fn get_pack_size(&self) -> u32 {
         self.pack.0.size.load(Ordering::Acquire)
+    }
+
+    /// Call it before closing a layer that is still part of its database.
+    pub fn retain_cached_blocks(&self) {
+        self.is_retained.store(true, Ordering::Relaxed);
     }
 }
 
@@ -107,7 +115,9 @@ impl Drop for Layer {
             entry.get_mut().count -= 1;
             if entry.get().count == 0 && !page_store.retains_closed_layers.load(Ordering::Relaxed) {
                 entry.remove();
-                page_store.evict_layer(&self.reference);
+                if !self.is_retained.load(Ordering::Relaxed) {
+                    page_store.evict_layer(&self.reference);
+                }
             }
         }
     }
@@ -131,7 +141,7 @@ impl PackSet {
         Self { shard, page_store, entries: Mutex::default() }
     }
 
-    pub(crate) fn get_page_store(&self) -> &Arc<PageStore> {
+    pub fn get_page_store(&self) -> &Arc<PageStore> {
         &self.page_store
     }
 
@@ -161,6 +171,7 @@ impl PackSet {
             pack,
             initial_load: OnceCell::new(),
             index_lock: ().into(),
+            is_retained: false.into(),
             page_store,
         })
     }

@@ -1,12 +1,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flotilla_format::{Epoch, LayerBuilder, PackId};
+use flotilla_format::{Epoch, LayerBuilder, LayerRef, PackId};
 use flotilla_runtime::Pool;
 use flotilla_store::Store;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::OwnedSemaphorePermit;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layer::PackReference;
 use crate::{Layer, PackSet, PageStore};
@@ -67,11 +68,29 @@ impl<'a> PackWriter<'a> {
         self.add_reserved_layer(region, builder, None).await
     }
 
+    /// Adds bytes that hold no pages, for `PageStore::read_extent`.
+    pub async fn add_extent(&mut self, bytes: &[u8]) -> Arc<Layer> {
+        let append = |pack, pack_bytes: &mut Vec<u8>| {
+            let offset = pack_bytes.len() as u32;
+            pack_bytes.extend_from_slice(bytes);
+            LayerRef::from_extent(pack, offset, bytes.len() as u32, xxh3_64(bytes))
+        };
+        self.append_to_pack(append, None).await
+    }
+
     /// Keeps as much of `permit` as the layer takes, until it is uploaded.
     pub(crate) async fn add_reserved_layer(
         &mut self,
         region: u32,
         builder: LayerBuilder,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> Arc<Layer> {
+        self.append_to_pack(|pack, bytes| builder.finish(region, pack, bytes), permit).await
+    }
+
+    async fn append_to_pack(
+        &mut self,
+        append: impl FnOnce(PackId, &mut Vec<u8>) -> LayerRef,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Layer> {
         let open_pack = self.open_pack.get_or_insert_with(|| {
@@ -84,7 +103,7 @@ impl<'a> PackWriter<'a> {
                 memory_permits: Vec::new(),
             }
         });
-        let reference = builder.finish(region, open_pack.id, &mut open_pack.bytes);
+        let reference = append(open_pack.id, &mut open_pack.bytes);
         open_pack.memory_permits.extend(permit.and_then(|mut permit| {
             permit.split(permit.num_permits().min(reference.length as usize))
         }));

@@ -10,13 +10,16 @@ use flotilla_format::{
 use flotilla_pages::{PackSet, Version};
 
 use crate::backlog::Backlog;
+use crate::catalog::LoadedCatalog;
 use crate::database::Database;
 use crate::receipts::Receipts;
 
 pub(crate) struct ShardContents {
     /// The last record applied.
     pub sequence: Sequence,
+    /// Those that are loaded.
     pub databases: BTreeMap<DatabaseName, Database>,
+    pub catalog: LoadedCatalog,
     pub receipts: Receipts,
     /// Includes the records of deleted databases.
     pub backlog: Backlog,
@@ -29,25 +32,22 @@ impl ShardContents {
         for &(id, size) in &manifest.pack_sizes {
             packs.register_pack(id, size);
         }
-        let databases = manifest.databases.iter().map(|entry| {
-            let layers = entry.layers.iter().map(|layer| packs.open_layer(*layer)).collect();
-            let (id, transaction_id) = (entry.metadata.id, entry.transaction_id);
-            let version =
-                Version::new(id, transaction_id, entry.page_size, entry.page_count, layers);
-            (entry.name.clone(), Database::new(entry.metadata, version, budget.create_account()))
-        });
+        manifest.catalog.live_bytes.keys().for_each(|id| packs.register_pack(*id, 0));
+        let databases = (manifest.databases.iter())
+            .map(|entry| (entry.name.clone(), Database::from_entry(packs, budget, entry)));
         let receipts = Receipts::load(packs, manifest);
         let databases = databases.collect();
         Self {
             sequence: manifest.checkpoint,
             databases,
+            catalog: LoadedCatalog::new(packs, &manifest.catalog),
             receipts,
             backlog: Backlog::default(),
             account: budget.create_account(),
         }
     }
 
-    /// Returns why `record` cannot be the next one of its database.
+    /// Returns why `record` cannot be the next one of its database, which is loaded if it exists.
     pub fn find_conflict(&self, record: &Record) -> Option<&'static str> {
         match (&record.change, self.databases.get(&record.name)) {
             (Change::Create { .. }, database) => database.map(|_| "it already exists"),
@@ -118,6 +118,7 @@ impl ShardContents {
                 };
                 let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
                 let account = self.account.get_budget().create_account();
+                self.catalog.deleted.remove(&name);
                 self.databases.insert(name, Database::new(metadata, version, account));
             }
             (Change::Create { .. }, Some(_)) | (_, None) => {
@@ -130,6 +131,7 @@ impl ShardContents {
             (Change::Delete, Some(database)) => {
                 self.backlog.remove_database(database);
                 self.databases.remove(&name);
+                self.catalog.deleted.insert(name);
             }
             (Change::Commit { page_count, diffs, .. }, Some(database)) => {
                 let reservation = reservation.expect("only a replay applies a commit");

@@ -24,6 +24,7 @@ pub struct ShardConfig {
     pub snapshot_period: Duration,
     pub max_backlog_bytes: u64,
     pub max_receipt_bytes: u64,
+    pub catalog_block_bytes: usize,
 }
 
 /// What all shards of an incarnation share.

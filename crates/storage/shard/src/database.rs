@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flotilla_budget::{Account, Charge};
-use flotilla_format::{DatabaseMetadata, Lsn, Payload, Receipt};
-use flotilla_pages::{Version, VersionSummary};
+use flotilla_budget::{Account, Charge, WriteBudget};
+use flotilla_format::{DatabaseEntry, DatabaseMetadata, Lsn, Payload, Receipt};
+use flotilla_pages::{PackSet, Version, VersionSummary};
 use tokio::sync::oneshot;
 
 /// A database as of its last logged record, which may not be durable yet.
@@ -58,6 +58,13 @@ impl Database {
             metadata_lsn: Lsn::ZERO,
             account,
         }
+    }
+
+    pub fn from_entry(packs: &PackSet, budget: &Arc<WriteBudget>, entry: &DatabaseEntry) -> Self {
+        let DatabaseEntry { metadata, transaction_id, page_size, page_count, .. } = *entry;
+        let layers = entry.layers.iter().map(|layer| packs.open_layer(*layer)).collect();
+        let version = Version::new(metadata.id, transaction_id, page_size, page_count, layers);
+        Self::new(metadata, version, budget.create_account())
     }
 
     pub fn get_view(&self) -> DatabaseView {

@@ -9,8 +9,8 @@ use flotilla_format::keys::{
     CLUSTER_KEY, format_manifest_key, format_pack_key, format_pack_prefix,
 };
 use flotilla_format::{
-    ClusterRecord, DatabaseName, Epoch, IncarnationId, InheritedLog, LogEntry, Manifest,
-    NodeRecord, Sequence, ShardId,
+    ClusterRecord, DatabaseName, Epoch, FormatError, IncarnationId, InheritedLog, LogEntry,
+    Manifest, NodeRecord, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
 use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
@@ -33,10 +33,12 @@ pub struct ShardView {
     pub databases: Arc<BTreeMap<DatabaseName, DatabaseView>>,
     shard: ShardId,
     sequence: Sequence,
+    /// If set, `databases` may lack all others.
+    selected_name: Option<DatabaseName>,
 }
 
-impl From<Replica> for ShardView {
-    fn from(Replica { id, manifest, contents, .. }: Replica) -> Self {
+impl ShardView {
+    fn new(Replica { id, manifest, contents, .. }: Replica, name: Option<&DatabaseName>) -> Self {
         let databases = contents.databases.into_iter().map(|(name, database)| {
             let version = database.get_logged_version().clone();
             (name, DatabaseView { metadata: database.metadata, version })
@@ -47,6 +49,7 @@ impl From<Replica> for ShardView {
             databases: Arc::new(databases.collect()),
             shard: id,
             sequence: contents.sequence,
+            selected_name: name.cloned(),
         }
     }
 }
@@ -89,16 +92,32 @@ impl BucketReader {
     /// manifest has not changed.
     pub async fn read_later_view(&self, view: &ShardView) -> Result<Option<ShardView>, PageError> {
         let manifest = self.store.read_value::<Manifest>(&format_manifest_key(view.shard)).await?;
+        let name = view.selected_name.as_ref();
         if manifest.value.version == view.manifest_version {
-            Ok(None)
-        } else if manifest.value.checkpoint >= view.sequence {
-            Ok(Some(self.create_replica(view.shard, manifest).into()))
-        } else {
-            self.read_view(view.shard).await.map(Some)
+            return Ok(None);
+        } else if manifest.value.checkpoint >= view.sequence
+            // A later manifest may have replaced a catalog block.
+            && let Ok(replica) = self.open_snapshot(view.shard, manifest, name).await
+        {
+            return Ok(Some(ShardView::new(replica, name)));
         }
+        self.read_selected_view(view.shard, name).await.map(Some)
     }
 
     pub async fn read_view(&self, shard: ShardId) -> Result<ShardView, PageError> {
+        self.read_selected_view(shard, None).await
+    }
+
+    /// Returns a view that has the database if it exists. It reads no catalog block of other idle databases.
+    pub async fn read_database_view(&self, name: &DatabaseName) -> Result<ShardView, PageError> {
+        self.read_selected_view(name.get_shard(self.shard_count), Some(name)).await
+    }
+
+    async fn read_selected_view(
+        &self,
+        shard: ShardId,
+        name: Option<&DatabaseName>,
+    ) -> Result<ShardView, PageError> {
         let key = format_manifest_key(shard);
         let mut manifest = self.store.read_value::<Manifest>(&key).await?;
         // A manifest is read after its owner's log, whose segments a later snapshot may have replaced.
@@ -112,10 +131,15 @@ impl BucketReader {
                 };
             } else {
                 match self
-                    .load_replica(shard, manifest.clone(), owner_log.as_ref().map(|log| &log.1))
+                    .load_replica(
+                        shard,
+                        manifest.clone(),
+                        name,
+                        owner_log.as_ref().map(|log| &log.1),
+                    )
                     .await
                 {
-                    Ok(replica) => return Ok(replica.into()),
+                    Ok(replica) => return Ok(ShardView::new(replica, name)),
                     Err(cause) => error = Some(cause),
                 }
             }
@@ -132,6 +156,19 @@ impl BucketReader {
         let watermark = StoredWatermark::read_object(&self.store, shard).await;
         let manifest = self.store.read_value::<Manifest>(&format_manifest_key(shard)).await?;
         check_version(shard, &manifest.value, watermark.value.version)
+    }
+
+    /// Fails if a catalog block of `shard` is unreadable.
+    pub async fn check_catalog(&self, shard: ShardId) -> Result<(), PageError> {
+        let key = format_manifest_key(shard);
+        loop {
+            let manifest = self.store.read_value::<Manifest>(&key).await?;
+            let version = manifest.value.version;
+            let Err(error) = self.open_snapshot(shard, manifest, None).await else { return Ok(()) };
+            if self.store.read_value::<Manifest>(&key).await?.value.version == version {
+                return Err(error);
+            }
+        }
     }
 
     /// Returns the keys of the packs that the manifest of `shard` needs and the store lacks. It reads no pack.
@@ -162,18 +199,37 @@ impl BucketReader {
         has_manifest(&self.store, shards, needs_log).await.unwrap_or(true)
     }
 
-    fn create_replica(&self, shard: ShardId, manifest: Versioned<Manifest>) -> Replica {
-        let budget = WriteBudget::new(u64::MAX);
-        Replica::new(shard, manifest, self.store.clone(), self.page_store.clone(), &budget)
+    /// Without `name`, it loads the whole catalog, and checks that the manifest keeps all of its packs.
+    async fn open_snapshot(
+        &self,
+        shard: ShardId,
+        manifest: Versioned<Manifest>,
+        name: Option<&DatabaseName>,
+    ) -> Result<Replica, PageError> {
+        let (store, budget) = (self.store.clone(), WriteBudget::new(u64::MAX));
+        let mut replica = Replica::new(shard, manifest, store, self.page_store.clone(), &budget);
+        replica
+            .contents
+            .load_databases(&replica.packs, name.map(|name| [name.clone()].into()))
+            .await?;
+        if name.is_none()
+            && !replica.contents.catalog.has_all_live_bytes(&replica.manifest.value.catalog)
+        {
+            let cause =
+                FormatError::Corrupt("its live bytes are not those of its catalog".to_owned());
+            return Err(ObjectError::Unreadable(format_manifest_key(shard), cause).into());
+        }
+        Ok(replica)
     }
 
     async fn load_replica(
         &self,
         shard: ShardId,
         manifest: Versioned<Manifest>,
+        name: Option<&DatabaseName>,
         owner_records: Option<&(InheritedLog, Vec<LogEntry>)>,
     ) -> Result<Replica, PageError> {
-        let mut replica = self.create_replica(shard, manifest);
+        let mut replica = self.open_snapshot(shard, manifest, name).await?;
         let log = owner_records.map(|(log, _)| log);
         let (entries, result) = replica.read_entries(&self.readers, log).await;
         result?;

@@ -3,6 +3,7 @@
 mod activity;
 mod backlog;
 mod capacity;
+mod catalog;
 mod claim;
 mod collection;
 mod commit;
@@ -24,6 +25,7 @@ mod snapshot_policy;
 mod watermark;
 
 pub use activity::Activity;
+pub use catalog::{DatabaseCursor, DatabaseLease};
 pub use claim::{ClaimOutcome, claim_shard, prepare_orphan, prepare_shard};
 pub use collection::collect_sealed_log;
 pub use commit::{Commit, CommitTicket};

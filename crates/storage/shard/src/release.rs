@@ -2,7 +2,6 @@
 //! owners replay them. `journal/hand-over.md` has the reasons.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{Epoch, FormatError, IncarnationId, InheritedLog, Manifest, ShardId};
@@ -105,7 +104,7 @@ impl Shard {
         }
         let log = self.locate_records();
         self.context.stopped_shards.lock().insert(self.id, log.last_sequence);
-        let manifest_version = self.manifest_version.load(Ordering::Relaxed);
+        let manifest_version = self.get_manifest().version;
         Grant { epoch: self.epoch, log, manifest_version }
     }
 

@@ -84,6 +84,7 @@ impl Replica {
         let base = &self.manifest.value;
         (base.epoch, base.checkpoint, &base.pack_sizes)
             == (manifest.epoch, manifest.checkpoint, &manifest.pack_sizes)
+            && (&base.databases, &base.catalog) == (&manifest.databases, &manifest.catalog)
     }
 
     /// Reads the records that the replica lacks: those of the inherited logs, and then those of `log`.
@@ -128,6 +129,14 @@ impl Replica {
         entries: Vec<LogEntry>,
         mut reservation: Charge,
     ) -> Result<ControlFlow<u64>, PageError> {
+        if !self.contents.catalog.is_empty() {
+            // The loop below reports a record that cannot be decoded.
+            let names = entries.iter().filter_map(|entry| match &entry.payload {
+                Payload::Inline(bytes) => Record::decode_name(bytes).ok(),
+                _ => None,
+            });
+            self.contents.load_databases(&self.packs, Some(names.collect())).await?;
+        }
         let store = &self.store;
         let blobs: Vec<_> = (entries.iter())
             .filter(|entry| !matches!(entry.payload, Payload::Inline(_)))
@@ -156,11 +165,17 @@ impl Replica {
                 let cause = format!("the log has record {}, expected {expected}", entry.sequence);
                 return Err(FormatError::Corrupt(cause).into());
             }
+            let is_inline = matches!(entry.payload, Payload::Inline(_));
             let bytes = match entry.payload {
                 Payload::Inline(bytes) => bytes,
                 _ => blobs.next().await.expect("each blob entry has a read")?,
             };
             let record = Record::decode(&bytes)?;
+            if !is_inline {
+                self.contents
+                    .load_databases(&self.packs, Some([record.name.clone()].into()))
+                    .await?;
+            }
             if entry.sequence <= lost.last_sequence
                 && self.contents.find_conflict(&record).is_some()
             {

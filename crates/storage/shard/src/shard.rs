@@ -1,13 +1,12 @@
 //! One owned shard: access to its databases, and changes to their metadata.
 
-use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use flotilla_format::{
-    Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Payload,
-    Receipt, Record, Sequence, ShardId,
+    Change, DatabaseId, DatabaseName, DatabaseSettings, Epoch, LayerRef, LogEntry, Lsn, Manifest,
+    Payload, Receipt, Record, Sequence, ShardId,
 };
 use flotilla_pages::{PackSet, PackWriter, Version};
 use parking_lot::{Mutex, MutexGuard};
@@ -87,7 +86,7 @@ pub struct Shard {
     /// Lets a scheduled snapshot wait for the manifest of a compaction, although it waits for no move.
     pub(crate) publication_lock: tokio::sync::Mutex<()>,
     /// That of `stored`, for use without its lock.
-    pub(crate) manifest_version: AtomicU64,
+    manifest: Mutex<Arc<Manifest>>,
     /// Signalled when unlogged commits have entered the log or have been dropped.
     pub(crate) unlogged_signal: Notify,
     /// Cancelled when the shard stops serving.
@@ -103,6 +102,9 @@ impl ShardState {
         name: &DatabaseName,
         id: DatabaseId,
     ) -> Result<&mut Database, ShardError> {
+        if !self.contents.databases.contains_key(name) {
+            return Err(self.contents.get_absence_error(name));
+        }
         let database = self.contents.databases.get_mut(name);
         database.filter(|database| database.metadata.id == id).ok_or(ShardError::NotFound)
     }
@@ -132,7 +134,7 @@ impl Shard {
             packs,
             state: Mutex::new(state),
             publication_lock: ().into(),
-            manifest_version: stored.manifest.version.into(),
+            manifest: stored.manifest.clone().into(),
             stored: stored.into(),
             unlogged_signal: Notify::new(),
             stopped: CancellationToken::new(),
@@ -144,6 +146,16 @@ impl Shard {
 
     pub(crate) fn lock_if_serving(&self) -> Result<MutexGuard<'_, ShardState>, ShardError> {
         Some(self.state.lock()).filter(|state| state.is_serving).ok_or(ShardError::Stopped)
+    }
+
+    /// Returns the manifest that this owner loaded or last wrote.
+    pub(crate) fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifest.lock().clone()
+    }
+
+    pub(crate) fn set_manifest(&self, manifest: Arc<Manifest>) {
+        let previous = std::mem::replace(&mut *self.manifest.lock(), manifest);
+        drop(previous);
     }
 
     pub fn is_serving(&self) -> bool {
@@ -167,26 +179,16 @@ impl Shard {
     /// Returns the database, and the LSN of the record that gave it its settings.
     pub fn find_database(&self, name: &DatabaseName) -> Result<(DatabaseView, Lsn), ShardError> {
         let state = self.lock_if_serving()?;
-        let database = state.contents.databases.get(name).ok_or(ShardError::NotFound)?;
+        let database = state.contents.databases.get(name);
+        let database = database.ok_or_else(|| state.contents.get_absence_error(name))?;
         Ok((database.get_view(), database.metadata_lsn))
     }
 
-    /// Returns all databases as of the last logged record.
+    /// Returns the loaded databases as of the last logged record.
     pub fn list_databases(&self) -> Vec<(DatabaseName, DatabaseView)> {
         let state = self.state.lock();
         let databases = state.contents.databases.iter();
         databases.map(|(name, database)| (name.clone(), database.get_view())).collect()
-    }
-
-    /// Returns the database with the least name above `after`, as of the last logged record.
-    pub fn find_next_database(
-        &self,
-        after: Option<&DatabaseName>,
-    ) -> Option<(DatabaseName, DatabaseView)> {
-        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let state = self.state.lock();
-        let (name, database) = state.contents.databases.range::<DatabaseName, _>(range).next()?;
-        Some((name.clone(), database.get_view()))
     }
 
     pub fn get_latest_version(
@@ -252,6 +254,8 @@ impl Shard {
         let mut state = self.lock_if_serving()?;
         if state.contents.databases.contains_key(name) {
             return Err(ShardError::AlreadyExists);
+        } else if state.contents.get_absence_error(name) == ShardError::Stopped {
+            return Err(ShardError::Stopped);
         }
         let change = Change::Create { settings, page_size, page_count, layers };
         let id = DatabaseId(high << 64 | low);

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
 use flotilla_format::{
-    DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest, PackId,
-    Sequence, StoredFormat,
+    Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest,
+    PackId, Sequence, StoredFormat,
 };
 use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
@@ -17,7 +17,6 @@ use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
 use futures::future::join;
 
 use crate::backlog::RecordCharges;
-use crate::compaction::CompactionResults;
 use crate::receipts::ReceiptCut;
 use crate::watermark::{StoredWatermark, create_condition};
 use crate::{Shard, ShardError};
@@ -31,7 +30,7 @@ const PUBLICATION_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Each write expects exactly this version, so it fails once another node has claimed the shard.
 pub(crate) struct StoredSnapshot {
     condition: PutCondition,
-    pub manifest: Manifest,
+    pub manifest: Arc<Manifest>,
     watermark: StoredWatermark,
     snapshots_until_sweep: u32,
     /// Since the claim.
@@ -46,7 +45,7 @@ impl StoredSnapshot {
     ) -> Self {
         Self {
             condition: PutCondition::Matches(manifest.version.clone()),
-            manifest: manifest.value.clone(),
+            manifest: manifest.value.clone().into(),
             watermark,
             snapshots_until_sweep,
             maintenance_count: 0,
@@ -58,7 +57,9 @@ impl StoredSnapshot {
 struct Cut {
     sequence: Sequence,
     last_lsn: Lsn,
+    /// Those whose state is not in the catalog.
     databases: Vec<DatabaseCut>,
+    deleted: Vec<DatabaseName>,
     receipts: ReceiptCut,
 }
 
@@ -94,6 +95,10 @@ impl Shard {
     }
 
     fn delete_unused_packs(&self, StoredSnapshot { manifest, .. }: &StoredSnapshot) {
+        // A stop cancels the wait for a later manifest, whose write may succeed nevertheless.
+        if self.stopped.is_cancelled() && !is_mutated(Mutation::DeletePacksAfterStop) {
+            return;
+        }
         let packs: BTreeSet<_> = manifest.pack_sizes.iter().map(|(id, _)| *id).collect();
         let keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
         self.context.store.enqueue_deletion(keys);
@@ -122,6 +127,7 @@ impl Shard {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
         self.write_snapshot(stored, is_forced).await;
+        drop(self.run_in_foreground(|shard| shard.state.lock().contents.evict_databases()).await);
         self.delete_unused_packs(stored);
         self.start_compaction().await;
         // A paced upload of the previous owner can end after the claim's sweep, and the shard may stay idle.
@@ -169,7 +175,7 @@ impl Shard {
     /// Returns whether the stored manifest is missing, unreadable or outdated. Unlike
     /// `detect_manifest_damage`, it can run during a snapshot.
     pub async fn has_lost_manifest(&self) -> bool {
-        let min_version = self.manifest_version.load(Ordering::Relaxed);
+        let min_version = self.get_manifest().version;
         let object = self.context.store.get(&format_manifest_key(self.id), None).await;
         let manifest = object.and_then(|object| Manifest::decode(&object.bytes).ok());
         manifest.is_none_or(|manifest| manifest.version < min_version)
@@ -191,39 +197,38 @@ impl Shard {
         context.log.wait_until_durable(cut.last_lsn).await;
 
         context.compactor.record_flush(flushed_bytes);
-        let mut manifest = describe_cut(&cut, &layers);
+        let mut manifest = describe_cut(&cut, &layers, &stored.manifest.catalog);
         self.describe_receipts(&cut.receipts, &mut manifest);
-        let results = self.compaction.get_results();
-        self.store_manifest(stored, manifest, results.as_deref()).await;
+        let apply_cut = move |shard: &Self| (shard.apply_snapshot(&cut, layers), cut);
+        self.store_manifest(stored, manifest, apply_cut).await;
         stored.snapshots_until_sweep = stored.snapshots_until_sweep.saturating_sub(1);
-        let apply = move |shard: &Self| {
-            let replaced = shard.apply_snapshot(&cut, layers);
-            (replaced, results.map(|results| results.apply_to_shard(shard)), cut)
-        };
-        // The replaced pages and layers are freed here, in the background.
-        drop(self.run_in_foreground(apply).await);
-        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
         metrics::counter!("flotilla_snapshots_total").increment(1);
     }
 
     /// Stores the last manifest again if a compaction has results for it.
     async fn publish_results(self: &Arc<Self>, stored: &mut StoredSnapshot) {
-        let Some(results) = self.compaction.get_results().filter(|_| self.is_serving()) else {
-            return;
-        };
-        self.store_manifest(stored, stored.manifest.clone(), Some(&results)).await;
-        drop(self.run_in_foreground(move |shard| results.apply_to_shard(shard)).await);
-        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
+        if self.compaction.get_results().is_some() && self.is_serving() {
+            self.store_manifest(stored, Manifest::clone(&stored.manifest), |_| ()).await;
+        }
     }
 
-    /// Completes `manifest` with `results`, its packs and its owner. Never returns if the shard has another owner.
-    async fn store_manifest(
-        &self,
+    /// Completes `manifest` with the compaction's results, its packs and its owner, and stores it. It then calls
+    /// `apply_cut`, which returns what to free. Never returns if the shard has another owner.
+    async fn store_manifest<T: Send + 'static>(
+        self: &Arc<Self>,
         stored: &mut StoredSnapshot,
         mut manifest: Manifest,
-        results: Option<&CompactionResults>,
+        apply_cut: impl FnOnce(&Self) -> T + Send + 'static,
     ) {
-        results.inspect(|results| results.apply_to_manifest(&mut manifest));
+        let results = self.compaction.get_results().unwrap_or_default();
+        let supersede_entries = move |shard: &Self| {
+            let catalog = &shard.state.lock().contents.catalog;
+            results.supersede_entries(catalog, &mut manifest);
+            catalog.remove_superseded_bytes(&mut manifest);
+            (manifest, results)
+        };
+        let (mut manifest, results) = self.run_in_foreground(supersede_entries).await;
+        results.apply_to_manifest(&mut manifest);
         manifest.pack_sizes = self.list_pack_sizes(&manifest);
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
@@ -238,9 +243,19 @@ impl Shard {
                 PutOutcome::Superseded(object) => self.authorize_replacement(stored, object).await,
             }
         };
-        self.manifest_version.store(manifest.version, Ordering::Relaxed);
-        stored.manifest = manifest;
-        stored.watermark.raise_to(&self.context, self.id, &stored.manifest).await;
+        let manifest = Arc::new(manifest);
+        stored.manifest = manifest.clone();
+        self.set_manifest(manifest.clone());
+        stored.watermark.raise_to(&self.context, self.id, &manifest).await;
+        let apply = move |shard: &Self| {
+            let replaced = (apply_cut(shard), results.apply_to_shard(shard, &manifest));
+            shard.state.lock().contents.catalog.remove_superseded_entries(&manifest);
+            shard.compaction.remove_results(&results);
+            (replaced, results)
+        };
+        // The replaced pages and layers are freed here, in the background.
+        drop(self.run_in_foreground(apply).await);
+        self.snapshot_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// `manifest` already lists the packs of its receipt files.
@@ -250,8 +265,12 @@ impl Shard {
             files.flat_map(|file| [file.pack, file.get_index_copy()]).collect();
         let mut sizes = BTreeMap::from_iter(manifest.pack_sizes.iter().copied());
         sizes.retain(|id, _| receipt_packs.contains(id));
-        for layer in manifest.databases.iter().flat_map(|entry| &entry.layers) {
-            sizes.entry(layer.pack).or_insert_with(|| self.packs.get_pack_size(layer.pack));
+        let Catalog { blocks, live_bytes, .. } = &manifest.catalog;
+        let idle_packs = live_bytes.keys().filter(|_| !is_mutated(Mutation::CollectIdlePacks));
+        let layers = manifest.databases.iter().flat_map(|entry| &entry.layers);
+        let packs = layers.map(|layer| &layer.pack).chain(blocks.iter().map(|block| &block.pack));
+        for &pack in packs.chain(idle_packs) {
+            sizes.entry(pack).or_insert_with(|| self.packs.get_pack_size(pack));
         }
         sizes.into_iter().collect()
     }
@@ -296,7 +315,10 @@ impl Shard {
         }
         state.positions.first_lsn_after_cut = None;
         let contents = &mut state.contents;
-        let databases = contents.databases.iter().map(|(name, database)| DatabaseCut {
+        let databases = contents.databases.iter();
+        let databases =
+            databases.filter(|(name, database)| !contents.catalog.has_state(name, database));
+        let databases = databases.map(|(name, database)| DatabaseCut {
             name: name.clone(),
             metadata: database.metadata,
             version: database.get_logged_version().clone(),
@@ -305,6 +327,7 @@ impl Shard {
         });
         Some(Cut {
             databases: databases.collect(),
+            deleted: contents.catalog.deleted.iter().cloned().collect(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,
@@ -365,7 +388,7 @@ async fn write_layers(cut: &Cut, writer: &mut PackWriter<'_>) -> Vec<Layers> {
 }
 
 /// Returns a manifest of `cut` without its packs and its owner.
-fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
+fn describe_cut(cut: &Cut, all_layers: &[Layers], catalog: &Catalog) -> Manifest {
     let databases = cut.databases.iter().zip(all_layers).map(|(database, layers)| DatabaseEntry {
         name: database.name.clone(),
         metadata: database.metadata,
@@ -374,5 +397,11 @@ fn describe_cut(cut: &Cut, all_layers: &[Layers]) -> Manifest {
         page_count: database.version.page_count,
         layers: layers.iter().map(|layer| layer.reference).collect(),
     });
-    Manifest { checkpoint: cut.sequence, databases: databases.collect(), ..Manifest::default() }
+    let catalog = Catalog { deleted: cut.deleted.clone(), ..catalog.clone() };
+    Manifest {
+        checkpoint: cut.sequence,
+        databases: databases.collect(),
+        catalog,
+        ..Manifest::default()
+    }
 }

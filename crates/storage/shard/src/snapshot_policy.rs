@@ -137,6 +137,7 @@ mod tests {
         snapshot_period: Duration::from_secs(40),
         max_backlog_bytes: 1600,
         max_receipt_bytes: 0,
+        catalog_block_bytes: 0,
     };
 
     fn create_shards(backlogs_and_ages: &[(u64, u64)]) -> Vec<ShardStatus> {

@@ -35,6 +35,7 @@ pub enum Class {
     Migration,
     Scan,
     Creation,
+    Deletion,
     Misbehaving,
 }
 

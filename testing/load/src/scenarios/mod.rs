@@ -8,6 +8,7 @@ mod faults;
 mod hot;
 mod import_periods;
 mod interference;
+mod long_tail;
 mod memory_pressure;
 mod misbehaving;
 mod overload;
@@ -32,6 +33,8 @@ use crate::run::worker::Worker;
 
 /// A new owner prefetches the databases that have committed in the last minute.
 const COLD_IDLE_TIME: Duration = Duration::from_secs(90);
+/// Idle databases move to the catalog within three snapshot periods.
+const CATALOG_IDLE_TIME: Duration = Duration::from_secs(150);
 /// The time in which an interference opens its connections before it starts.
 const PREPARATION_TIME: Duration = Duration::from_secs(2);
 
@@ -50,6 +53,8 @@ pub enum Scenario {
     Soak,
     /// An hour of updates of more data than the caches hold
     Aged(aged::Aged),
+    /// The standard workload beside millions of databases that are rarely used
+    LongTail(long_tail::LongTail),
     /// Fail nodes and measure the time until all of their databases commit again
     Takeover(takeover::Takeover),
     /// Drain and restart every node in turn
@@ -162,6 +167,10 @@ impl Scenario {
         }
     }
 
+    fn get_idle_time(&self) -> Duration {
+        if matches!(self, Self::LongTail(_)) { CATALOG_IDLE_TIME } else { COLD_IDLE_TIME }
+    }
+
     /// Runs between the set-up and the measurement.
     pub async fn prepare_cluster(
         &self,
@@ -170,9 +179,11 @@ impl Scenario {
         client: &Client,
         dataset: &Dataset,
     ) -> Result<()> {
-        let needs_empty_caches = matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_));
+        let needs_empty_caches =
+            matches!(self, Self::ColdQuery(_) | Self::ColdBurst(_) | Self::LongTail(_));
         let restarted_cluster = environment.get_local_cluster().filter(|_| needs_empty_caches);
-        if let Some(idle_time) = options.run.idle_time.or(restarted_cluster.map(|_| COLD_IDLE_TIME))
+        if let Some(idle_time) =
+            options.run.idle_time.or(restarted_cluster.map(|_| self.get_idle_time()))
         {
             eprintln!("Leaving the cluster idle for {idle_time:?}");
             tokio::time::sleep(idle_time).await;
@@ -196,6 +207,7 @@ impl Scenario {
         match self {
             Self::DegradedNode(scenario) => return scenario.execute(run, environment).await,
             Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
+            Self::LongTail(scenario) => return scenario.execute(run).await,
             _ => {}
         }
         // The first and last quarters show the workload without the interference.
@@ -206,7 +218,8 @@ impl Scenario {
             | Self::Application
             | Self::Soak
             | Self::DegradedNode(_)
-            | Self::Aged(_) => {
+            | Self::Aged(_)
+            | Self::LongTail(_) => {
                 run.sleep_until(run.duration).await;
                 return Ok(Box::new(|_, _| {}));
             }

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_format::keys::{format_manifest_key, format_pack_key};
-use flotilla_format::{DatabaseName, LayerRef, StoredFormat};
+use flotilla_format::{DatabaseName, LayerRef, Manifest, StoredFormat};
 use flotilla_node::{NodeConfig, Operation};
 use futures::future::{join, try_join_all};
 use serde_json::Value;
 use strum::VariantArray;
 
+use super::catalog::report_loss;
 use super::damaged_objects::execute_sql;
 use super::random_faults::draw_background_faults;
-use super::script::wait_for_condition;
+use super::script::{wait_for_condition, wait_for_match};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
@@ -179,6 +180,31 @@ pub async fn run_writes_ahead_of_merges() -> Result<(), Failure> {
     last_write?;
     wait_for_condition("the merge of the layers", || count_layer_bytes() < 3 * LIVE_BYTES).await?;
     require_consistency(&execute_sql(&cluster, &name, &format_check(&[0, 1])).await?)
+}
+
+/// A drain stops a shard whose manifest is stored but has no response, while a merge waits for its publication.
+pub async fn run_stop_during_manifest_write() -> Result<(), Failure> {
+    let (cluster, name) = start_single_node().await?;
+    let held_merge = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.is_request_for(Method::Put, "layers/") && request.body.len() > 3 << 20
+    });
+    for index in (0..40).take_while(|_| held_merge.get_match_count() == 0) {
+        let sql = format!("UPDATE items SET body = randomblob(3000) WHERE id % 4 = {}", index % 4);
+        execute_sql(&cluster, &name, &sql).await?;
+        sleep(5 * SNAPSHOT_PERIOD).await;
+    }
+    let version = cluster.read_manifest(name.get_shard(1)).map_or(0, |manifest| manifest.version);
+    let held_response = cluster.intercept_store(Phase::Response, Effect::Hold, move |request| {
+        Manifest::decode(&request.body).is_ok_and(|manifest| manifest.version == version + 1)
+    });
+    execute_sql(&cluster, &name, &format_write(1, "update", 0, 50)).await?;
+    wait_for_match(&held_response).await?;
+    drop(held_merge);
+    sleep(2 * SNAPSHOT_PERIOD).await;
+    cluster.machines[0].shut_down().await;
+    cluster.start_machines(1).await?;
+    let rows = execute_sql(&cluster, &name, &format_check(&[0, 1])).await;
+    require_consistency(&rows.map_err(report_loss)?)
 }
 
 /// A manifest has a valid checksum, but arbitrary numbers in a database's layers. Requests for that database

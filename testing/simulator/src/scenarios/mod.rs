@@ -1,6 +1,7 @@
 //! What a run does. A seed varies the timing of every scenario, and some steps of the scripted ones.
 
 mod balancing;
+mod catalog;
 mod compaction;
 mod congestion;
 mod copied_objects;
@@ -179,6 +180,12 @@ pub enum Scenario {
     AgedLoad,
     /// A database is overwritten while its merges cannot download.
     WritesAheadOfMerges,
+    /// A shard stops while its manifest has no response, and a compaction waits to publish.
+    StopDuringManifestWrite,
+    /// Mostly idle databases are written, deleted, created and listed beside the random faults.
+    CatalogUnderFaults,
+    /// A pack with catalog blocks is lost and restored.
+    LostCatalogBlock,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -489,6 +496,9 @@ impl Scenario {
             Self::UpdateDuringSnapshot => write_budget::run_update_during_snapshot().await,
             Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
             Self::MergesUnderFaults => compaction::run_merges_under_faults().await,
+            Self::CatalogUnderFaults => catalog::run_catalog_under_faults().await,
+            Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
+            Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
             Self::MergesAboveDamage => compaction::run_merges_above_damage().await,

@@ -69,7 +69,7 @@ pub async fn run_listing_beside_damage() -> Result<(), Failure> {
     cluster.store.replace_object(&key, Some(CORRUPT_BYTES));
     cluster.start_machines(3).await?;
     for machine in &cluster.machines {
-        let query = ListQuery { after: None, limit: None };
+        let query = ListQuery::default();
         let listing = machine.send_request(async |node| node.list_databases(query).await.err());
         let error = run_with_timeout(ERROR_TIMEOUT, listing).await.and_then(Result::ok).flatten();
         let is_expected = error.as_ref().is_some_and(|error| {

@@ -105,6 +105,7 @@ pub(super) fn draw_cluster_config() -> ClusterConfig {
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
         request_timeout: choose_item(&[short_timeout, Duration::from_secs(60)]),
         base_load: choose_item(&[1, 1000]),
+        catalog_block_bytes: choose_item(&[100, 300, 8 << 10]),
         ..config.node
     };
     for (_, weight) in &mut config.workload.mix {

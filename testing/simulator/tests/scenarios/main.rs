@@ -95,6 +95,27 @@ fn compaction_keeps_up_beside_cache_misses() {
 }
 
 #[test]
+fn idle_databases_survive_faults() {
+    let summary = assert_seeds_pass(Scenario::CatalogUnderFaults, 100);
+    for event in
+        ["catalog.change", "flotilla_catalog_loads_total", "flotilla_catalog_evictions_total"]
+    {
+        let seed_count = summary.coverage.get_count(event);
+        assert!(seed_count >= 90, "{event} occurred in only {seed_count} seeds");
+    }
+}
+
+#[test]
+fn lost_catalog_block_is_an_error() {
+    assert_seeds_pass(Scenario::LostCatalogBlock, 4);
+}
+
+#[test]
+fn stopped_shard_deletes_no_pack_of_a_manifest_in_flight() {
+    assert_seeds_pass(Scenario::StopDuringManifestWrite, 32);
+}
+
+#[test]
 fn writes_wait_for_merges_past_their_bound() {
     assert_seeds_pass(Scenario::WritesAheadOfMerges, 2);
 }

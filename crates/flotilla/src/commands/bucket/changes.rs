@@ -37,7 +37,9 @@ impl<'a> ChangeTracker<'a> {
     /// Also returns the current version of the database.
     pub async fn start(bucket: &'a Bucket, name: &'a DatabaseName) -> Result<(Self, Arc<Version>)> {
         let shard = name.get_shard(bucket.reader.shard_count);
-        let view = bucket.read_view(shard).await?;
+        let (reader, owned_name) = (bucket.reader.clone(), name.clone());
+        let view =
+            bucket.run_read(async move { reader.read_database_view(&owned_name).await }).await?;
         let database = view.databases.get(name);
         let version =
             database.with_context(|| format!("database {name} does not exist"))?.version.clone();

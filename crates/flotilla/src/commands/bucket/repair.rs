@@ -162,12 +162,16 @@ async fn plan_repairs(
     Ok((report, repairs))
 }
 
-/// Describes each of `shards` that lacks packs, which no repair restores.
+/// Describes each of `shards` that lacks packs or has a damaged catalog, which no repair restores.
 async fn list_missing_packs(bucket: &Bucket, shards: Vec<ShardId>) -> Result<Vec<String>> {
     let checks = stream::iter(shards).map(|shard| {
         let reader = bucket.reader.clone();
         bucket.run_read(async move {
             let keys = reader.list_missing_packs(shard).await?;
+            if keys.is_empty() {
+                let error = reader.check_catalog(shard).await.err();
+ return Ok(error.map(|error| format!("shard {shard}: {error}")));
+}
             Ok(keys.first().map(|key| {
                 format!(
                     "shard {shard}: object {key} is missing from the store (missing packs: {}); restore them, or \

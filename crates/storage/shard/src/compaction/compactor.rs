@@ -36,6 +36,7 @@ pub(super) enum Reason {
 /// The state of a shard's loaded databases, or the sum of those.
 #[derive(Clone, Copy, Default)]
 pub(super) struct LayerStatistics {
+    pub database_count: u64,
     pub layer_count: u64,
     pub region_count: u64,
     /// The output of the merges that are due.
@@ -137,6 +138,11 @@ impl Compactor {
         });
         metrics::gauge!("flotilla_compaction_debt_bytes").set(required_bytes + optional_bytes);
         metrics::gauge!("flotilla_compaction_lagging_databases").set(lagging_count);
+        metrics::gauge!("flotilla_loaded_databases").set(update(
+            &mut totals.database_count,
+            old.database_count,
+            new.database_count,
+        ));
         metrics::gauge!("flotilla_layers").set(update(
             &mut totals.layer_count,
             old.layer_count,

@@ -10,7 +10,7 @@ mod results;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use flotilla_format::DatabaseId;
+use flotilla_format::{DatabaseId, Manifest, PackId};
 use flotilla_pages::{MergedLayer, PackWriter, PageError};
 use flotilla_runtime::Pool;
 use futures::{StreamExt, stream};
@@ -20,14 +20,17 @@ use tokio::sync::Notify;
 pub(crate) use self::compactor::Compactor;
 use self::compactor::LayerStatistics;
 use self::plan::{Plan, PlannedMerge, StoredDatabase};
-pub(crate) use self::results::CompactionResults;
+use self::results::CompactionResults;
 use crate::Shard;
+use crate::catalog::CatalogChanges;
 
 /// A batch takes no further merge once it has this much input.
 const BATCH_BYTES: u64 = 8 << 20;
 const MAX_CONCURRENT_MERGES: usize = 16;
 /// A batch is worth a manifest of its own if it replaces one part in this many of the shard's layers.
 const PUBLICATION_DIVISOR: u64 = 4;
+/// The catalog is rewritten for one change in this many bytes of a block, which is about a third of its entries.
+const BLOCK_BYTES_PER_CHANGE: usize = 256;
 /// Writes wait once merges would free twice their database's size, and one part in this many of the backlog limit.
 const LAG_BACKLOG_DIVISOR: u64 = 3;
 
@@ -52,9 +55,13 @@ pub(crate) struct Compaction {
 }
 
 impl Compaction {
-    /// They stay until `CompactionResults::apply_to_shard`, so that no plan repeats their merges.
+    /// They stay until `remove_results`, so that no plan repeats their merges.
     pub fn get_results(&self) -> Option<Arc<CompactionResults>> {
         self.state.lock().results.clone()
+    }
+
+    pub fn remove_results(&self, published: &Arc<CompactionResults>) {
+        self.state.lock().results.take_if(|results| Arc::ptr_eq(results, published));
     }
 }
 
@@ -81,7 +88,9 @@ impl Shard {
 
     /// Updates the shard's debt, and starts to pay it. Call it after each snapshot, and as often on an idle shard.
     pub(crate) async fn start_compaction(self: &Arc<Self>) {
-        let has_work = !self.plan_compaction().await.merges.is_empty();
+        let (plan, changes) = self.plan_compaction(&BTreeSet::new(), &BTreeSet::new()).await;
+        let has_work =
+            !plan.merges.is_empty() || !plan.sparse_packs.is_empty() || !changes.is_empty();
         let mut state = self.compaction.state.lock();
         if (has_work || !state.failed_regions.is_empty())
             && state.results.is_none()
@@ -95,11 +104,19 @@ impl Shard {
         }
     }
 
-    async fn plan_compaction(self: &Arc<Self>) -> Plan {
+    async fn plan_compaction(
+        self: &Arc<Self>,
+        sparse_packs: &BTreeSet<PackId>,
+        receipt_ids: &BTreeSet<DatabaseId>,
+    ) -> (Plan, CatalogChanges) {
         let databases = self.run_in_foreground(Self::list_stored_databases).await;
         let failed_regions = self.compaction.state.lock().failed_regions.clone();
-        let mut plan =
-            Plan::new(&databases, self.context.compactor.get_allowances(), &failed_regions);
+        let (manifest, allowances) = (self.get_manifest(), self.context.compactor.get_allowances());
+        let mut plan = Plan::new(&manifest, sparse_packs, &databases, allowances, &failed_regions);
+        let changes = self.plan_catalog_changes(&manifest, &databases, receipt_ids);
+        let block_count = changes.len().min(manifest.catalog.blocks.len() + 1);
+        plan.statistics.required_bytes +=
+            (block_count * self.context.config.catalog_block_bytes) as u64;
         let mut excess = BTreeMap::<_, u64>::new();
         for PlannedMerge { database_id, merge, .. } in &plan.merges {
             *excess.entry(*database_id).or_default() +=
@@ -124,21 +141,40 @@ impl Shard {
             self.context.compactor.replace_statistics(old_statistics, plan.statistics);
             self.compaction.plan_signal.notify_waiters();
         }
-        plan
+        (plan, changes)
     }
 
     fn list_stored_databases(&self) -> Vec<StoredDatabase> {
-        // A standby caches the databases with a later commit, and would download their merged layers.
-        let idle_time = self.context.config.snapshot_period * 3 / 2;
+        let period_ms = self.context.config.snapshot_period.as_secs_f64() * 1e3;
         let now_ms = self.context.get_unix_time_ms();
         let state = self.state.lock();
         let databases = state.contents.databases.iter().map(|(name, database)| StoredDatabase {
             name: name.clone(),
             version: database.stored.clone(),
-            is_idle: now_ms.abs_diff(database.metadata.last_commit_at_ms)
-                >= idle_time.as_millis() as u64,
+            idle_periods: now_ms.abs_diff(database.metadata.last_commit_at_ms) as f64 / period_ms,
         });
         databases.collect()
+    }
+
+    /// Returns the idle and deleted databases of `manifest`, or none while they are too few for a rewrite.
+    fn plan_catalog_changes(
+        &self,
+        manifest: &Manifest,
+        databases: &[StoredDatabase],
+        excluded_ids: &BTreeSet<DatabaseId>,
+    ) -> CatalogChanges {
+        let entries = Vec::from_iter(manifest.databases.iter().filter(|entry| {
+            let index = databases.binary_search_by(|database| database.name.cmp(&entry.name));
+            index.is_ok_and(|index| databases[index].is_ready_for_catalog())
+                && !excluded_ids.contains(&entry.metadata.id)
+        }));
+        let deleted = &manifest.catalog.deleted;
+        let min_count = (self.context.config.catalog_block_bytes / BLOCK_BYTES_PER_CHANGE).max(1);
+        if entries.len() + deleted.len() < min_count {
+            return CatalogChanges::new();
+        }
+        let entries = entries.into_iter().map(|entry| (entry.name.clone(), Some(entry.clone())));
+        entries.chain(deleted.iter().map(|name| (name.clone(), None))).collect()
     }
 
     async fn run_batches(self: &Arc<Self>) {
@@ -151,21 +187,63 @@ impl Shard {
         };
         runtime.run_with_timeout(period, wait_for_checkpoints).await;
         self.compaction.state.lock().failed_regions.clear();
+        // A damaged receipt file only makes `has_receipt_of_deleted_database` more cautious.
+        let receipt_ids = self.list_databases_with_receipts().await.unwrap_or_default();
+        let (mut sparse_packs, mut can_rewrite_catalog) = (BTreeSet::new(), true);
+        let (mut search_start, mut _found_leases) = (None, Vec::new());
         loop {
-            let Plan { merges, live_bytes, .. } = self.plan_compaction().await;
-            let (batch, input_bytes, is_last) = self.choose_batch(merges);
-            if batch.is_empty() {
+            let (plan, changes) = self.plan_compaction(&sparse_packs, &receipt_ids).await;
+            if std::mem::replace(&mut sparse_packs, plan.sparse_packs) != sparse_packs {
+                search_start = Some(String::new());
+            }
+            let catalog = &self.get_manifest().catalog;
+            let has_sparse_block =
+                catalog.blocks.iter().any(|block| sparse_packs.contains(&block.pack));
+            if can_rewrite_catalog && (has_sparse_block || !changes.is_empty()) {
+                can_rewrite_catalog = self.write_catalog_batch(changes, &sparse_packs).await;
+                self.publish_compaction().await;
+                continue;
+            }
+            search_start
+                .take_if(|_| !sparse_packs.iter().any(|id| catalog.live_bytes.contains_key(id)));
+            let (batch, input_bytes, is_last) = self.choose_batch(plan.merges);
+            if !batch.is_empty() {
+                self.write_batch(batch, input_bytes).await;
+                if is_last
+                    && sparse_packs.is_empty()
+                    && input_bytes < plan.live_bytes / PUBLICATION_DIVISOR
+                {
+                    return self.defer_publication();
+                }
+                self.publish_compaction().await;
+            } else if search_start.is_none() {
                 return;
             }
-            let permit = self.context.compactor.reserve_memory(input_bytes).await;
-            let results = self.write_batch(batch).await;
-            drop(permit);
-            self.compaction.state.lock().results = (!results.is_empty()).then(|| results.into());
-            if is_last && input_bytes < live_bytes / PUBLICATION_DIVISOR {
-                return self.defer_publication();
+            if let Some(start) = search_start.take_if(|_| is_last) {
+                (_found_leases, search_start) =
+                    self.load_databases_in_packs(&sparse_packs, &start).await;
             }
-            self.publish_compaction().await;
         }
+    }
+
+    /// Returns whether it has made progress.
+    async fn write_catalog_batch(
+        self: &Arc<Self>,
+        changes: CatalogChanges,
+        sparse_packs: &BTreeSet<PackId>,
+    ) -> bool {
+        let _permit = self.context.compactor.reserve_memory(BATCH_BYTES).await;
+        let mut writer = PackWriter::new(&self.packs, self.epoch, &self.context.compactor.store);
+        let catalog = self.rewrite_catalog(changes, sparse_packs, &mut writer).await;
+        writer.finish().await;
+        self.set_results(CompactionResults { catalog, ..CompactionResults::default() })
+    }
+
+    /// Returns whether there are any.
+    fn set_results(&self, results: CompactionResults) -> bool {
+        let has_results = !results.is_empty();
+        self.compaction.state.lock().results = has_results.then(|| results.into());
+        has_results
     }
 
     /// Leaves the results to the next snapshot. The debt is paid, so it no longer raises the pace.
@@ -191,14 +269,20 @@ impl Shard {
         (batch, input_bytes, true)
     }
 
-    async fn write_batch(&self, batch: Vec<PlannedMerge>) -> CompactionResults {
+    async fn write_batch(self: &Arc<Self>, batch: Vec<PlannedMerge>, input_bytes: u64) {
+        let names: Vec<_> = batch.iter().map(|planned| planned.name.clone()).collect();
+        let acquire_leases = move |shard: &Self| {
+            names.iter().map(|name| shard.state.lock().contents.acquire_lease(name).0).collect()
+        };
+        let _leases = self.run_in_foreground(acquire_leases).await;
+        let _permit = self.context.compactor.reserve_memory(input_bytes).await;
         let read_pages = |PlannedMerge { name, database_id, merge, .. }| async move {
             let region = (database_id, merge.get_region());
             (name, region, merge.read_pages(&self.context.page_store).await)
         };
         let mut reads = stream::iter(batch).map(read_pages).buffered(MAX_CONCURRENT_MERGES);
         let mut writer = PackWriter::new(&self.packs, self.epoch, &self.context.compactor.store);
-        let mut results = CompactionResults::default();
+        let mut results = CompactionResults { _leases, ..CompactionResults::default() };
         while let Some((name, region, result)) = reads.next().await {
             if let Err(error) | Ok(MergedLayer { read_error: Some(error), .. }) = &result {
                 tracing::error!(database = %name, %error, "cannot merge a layer");
@@ -207,10 +291,11 @@ impl Shard {
                 }
             }
             if let Ok(layer) = result {
-                results.add_replacement(name, layer.write_layer(&mut writer).await);
+                let replacement = layer.write_layer(&mut writer).await;
+                results.replacements.entry(name).or_default().push(replacement);
             }
         }
         writer.finish().await;
-        results
+        self.set_results(results);
     }
 }

@@ -7,19 +7,27 @@ use flotilla_format::{DatabaseName, Manifest};
 use flotilla_pages::{Replacement, Version};
 
 use crate::Shard;
+use crate::catalog::{CatalogRewrite, DatabaseLease, LoadedCatalog};
 
 #[derive(Default)]
 pub(crate) struct CompactionResults {
-    replacements: BTreeMap<DatabaseName, Vec<Replacement>>,
+    pub(super) replacements: BTreeMap<DatabaseName, Vec<Replacement>>,
+    pub(super) catalog: Option<CatalogRewrite>,
+    /// A replacement in an evicted database would be lost.
+    pub(super) _leases: Vec<DatabaseLease>,
 }
 
 impl CompactionResults {
     pub(super) fn is_empty(&self) -> bool {
-        self.replacements.is_empty()
+        self.replacements.is_empty() && self.catalog.is_none()
     }
 
-    pub(super) fn add_replacement(&mut self, name: DatabaseName, replacement: Replacement) {
-        self.replacements.entry(name).or_default().push(replacement);
+    /// Adds the catalog's entries that get other layers to the databases of `manifest`.
+    pub fn supersede_entries(&self, catalog: &LoadedCatalog, manifest: &mut Manifest) {
+        let names = self.replacements.keys().filter(|name| !manifest.supersedes_entry(name));
+        let entries: Vec<_> = names.filter_map(|name| catalog.get_entry(name)).cloned().collect();
+        manifest.databases.extend(entries);
+        manifest.databases.sort_by(|left, right| left.name.cmp(&right.name));
     }
 
     /// It leaves `Manifest::pack_sizes` to the caller.
@@ -29,14 +37,21 @@ impl CompactionResults {
                 replacement.apply_to_entry(entry);
             }
         }
+        if let Some(rewrite) = &self.catalog {
+            rewrite.apply_to_manifest(manifest);
+        }
     }
 
-    /// Call it once that manifest is stored. Returns what it replaces, so that the caller can drop that elsewhere.
-    pub fn apply_to_shard(&self, shard: &Shard) -> Vec<Arc<Version>> {
+    /// Call it once `manifest` is stored. Returns what it replaces, so that the caller can drop that elsewhere.
+    pub fn apply_to_shard(&self, shard: &Shard, manifest: &Manifest) -> Vec<Arc<Version>> {
         let mut previous_versions = Vec::new();
         for (name, replacements) in &self.replacements {
-            let mut state = shard.state.lock();
-            let Some(database) = state.contents.databases.get_mut(name) else { continue };
+            let contents = &mut shard.state.lock().contents;
+            // It may have been loaded only after `supersede_entries`, and then keeps the layers of its entry.
+            if contents.catalog.get_entry(name).is_some() && !manifest.supersedes_entry(name) {
+                continue;
+            }
+            let Some(database) = contents.databases.get_mut(name) else { continue };
             let mut stored = database.stored.clone();
             for replacement in replacements {
                 replacement.apply_to_layers(&mut stored.layers);
@@ -44,7 +59,9 @@ impl CompactionResults {
             database.get_durable_version(shard.context.log.get_durable_lsn());
             previous_versions.push(database.rebase(stored));
         }
-        shard.compaction.state.lock().results = None;
+        if let Some(rewrite) = &self.catalog {
+            rewrite.apply_to_catalog(&mut shard.state.lock().contents.catalog);
+        }
         previous_versions
     }
 }

@@ -71,11 +71,9 @@ impl Shard {
         Ok(Box::pin(self.search_receipt_files(candidates, key)).await?.or(receipt))
     }
 
-    /// Returns whether a database that no longer exists had a request with the client's `key`.
-    pub async fn has_receipt_of_deleted_database(
+    pub(crate) async fn list_databases_with_receipts(
         self: &Arc<Self>,
-        key: &str,
-    ) -> Result<bool, ReceiptError> {
+    ) -> Result<BTreeSet<DatabaseId>, ReceiptError> {
         let (mut ids, files): (BTreeSet<_>, _) = {
             let receipts = &self.lock_if_serving()?.contents.receipts;
             (receipts.iter_databases_in_memory().collect(), receipts.get_files().clone())
@@ -85,6 +83,16 @@ impl Shard {
         for index in try_join_all(shared_files.map(|file| self.load_index(file))).await? {
             ids.extend(&index.database_ids);
         }
+        Ok(ids)
+    }
+
+    /// Returns whether a database that no longer exists had a request with the client's `key`. A database stays out of
+    /// the catalog while it has receipts. An evicted one that has some nevertheless counts as deleted.
+    pub async fn has_receipt_of_deleted_database(
+        self: &Arc<Self>,
+        key: &str,
+    ) -> Result<bool, ReceiptError> {
+        let mut ids = self.list_databases_with_receipts().await?;
         for database in self.lock_if_serving()?.contents.databases.values() {
             ids.remove(&database.metadata.id);
         }

@@ -51,6 +51,7 @@ pub(super) async fn describe_loss(
     let last_lost_sequence =
         replica.manifest.value.lost.ranges.last().map_or(Sequence::ZERO, |range| range.1);
     let later_entries = entries.split_off(&last_lost_sequence);
+    replica.contents.load_databases(&replica.packs, None).await?;
     replica.replay_entries(entries.into_values().collect()).await?;
     let transaction_ids = list_transaction_ids(&replica);
     replica.replay_entries(later_entries.into_values().collect()).await?;

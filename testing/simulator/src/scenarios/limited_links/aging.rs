@@ -102,7 +102,7 @@ async fn observe_layers(cluster: &Cluster) -> Result<(), Failure> {
 
 fn list_entries(cluster: &Cluster) -> Vec<DatabaseEntry> {
     let shards = (0..cluster.config.shard_count).map(ShardId);
-    shards.filter_map(|shard| cluster.read_manifest(shard)).flat_map(|m| m.databases).collect()
+    shards.flat_map(|shard| cluster.list_stored_databases(shard)).collect()
 }
 
 /// Counts all objects, including those of the log.

@@ -1,0 +1,163 @@
+//! Keeps idle databases out of memory and out of the manifest. `journal/catalog.md` has the reasons.
+//!
+//! A compaction moves an idle database from the manifest to a catalog block, after which it can be evicted. A request
+//! loads it again, and the snapshot after its next change puts it back in the manifest.
+
+mod leases;
+mod listing;
+mod rewrite;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flotilla_format::{Catalog, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest};
+use flotilla_pages::{Layer, PackSet, PageError};
+use flotilla_store::TrafficClass;
+use futures::{StreamExt, stream};
+
+pub use self::leases::DatabaseLease;
+pub use self::listing::DatabaseCursor;
+pub(crate) use self::rewrite::{CatalogChanges, CatalogRewrite};
+use crate::contents::ShardContents;
+use crate::database::Database;
+
+const MAX_CONCURRENT_BLOCK_READS: usize = 64;
+
+#[derive(Clone)]
+pub(crate) struct Block {
+    reference: CatalogBlockRef,
+    /// Keeps its pack in the store.
+    extent: Arc<Layer>,
+}
+
+impl Block {
+    /// Call it on `Pool::Background`.
+    async fn read_entries(
+        &self,
+        packs: &PackSet,
+        class: TrafficClass,
+    ) -> Result<Vec<DatabaseEntry>, PageError> {
+        let decode = |bytes: bytes::Bytes| self.reference.decode_entries(&bytes);
+        packs.get_page_store().read_extent(&self.extent, class, decode).await
+    }
+}
+
+/// Returns the index of the only block that can have `name`.
+fn find_block(blocks: &[Block], name: &str) -> Option<usize> {
+    blocks.partition_point(|block| block.reference.first_name.as_str() <= name).checked_sub(1)
+}
+
+/// What an owner or a replica knows of the catalog.
+pub(crate) struct LoadedCatalog {
+    /// Those of the stored manifest.
+    blocks: Arc<[Block]>,
+    /// The entries that are current in the stored manifest, and whose databases have been loaded. Those may have
+    /// been changed or deleted since.
+    entries: BTreeMap<DatabaseName, DatabaseEntry>,
+    /// As of the last logged record. It has every deleted name that a block or a running rewrite may have.
+    pub deleted: BTreeSet<DatabaseName>,
+    leases: BTreeMap<DatabaseName, DatabaseLease>,
+}
+
+impl LoadedCatalog {
+    pub fn new(packs: &PackSet, catalog: &Catalog) -> Self {
+        let open_block = |reference: &CatalogBlockRef| Block {
+            reference: reference.clone(),
+            extent: packs.open_layer(reference.get_extent()),
+        };
+        Self {
+            blocks: catalog.blocks.iter().map(open_block).collect(),
+            entries: BTreeMap::new(),
+            deleted: catalog.deleted.iter().cloned().collect(),
+            leases: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    pub fn get_entry(&self, name: &DatabaseName) -> Option<&DatabaseEntry> {
+        self.entries.get(name)
+    }
+
+    /// Returns whether the catalog has the last logged state of `database`, so that no manifest needs to.
+    pub fn has_state(&self, name: &DatabaseName, database: &Database) -> bool {
+        self.entries.get(name).is_some_and(|entry| {
+            entry.metadata == database.metadata
+                && entry.transaction_id == database.get_logged_version().transaction_id
+        })
+    }
+
+    /// Stops counting the layers of the entries that `manifest` is the first to supersede.
+    pub fn remove_superseded_bytes(&self, manifest: &mut Manifest) {
+        for entry in self.entries.values() {
+            if manifest.supersedes_entry(&entry.name) {
+                manifest.catalog.remove_live_bytes(entry);
+            }
+        }
+    }
+
+    /// Call it once `manifest` is stored.
+    pub fn remove_superseded_entries(&mut self, manifest: &Manifest) {
+        self.entries.retain(|name, _| !manifest.supersedes_entry(name));
+    }
+
+    /// Returns whether `stored` counts exactly the layers of the loaded entries.
+    pub fn has_all_live_bytes(&self, stored: &Catalog) -> bool {
+        let mut counted = Catalog::default();
+        self.entries.values().for_each(|entry| counted.add_live_bytes(entry));
+        counted.live_bytes == stored.live_bytes
+    }
+}
+
+impl ShardContents {
+    /// Returns whether only a block can show if the database exists.
+    fn is_unloaded(&self, name: &DatabaseName) -> bool {
+        !self.databases.contains_key(name) && !self.catalog.deleted.contains(name)
+    }
+
+    /// `entry` is from a block of the current catalog. It is ignored if it is superseded or loaded.
+    fn load_entry(&mut self, packs: &PackSet, entry: DatabaseEntry) {
+        if self.is_unloaded(&entry.name) {
+            let database = Database::from_entry(packs, self.account.get_budget(), &entry);
+            self.databases.insert(entry.name.clone(), database);
+            self.catalog.entries.insert(entry.name.clone(), entry);
+            metrics::counter!("flotilla_catalog_loads_total").increment(1);
+        }
+    }
+
+    /// Loads those of `names` that exist, or all databases for `None`. It is for a replica, which evicts none.
+    pub async fn load_databases(
+        &mut self,
+        packs: &PackSet,
+        names: Option<BTreeSet<DatabaseName>>,
+    ) -> Result<(), PageError> {
+        let blocks = self.catalog.blocks.clone();
+        let indexes: BTreeSet<_> = match &names {
+            Some(names) => (names.iter().filter(|name| self.is_unloaded(name)))
+                .filter_map(|name| find_block(&blocks, name.as_str()))
+                .collect(),
+            None => (0..blocks.len()).collect(),
+        };
+        let blocks = &blocks;
+        // Like the reads of its records, those of a replay end only when it is cancelled.
+        let read_block = |index: usize| async move {
+            loop {
+                match blocks[index].read_entries(packs, TrafficClass::Recovery).await {
+                    Err(PageError::Timeout(_)) => {}
+                    result => return result,
+                }
+            }
+        };
+        let mut reads = stream::iter(indexes).map(read_block).buffered(MAX_CONCURRENT_BLOCK_READS);
+        while let Some(entries) = reads.next().await {
+            for entry in entries? {
+                if names.as_ref().is_none_or(|names| names.contains(&entry.name)) {
+                    self.load_entry(packs, entry);
+                }
+            }
+        }
+        Ok(())
+    }
+}

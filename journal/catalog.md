@@ -1,0 +1,38 @@
+# A catalog for idle databases
+
+## Problem
+
+Every database was in memory, and in every write of its shard's manifest. With 640,000 on a node, that took 1 GB, 3 KB of manifest for each commit, and 10.8 s for a cold start.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One object for each database | A PUT for each changed database and snapshot, and a listing that depends on the store's |
+| Several levels of sorted runs, as in an LSM tree | A lookup reads a block in each level, or needs filters in memory that grow with the databases. Not built |
+| **One level of immutable blocks of 8 KiB, with the manifest as its only overlay** | Chosen. A lookup reads one block. By calculation, 120 changes a second at random names rewrite 1 MB/s, a twentieth of the standard load's uploads |
+
+Blocks are stored in packs and cached as layers, so they needed no new upload, cache or garbage collection. Only compaction reads and rewrites them, so a snapshot still reads nothing from the store.
+
+## What keeps a pack
+
+A pack was kept while an open layer referred to it, and an evicted database has none. The manifest therefore counts the bytes of the catalog's entries in each pack.
+An entry stops counting in the first manifest that supersedes it, not when its block is rewritten. Its owner has the entry in memory by then, so the space of a changed or deleted database is freed without a read.
+`verify` and the end of every simulation recompute the counts. Without them (`collect-idle-packs`), 10 of 10 seeds lose data.
+
+Nothing maps a pack to its databases, so emptying one searches the whole catalog. That starts only once garbage exceeds half of the live bytes, and continues down to a third.
+
+## Leases
+
+The shard's methods are synchronous, and an unloaded database must not look deleted. Each request first takes a lease on its name, which loads the database and prevents its eviction.
+The lease is taken before the block is read. Otherwise the database could be loaded, changed, moved back and evicted during the read, and the old entry would return. A lookup without a lease repeats the request.
+
+A rewrite takes its entries from the stored manifest, not from memory, where a creation may be in no snapshot yet. Every deletion leaves its name in the manifest until a rewrite has seen it, even while the catalog is empty, since a running rewrite may be adding that database.
+
+A database with receipts stays in the manifest. A repeated request tells a deleted database from a live one by the loaded ids, and would otherwise get `OUTCOME_UNKNOWN` for another database's equal key.
+
+## Limits
+
+- Eviction is by time, not by a memory budget: a node holds the databases that were used in the last two snapshot periods, or written in about the last three.
+- A takeover reads a block for each idle database in its records, and decompresses inline records twice to learn their names. Logging the entry with its first record would save both, but changes the log's format.
+- `verify` holds the whole catalog of each of the 32 shards that it is checking.
