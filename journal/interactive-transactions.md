@@ -65,3 +65,26 @@ so a stream that has one is not replayed.
 | Each request was replayed on the state that was durable then. A value changed and changed back, so the first read matched the oldest state, and the second the middle one. Together they showed the last, which was lost | A transaction keeps its base until the commit that it skipped is durable. Giving up whenever the durable state has advanced would be simpler, but on a busy database that is nearly always |
 | `dbstat` shows page numbers, which depend on the ignored page count | Naming what can show them had failed, so the rule now names what cannot: queries and data changes on ordinary tables |
 | Statistics live in the parsed schema, so a plan, and the order of rows, showed a lost `ANALYZE` | A connection records the commit from which it loaded them. On an earlier snapshot it loads them again, so readers still never wait. For a writer that commit counts as read |
+
+## A snapshot is confirmed once
+
+Frameworks send a transaction as about eight requests, most of them reads. Each read waited for its own confirmation while it held the write lock.
+A read of a snapshot that is already confirmed adds nothing to serializability: it shows that snapshot and the transaction's own writes. Its
+confirmation served only to stop a replaced owner from answering a revoked token. So reads now follow the rule for later writes, and need a
+confirmation of the last 200 ms. Errors keep their own, since `SQLITE_BUSY` shows a later commit. No confirmation at all would let a replaced owner answer
+for the whole transaction timeout: the mutation `TrustPinnedSnapshot` is that option, and is still caught.
+
+The roofline for dependent transactions is one upload each, since the first read must wait for the previous commit, plus the client's round trips. With
+a 5-10 ms store and a 3 ms batch interval that is about 9 ms, or 110 a second with a client that takes no time. An uncontended one needs one
+confirmation and one upload, about 17 ms.
+
+| One database, three nodes, the standard store | Before | After |
+|---|---|---|
+| Dependent transactions a second: `BEGIN IMMEDIATE`, four reads, two writes, `COMMIT`, from 16 threads through all nodes for 8 s | 19-20 | 65-72 |
+| One such transaction alone, p50; p99 of 200 | 65; 76-77 ms | 23; 31-33 ms |
+| Successes among 40 concurrent Prisma transactions of six calls | 20-22 | 40 |
+
+Each cell has two runs, on a machine with a load average of 40-75. "Before" is the release build of 0.4.2, and "after" a debug build, with a Python
+client. So the p99 is not a figure for a quiet machine. In the simulator, ten such transactions must take under 15 store round trips.
+
+The checker's rule changed with the promise. A revoked token's open transaction may get at most two more answers, 200 ms apart, and each must show its snapshot.

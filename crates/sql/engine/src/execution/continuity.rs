@@ -88,7 +88,13 @@ impl Execution<'_> {
             BatonLoss::BetweenCalls | BatonLoss::AfterError => {
                 session.find_changed_setting(u16::MAX)
             }
-            _ => session.find_changed_setting(setting_mask).filter(|_| self.is_closed),
+            // A query keeps its stream, but the next write closes it.
+            BatonLoss::AtClose => session
+                .find_changed_setting(setting_mask)
+                .filter(|_| self.is_closed || !has_transaction),
+            BatonLoss::Never => {
+                session.find_changed_setting(setting_mask).filter(|_| self.is_closed)
+            }
         };
         let subject = match lost_setting {
             _ if state.has_transaction => "a transaction of several requests".to_owned(),

@@ -149,7 +149,10 @@ fn without_a_url_only_what_depends_on_it_is_refused() {
     }
     let mut client = create_client_with_loss(BatonLoss::AtClose, false);
     assert!(format_error(&send_script_and_close(&mut client, KEYS_OFF)).contains("--public-url"));
-    ["BEGIN", INSERT, "COMMIT"].iter().for_each(|sql| drop(client.execute(sql)));
+    assert!(client.execute_error(KEYS_OFF).contains("--public-url"));
+    ["BEGIN", "PRAGMA recursive_triggers = ON", INSERT, "COMMIT"]
+        .iter()
+        .for_each(|sql| drop(client.execute(sql)));
 }
 
 #[test]
