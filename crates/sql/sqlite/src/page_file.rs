@@ -28,7 +28,9 @@ struct Overlay {
 
 impl Overlay {
     fn set_page_count(&mut self, page_count: u32) {
-        self.pages.truncate(page_count + 1);
+        if self.page_count.is_some_and(|old_count| old_count > page_count) {
+            self.pages.truncate(page_count + 1);
+        }
         self.page_count = Some(page_count);
     }
 }
@@ -257,7 +259,10 @@ impl PageFile {
 
     fn read_page(&self, page_number: u32) -> Result<Page, VolumeError> {
         for overlay in [&self.pending, &self.committed] {
-            if let Some(page) = overlay.pages.read_page(page_number)? {
+            // Most reads precede the first write.
+            if overlay.page_count.is_some()
+                && let Some(page) = overlay.pages.read_page(page_number)?
+            {
                 return Ok(page);
             }
         }

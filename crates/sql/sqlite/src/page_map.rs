@@ -25,6 +25,7 @@ impl PageMap {
     pub fn read_page(&self, page_number: u32) -> Result<Option<Page>, VolumeError> {
         match self.resident.get(&page_number) {
             Some(page) => Ok(Some(page.clone())),
+            None if self.spilled.is_empty() => Ok(None),
             None => self.spilled.read_page(page_number),
         }
     }
@@ -66,7 +67,7 @@ impl Residency {
 
     /// Charges one more page. If the disk fails, the pages stay in memory until its limit is reached.
     pub fn reserve_page(&mut self, maps: &mut [&mut PageMap]) -> Result<(), Error> {
-        let resident_bytes = self.count_resident_bytes(maps);
+        let mut resident_bytes = self.count_resident_bytes(maps);
         if resident_bytes >= self.next_check_bytes {
             let delay_bytes = match self.get_threshold() {
                 Some(threshold)
@@ -76,17 +77,19 @@ impl Residency {
                 }
                 _ => CHECK_INTERVAL_BYTES,
             };
-            self.next_check_bytes = self.count_resident_bytes(maps) + delay_bytes;
+            resident_bytes = self.count_resident_bytes(maps);
+            self.next_check_bytes = resident_bytes + delay_bytes;
         }
-        let Err(memory_error) = self.grow_charge(maps) else { return Ok(()) };
-        if self.count_resident_bytes(maps) < CHECK_INTERVAL_BYTES || self.get_threshold().is_none()
-        {
-            return Err(memory_error);
+        let Err(memory_error) = self.charge.grow(resident_bytes + self.page_size) else {
+            return Ok(());
+        };
+        if resident_bytes < CHECK_INTERVAL_BYTES || self.get_threshold().is_none() {
+            return Err(memory_error.into());
         }
         self.spill_pages(maps).map_err(|error| {
             Error::new(ffi::SQLITE_FULL, format!("database or disk is full: {error}"))
         })?;
-        self.grow_charge(maps)
+        Ok(self.charge.grow(self.page_size)?)
     }
 
     /// Call it after pages have left `maps`.
@@ -94,10 +97,6 @@ impl Residency {
         let resident_bytes = self.count_resident_bytes(maps);
         self.charge.shrink(resident_bytes);
         self.next_check_bytes = self.next_check_bytes.min(resident_bytes + CHECK_INTERVAL_BYTES);
-    }
-
-    fn grow_charge(&mut self, maps: &[&mut PageMap]) -> Result<(), Error> {
-        Ok(self.charge.grow(self.count_resident_bytes(maps) + self.page_size)?)
     }
 
     fn spill_pages(&mut self, maps: &mut [&mut PageMap]) -> Result<(), ScratchError> {
