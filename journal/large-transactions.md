@@ -45,3 +45,28 @@ unsnapshotted pages too, and logs `Change::Replace` with the database's whole la
 `CREATE INDEX` on 500 MB first took 11 s against SQLite's 1.2 s, and we suspected the disk. The profile had 60% in `sched_yield`. Each opcode is charged for the
 largest block that its request has allocated, and the sorter's buffer of 1 MiB made every opcode a progress check. That buffer, and the bitmap of
 `integrity_check`, no longer count as values.
+
+## Timeouts
+
+Without the memory limit, four timeouts ended such statements instead: 10 s for the statements, 60 s for the request, 120 s in the command line, and 5 s for a
+contended write lock. Longer defaults for schema changes alone would miss a rebuild's `INSERT` and a bulk `UPDATE`. So the statement timeout grows with the database, or is its own setting, and the
+others follow it. The node that receives a request does not know that timeout. It asks the owner in the last quarter of the request timeout, which costs ordinary requests nothing,
+and extends nothing while the owner or the store is unreachable.
+
+## Results
+
+One run each, with a debug build on a machine whose load average was 60 to 80, so only the ratios mean anything. Rows have 270 bytes, and the test store has its standard latency.
+Plain SQLite is 3.40 on a file of the same disk. Flotilla's time includes the upload.
+
+| Statement | 492 MB: SQLite | Flotilla | 2.2 GB: Flotilla, default settings |
+|---|---|---|---|
+| `CREATE INDEX` | 1.8 s | 3.2 s | 18 s |
+| `GROUP BY` | 2.4 s | 4.9 s | 26 s |
+| `UPDATE` of all rows | 3.2 s | 5.5 s | 26 s |
+| `DROP COLUMN` | 3.7 s | 7.6 s | 33 s |
+| Rebuild | 5.4 s | 6.1 s | 29 s |
+| `VACUUM` | 4.7 s | 8.3 s | 42 s |
+| Peak resident size | | 600 MB | 666 MB |
+
+Under callgrind, the engine's commit of one small insert took 128,400 instructions before, and 132,600 with the first version, mostly for lookups in empty
+overlays. Skipping those left 129,400. That build inlines little.
