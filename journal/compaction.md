@@ -37,7 +37,7 @@ and a shard published nothing until all of its merges had ended.
 - A database whose due merges would free twice its size plus 256 MiB waits for them. Charging the write budget instead would cause more snapshots, and so more layers. What a claim inherits does not count.
 - Packs are rewritten by the shard's total garbage, not by each pack's own, since most sparse packs are about to be freed by merges.
 - A small database that was evicted is fetched whole again. Before, only its first load was, and later misses took a round trip for each index and block.
-- The disk cache allocates 4 KiB instead of 16 KiB.
+- The disk cache allocates 4 KiB instead of 16 KiB. With its old free list, that scattered a block over up to eight writes, each a hand-off to another thread. It now allocates the best-fitting run.
 
 ### When to merge a small database
 

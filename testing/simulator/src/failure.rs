@@ -10,6 +10,13 @@ pub struct Failure {
     pub description: String,
 }
 
+impl Failure {
+    /// For a workload that the history checker does not see.
+    pub fn from_loss(description: String) -> Self {
+        Self { violated_rules: vec![Rule::P1Durability], description }
+    }
+}
+
 impl From<String> for Failure {
     fn from(description: String) -> Self {
         Self { violated_rules: Vec::new(), description }

@@ -7,15 +7,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::CacheDevice;
+use crate::slots::Slots;
 
 /// Most layers of small databases have only a few pages.
 pub(crate) const SLOT_BYTES: usize = 4 << 10;
-
-struct Slots {
-    free: Vec<u32>,
-    /// Includes slot 0, which holds the header of a saved index.
-    allocated_count: u32,
-}
 
 pub(crate) struct Disk {
     pub device: Arc<dyn CacheDevice>,
@@ -31,12 +26,8 @@ pub(crate) struct DiskBlock {
 
 impl Disk {
     pub fn new(device: Arc<dyn CacheDevice>, max_bytes: u64) -> Arc<Self> {
-        let slots = Mutex::new(Slots { free: Vec::new(), allocated_count: 1 });
+        let slots = Mutex::new(Slots::new(1, get_max_slot_count(max_bytes)));
         Arc::new(Self { device, max_bytes, slots })
-    }
-
-    fn get_max_slot_count(&self) -> u64 {
-        self.max_bytes / SLOT_BYTES as u64
     }
 
     pub fn get_end_offset(&self) -> u64 {
@@ -52,11 +43,11 @@ impl Disk {
             blocks.iter().flat_map(|(_, slots)| slots).copied().chain([0]).collect();
         used_slots.sort_unstable();
         let last_slot = used_slots[used_slots.len() - 1];
-        if !used_slots.is_sorted_by(u32::lt) || u64::from(last_slot) >= self.get_max_slot_count() {
+        if !used_slots.is_sorted_by(u32::lt) || last_slot >= get_max_slot_count(self.max_bytes) {
             return Vec::new();
         }
-        let free = used_slots.windows(2).flat_map(|pair| pair[0] + 1..pair[1]).rev().collect();
-        let slots = Slots { free, allocated_count: last_slot + 1 };
+        let mut slots = Slots::new(last_slot + 1, get_max_slot_count(self.max_bytes));
+        used_slots.windows(2).for_each(|pair| slots.free_run(pair[0] + 1, pair[1] - pair[0] - 1));
         let previous_count = std::mem::replace(&mut *self.slots.lock(), slots).allocated_count;
         assert_eq!(previous_count, 1, "restore_blocks must precede every write_block");
         let restore_block = |(key, slots)| (key, DiskBlock { disk: self.clone(), slots });
@@ -66,7 +57,7 @@ impl Disk {
     /// Returns `None` if the file would exceed its limit.
     pub fn write_block(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Option<DiskBlock>> {
         let slot_count = bytes.len().div_ceil(SLOT_BYTES);
-        let slots = (0..slot_count).map_while(|_| self.allocate_slot()).collect();
+        let slots = self.slots.lock().allocate_slots(slot_count as u32).into();
         let block = DiskBlock { disk: self.clone(), slots };
         if block.slots.len() < slot_count {
             return Ok(None);
@@ -76,18 +67,10 @@ impl Disk {
         }
         Ok(Some(block))
     }
+}
 
-    /// The most recently freed slot is used first, since it is likely still in the kernel's cache.
-    fn allocate_slot(&self) -> Option<u32> {
-        let mut slots = self.slots.lock();
-        slots.free.pop().or_else(|| {
-            let slot = slots.allocated_count;
-            (u64::from(slot) < self.get_max_slot_count()).then(|| {
-                slots.allocated_count += 1;
-                slot
-            })
-        })
-    }
+fn get_max_slot_count(max_bytes: u64) -> u32 {
+    (max_bytes / SLOT_BYTES as u64).try_into().unwrap_or(u32::MAX)
 }
 
 fn get_slot_offset(slot: u32) -> u64 {
@@ -127,7 +110,7 @@ impl DiskBlock {
 
 impl Drop for DiskBlock {
     fn drop(&mut self) {
-        self.disk.slots.lock().free.extend(self.slots.iter().rev());
+        self.disk.slots.lock().free_slots(&self.slots);
     }
 }
 

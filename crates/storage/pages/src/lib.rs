@@ -18,6 +18,7 @@ mod prefetch;
 mod reader;
 mod recent_blocks;
 mod region;
+mod slots;
 mod version;
 mod working_set;
 

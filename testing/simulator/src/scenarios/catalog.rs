@@ -6,13 +6,12 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_checker::Rule;
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{DatabaseName, ShardId};
 use flotilla_node::{ErrorCode, ListQuery, NodeConfig, NodeError, Operation};
 use futures::future::{join, join_all, try_join_all};
-use strum::VariantArray;
 
+use super::compaction::draw_faults;
 use super::damaged_objects::execute_sql;
 use super::random_faults::draw_background_faults;
 use super::script::wait_for_condition;
@@ -21,7 +20,6 @@ use crate::cluster::{Cluster, ClusterConfig};
 use crate::executor::random::{self, choose_item};
 use crate::executor::{self, sleep};
 use crate::failure::{Failure, require};
-use crate::faults::Fault;
 use crate::statistics::count_event;
 
 const DATABASE_COUNT: usize = 48;
@@ -53,9 +51,7 @@ pub async fn run_catalog_under_faults() -> Result<(), Failure> {
     let models = create_databases(&cluster).await?;
     draw_background_faults(&cluster);
 
-    let mut faults = Fault::VARIANTS.to_vec();
-    faults.retain(|fault| *fault != Fault::WallClock && random::generate_bool(0.3));
-    faults.extend([Fault::Crash, Fault::Drain, Fault::Join]);
+    let faults = draw_faults();
     let end_time = executor::get_time() + FAULT_PHASE_DURATION;
     let inject_faults = async {
         while executor::get_time() < end_time {
@@ -187,23 +183,19 @@ async fn read_state(cluster: &Cluster, name: &DatabaseName) -> Result<State, Str
 fn check_state(Model { name, possible_states, .. }: &Model, state: State) -> Result<(), Failure> {
     let description =
         || format!("{name} has the state {state:?}, expected one of {possible_states:?}");
-    possible_states.contains(&state).then_some(()).ok_or_else(|| report_loss(description()))
-}
-
-pub(super) fn report_loss(description: String) -> Failure {
-    Failure { violated_rules: vec![Rule::P1Durability], description }
+    possible_states.contains(&state).then_some(()).ok_or_else(|| Failure::from_loss(description()))
 }
 
 /// Lists the databases before it reads them, which loads them.
 async fn check_databases(cluster: &Cluster, models: &[RefCell<Model>]) -> Result<(), Failure> {
     let prefix = choose_item(&["idle-", "idle-1", "idle-47"]);
     let listed_names =
-        list_names(cluster, prefix).await.map_err(|error| report_loss(error.message))?;
+        list_names(cluster, prefix).await.map_err(|error| Failure::from_loss(error.message))?;
     let names: Vec<_> = models.iter().map(|model| model.borrow().name.clone()).collect();
     let states = join_all(names.iter().map(|name| read_state(cluster, name))).await;
     let mut expected_names = BTreeSet::new();
     for (model, state) in models.iter().zip(states) {
-        let (model, state) = (model.borrow(), state.map_err(report_loss)?);
+        let (model, state) = (model.borrow(), state.map_err(Failure::from_loss)?);
         check_state(&model, state)?;
         let is_listed = listed_names.contains(&model.name);
         // A request with an unknown outcome may have ended between the listing and the read.

@@ -10,7 +10,6 @@ use futures::future::{join, try_join_all};
 use serde_json::Value;
 use strum::VariantArray;
 
-use super::catalog::report_loss;
 use super::damaged_objects::execute_sql;
 use super::random_faults::draw_background_faults;
 use super::script::{wait_for_condition, wait_for_match};
@@ -45,12 +44,21 @@ const SCHEMA: [&str; 8] = [
      END",
 ];
 
+/// Returns some of the faults, and always those that change owners.
+pub(super) fn draw_faults() -> Vec<Fault> {
+    let mut faults = Fault::VARIANTS.to_vec();
+    faults.retain(|fault| *fault != Fault::WallClock && random::generate_bool(0.3));
+    faults.extend([Fault::Crash, Fault::Drain, Fault::Join]);
+    faults
+}
+
 pub async fn run_merges_under_faults() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(choose_item(&[2, 3]), choose_item(&[1, 3]), 2);
     config.node = NodeConfig {
         snapshot_period: SNAPSHOT_PERIOD * choose_item(&[1, 3, 10]),
         memory_cache_bytes: choose_item(&[1 << 20, 256 << 20]),
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
+        catalog_block_bytes: choose_item(&[100, 8 << 10]),
         ..config.node
     };
     let cluster = Cluster::new(config);
@@ -61,9 +69,7 @@ pub async fn run_merges_under_faults() -> Result<(), Failure> {
     let name = create_database(&cluster, max_row_count).await?;
     draw_background_faults(&cluster);
 
-    let mut faults = Fault::VARIANTS.to_vec();
-    faults.retain(|fault| *fault != Fault::WallClock && random::generate_bool(0.3));
-    faults.extend([Fault::Crash, Fault::Drain, Fault::Join]);
+    let faults = draw_faults();
     let end_time = executor::get_time() + FAULT_PHASE_DURATION;
     let inject_faults = async {
         for index in (0..).take_while(|_| executor::get_time() < end_time) {
@@ -204,7 +210,7 @@ pub async fn run_stop_during_manifest_write() -> Result<(), Failure> {
     cluster.machines[0].shut_down().await;
     cluster.start_machines(1).await?;
     let rows = execute_sql(&cluster, &name, &format_check(&[0, 1])).await;
-    require_consistency(&rows.map_err(report_loss)?)
+    require_consistency(&rows.map_err(Failure::from_loss)?)
 }
 
 /// A manifest has a valid checksum, but arbitrary numbers in a database's layers. Requests for that database

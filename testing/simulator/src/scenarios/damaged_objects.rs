@@ -93,6 +93,7 @@ fn draw_cluster_config() -> ClusterConfig {
     config.node = NodeConfig {
         segment_period: Duration::from_millis(choose_item(&[100, 1000, 10_000])),
         snapshot_period: Duration::from_millis(choose_item(&[400, 2000, 10_000, 40_000])),
+        catalog_block_bytes: choose_item(&[100, 8 << 10]),
         ..config.node
     };
     config
@@ -110,8 +111,8 @@ async fn create_databases(cluster: &Cluster) -> Result<Vec<DatabaseName>, Failur
             .await?;
     }
     let is_in_snapshot = |name: &DatabaseName| {
-        let manifest = cluster.read_manifest(name.get_shard(cluster.config.shard_count));
-        let mut entries = manifest.into_iter().flat_map(|manifest| manifest.databases);
+        let mut entries =
+            cluster.list_stored_databases(name.get_shard(cluster.config.shard_count)).into_iter();
         entries.any(|entry| entry.name == *name && entry.page_count > 1)
     };
     let is_stored = wait_until(RECOVERY_TIMEOUT, || names.iter().all(is_in_snapshot)).await;

@@ -145,12 +145,7 @@ pub async fn run_snapshot_under_expired_lease() -> Result<(), Failure> {
     config.node.snapshot_period = Duration::from_millis(500);
     run_script(config, async |cluster| {
         let (owner, key) = (cluster.find_owner(0)?, format_manifest_key(cluster.get_shard(0)));
-        let process = owner.machine.get_process().ok_or("the owner has no process".to_owned())?.id;
-        let held_snapshot = cluster.hold_requests(owner.index, Method::Put, "layers/");
-        cluster.write_all_databases(Target::Any).await?;
-        wait_for_match(&held_snapshot).await?;
-        process.pause_after(0);
-        process.adjust_clock(Duration::ZERO, 0);
+        let (process, held_snapshot) = cluster.pause_during_snapshot(&owner).await?;
         let cuts = (cluster.cut_from_peers(owner.index), cluster.hide_node_record(&owner));
         cluster.write_all_databases(Target::AnyExcept(owner.index)).await?;
         sleep(Duration::from_secs(3)).await;

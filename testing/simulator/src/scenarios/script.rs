@@ -11,7 +11,7 @@ use futures::future::join_all;
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Interception, Method, Network, Phase};
-use crate::executor::{self, run_with_timeout, sleep, wait_until};
+use crate::executor::{self, ProcessId, run_with_timeout, sleep, wait_until};
 use crate::failure::{Failure, require};
 use crate::machine::Machine;
 
@@ -88,6 +88,20 @@ impl Cluster {
         self.intercept_store(Phase::Request, Effect::Delay(Duration::from_secs(10)), |request| {
             request.method == Method::List && request.key == "layers/"
         })
+    }
+
+    /// Pauses `owner` with its clock stopped while it uploads a snapshot, which the interception holds.
+    pub(super) async fn pause_during_snapshot(
+        self: &Rc<Self>,
+        owner: &Owner,
+    ) -> Result<(ProcessId, Interception), Failure> {
+        let process = owner.machine.get_process().ok_or("the owner has no process".to_owned())?.id;
+        let held_snapshot = self.hold_requests(owner.index, Method::Put, "layers/");
+        self.write_all_databases(Target::Any).await?;
+        wait_for_match(&held_snapshot).await?;
+        process.pause_after(0);
+        process.adjust_clock(Duration::ZERO, 0);
+        Ok((process, held_snapshot))
     }
 
     /// Keeps `owner` from learning through its node record that it is fenced.
