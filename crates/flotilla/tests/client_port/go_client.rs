@@ -82,6 +82,8 @@ async fn failed_script_aborts_the_transaction_that_it_would_leave_open() {
         (None, &["BEGIN IMMEDIATE", INSERT, INVALID_STATEMENT][..], true),
         (None, &["BEGIN", "SAVEPOINT a", INVALID_STATEMENT, "RELEASE a"], true),
         (Some("SELECT 1"), &["SAVEPOINT a", INSERT, INVALID_STATEMENT], true),
+        (None, &["SAVEPOINT a", "SAVEPOINT b", INVALID_STATEMENT, "RELEASE b"], true),
+        (None, &["SAVEPOINT a", "SAVEPOINT b", INVALID_STATEMENT, "RELEASE SAVEPOINT [A];"], false),
         (Some("BEGIN"), &["COMMIT", "BEGIN", INSERT, INVALID_STATEMENT], true),
         (None, &["BEGIN", INSERT, INVALID_STATEMENT, "COMMIT"], false),
         (None, &["BEGIN", INSERT, INVALID_STATEMENT, "ROLLBACK"], false),

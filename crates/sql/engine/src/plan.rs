@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use flotilla_hrana::{
     BatchStep, Condition, NamedArgument, Pipeline, SqlSource, Statement, StreamRequest,
 };
+use flotilla_sqlite::lexer::Lexer;
 
 use crate::sql::StatementKind;
 use crate::stored_sql::StoredSql;
@@ -117,13 +118,24 @@ pub fn is_stream_close(endpoint: Endpoint, body: &[u8]) -> bool {
 
 /// Returns the index of the last of `steps` that may end a transaction, which a SAVEPOINT has begun if `is_savepoint`.
 pub(crate) fn find_last_transaction_end(steps: &[BatchStep], is_savepoint: bool) -> Option<usize> {
+    // The RELEASE of a nested savepoint leaves the transaction open.
+    let outermost_name =
+        steps.iter().filter(|_| is_savepoint).find_map(|step| match &step.statement.sql {
+            SqlSource::Text(text) => find_savepoint_name(text, "SAVEPOINT"),
+            SqlSource::Stored(_) => None,
+        });
     steps.iter().rposition(|step| {
         let SqlSource::Text(text) = &step.statement.sql else { return true };
-        match StatementKind::classify(text) {
-            StatementKind::Commit | StatementKind::Rollback => true,
-            kind => is_savepoint && kind.may_commit(text),
-        }
+        matches!(StatementKind::classify(text), StatementKind::Commit | StatementKind::Rollback)
+            || outermost_name.is_some() && find_savepoint_name(text, "RELEASE") == outermost_name
     })
+}
+
+/// Returns the lowercase name that ends the statement `text`, if that starts with `keyword`.
+fn find_savepoint_name(text: &str, keyword: &str) -> Option<String> {
+    let mut lexer = Lexer::new(text);
+    lexer.next().filter(|token| token.is(keyword))?;
+    Some(lexer.take_while(|token| !token.is(";")).last()?.get_name().to_ascii_lowercase())
 }
 
 fn is_transactional_batch(steps: &[BatchStep]) -> bool {
