@@ -98,3 +98,22 @@ SQLite does not know that a vector index is empty, and answered `count(*)` from 
 
 To spare other databases that file, the export first searches the B-tree of `sqlite_schema`. A query would see another state
 than the pinned one, and fail under `block_reads`. The regions that hold the schema are read twice; that cost was not measured.
+
+## Times of the commands
+
+These figures are of version 0.1.0. Wall time of the command, as the range of three runs, for a table of 1 KB rows with two indexes whose
+pages compress to about half. Three nodes and the test store with its standard latency ran on one
+32-core virtual machine, which other work overloaded (load average 40 to 80).
+
+| Command | 1 MB | 1 GB |
+|---|---|---|
+| `db import NAME FILE.db` | 40-75 ms | 7.1-7.8 s |
+| `db export NAME FILE.db` | 34-187 ms | 2.1-2.3 s |
+| `db fork` | 46-56 ms | 2.5-2.6 s |
+| `db export NAME FILE.sql` | 41-283 ms | 4.6-5.6 s |
+| `db import NAME FILE.sql` | 45-54 ms | 16.9-18.4 s |
+| `export --store` | 108-118 ms | 3.8-5.4 s |
+
+No node's resident memory exceeded 420 MiB in these runs. A node's large uploads run at 400 MB/s at most, and
+[slower while its log is delayed](../docs/architecture.md#slow-links). A nearly incompressible file of 1.08 GB takes 8.6-9.0 s to
+import and 5.1-5.3 s to fork, and took 23 s and 9 s on a saturated machine.
