@@ -31,6 +31,21 @@ A rewrite takes its entries from the stored manifest, not from memory, where a c
 
 A database with receipts stays in the manifest. A repeated request tells a deleted database from a live one by the loaded ids, and would otherwise get `OUTCOME_UNKNOWN` for another database's equal key.
 
+## Measurements
+
+`flotilla-load long-tail --local 1 --databases 2000 --active 400 --commit-rate 300 --import-concurrency 0 --duration 120s --node-flags "--shard-count 25 --disk-cache 1GiB"`, with the debug profile, once each.
+The machine was saturated, so the times are upper bounds, and the latencies (a warm p99 of 24-57 ms, with floors of 17-28 ms) test no target.
+
+| `--tail-databases` | 10,000 | 500,000 | 2,000,000 |
+|---|---|---|---|
+| Until ready, after a kill and with empty caches | 0.06 s | 0.27 s | 0.28 s |
+| Peak resident size in the run | 910 MB | 1,106 MB | 1,190 MB |
+| Manifest bytes | 2.4 MB | 4.2 MB | 7.5 MB |
+| Uploaded bytes per payload byte of the standard workload | 2.95 | 3.08 | 3.16 |
+| GETs of packs | 9,318 | 62,505 | 79,295 |
+
+With 2,000,000, a page of 1,000 names took 35-91 ms, and one with a prefix 14-30 ms. Their creation took 353 s, at the end of which the node had 3.0 GB. A takeover at that size was not measured.
+
 ## Limits
 
 - Eviction is by time, not by a memory budget: a node holds the databases that were used in the last two snapshot periods, or written in about the last three.

@@ -54,6 +54,7 @@ The simulator's `aged-load`, seed 1: 500 databases of 100 KB and one of 40 MB, 3
 The chosen policy is the cheapest that keeps a first read within three GETs. It costs half as many bytes again as the limits alone, which the standard load cannot afford: that is at 3.17 of its 3.2, and reads nothing
 from the store. So these merges are paid for by the misses that they save. Each byte that a full cache fetches in several requests earns one byte. Idle databases get the old allowance, lowered to a sixth, and active cached ones nothing.
 In `nearly-full-link`, which is the standard load for 90 s without idle databases, layer uploads fell from 6.17 to 5.01 MB/s.
+One real node with 341 shards and a link of 60 MB/s uploaded 3.09 bytes per payload byte in ten minutes of the standard load (one run, on a saturated machine).
 
 Merging at the miss, from the bytes just fetched, was not built. By calculation it needs the same GETs in total (2.0-2.3 a commit to a small database), more of them with a client waiting, and a PUT for each merge.
 
