@@ -117,7 +117,10 @@ impl Connection {
         }
         let Some(schema) = self.find_table_schema(table)? else { return Ok(None) };
         let child_names = self.list_children(&schema, &table.name)?;
-        if child_names.iter().all(|child| child.eq_ignore_ascii_case(&table.name)) {
+        // A table's references to itself disappear with its drop, and outlast its rename.
+        let is_dropped =
+            |child: &String| removal == Removal::Drop && child.eq_ignore_ascii_case(&table.name);
+        if child_names.iter().all(is_dropped) {
             return Ok(None);
         }
         let mut charge = Charge::new(self.context.meter.clone());

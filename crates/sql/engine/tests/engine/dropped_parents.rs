@@ -144,6 +144,18 @@ fn check_follows_renames_and_rollbacks() {
 }
 
 #[test]
+fn table_that_references_itself_can_be_dropped_but_not_orphaned_by_a_rename() {
+    let mut client = Client::new();
+    client.execute_all(&[
+        "CREATE TABLE nodes(id INTEGER PRIMARY KEY, parent_id REFERENCES nodes)",
+        "INSERT INTO nodes VALUES (1, 1)",
+        "PRAGMA legacy_alter_table = ON",
+    ]);
+    assert_starts_with(client.execute_error("ALTER TABLE nodes RENAME TO other"), ORPHAN_ERROR);
+    client.execute("DROP TABLE nodes");
+}
+
+#[test]
 fn older_orphan_fails_no_rebuild_and_hides_no_new_orphan() {
     let mut client = create_parent_and_child("CASCADE");
     client.open_stream().execute_all(&[
