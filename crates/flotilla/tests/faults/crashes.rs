@@ -1,11 +1,15 @@
 //! Nodes that are killed.
 
+use std::os::unix::process::ExitStatusExt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use flotilla_checker::get_database_name;
-use flotilla_testkit::{CacheState, ClusterConfig, STORE_PREFIX, build_execute_request};
+use flotilla_testkit::{
+    CacheState, Cluster, ClusterConfig, STORE_PREFIX, build_execute_request, wait_until,
+};
 use flotilla_teststore::{Fault, FaultEffect, KeyClass, RequestKind};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -119,4 +123,35 @@ async fn idle_stream_continues_after_a_takeover() -> Result<()> {
     let second = second.require_success()?.parse_json()?;
     ensure!(second["results"][0]["type"] == "ok", "{second}");
     fixture.verify().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fatal_signal_logs_the_database_and_the_statement_without_its_values() -> Result<()> {
+    const ENDLESS_QUERY: &str =
+        "WITH RECURSIVE n(i) AS (SELECT 'secret' UNION ALL SELECT i FROM n) SELECT count(*) FROM n";
+    let cluster = Cluster::start(configure_cluster(1)).await?;
+    let node = cluster.get_node(0);
+    node.client.create_database("shop").await?;
+    let tasks_directory = format!("/proc/{}/task", node.get_pid().context("the node has stopped")?);
+    // The thread that has used half a second in user mode.
+    let find_busy_thread = || async {
+        let mut tasks = std::fs::read_dir(&tasks_directory)?.flatten();
+        let thread_id = tasks.find_map(|task| {
+            let status = std::fs::read_to_string(task.path().join("stat")).ok()?;
+            let tick_count: u64 = status.rsplit_once(") ")?.1.split(' ').nth(11)?.parse().ok()?;
+            task.file_name().to_str()?.parse().ok().filter(|_| tick_count >= 50)
+        });
+        thread_id.and_then(Pid::from_raw).context("no thread is busy")
+    };
+    let send_signal = async {
+        // Linux delivers a signal for a thread's id to that thread.
+        let thread_id = wait_until("the query runs", find_busy_thread).await?;
+        anyhow::Ok(kill_process(thread_id, Signal::SEGV)?)
+    };
+    tokio::join!(node.client.execute_sql("shop", &[ENDLESS_QUERY]), send_signal).1?;
+    ensure!(node.wait_for_exit().await?.signal() == Some(Signal::SEGV.as_raw()));
+    let log = node.read_log();
+    let expected = "SIGSEGV in database shop, while it ran: WITH RECURSIVE n(i) AS (SELECT ? UNION";
+    ensure!(log.contains(expected) && !log.contains("secret'"), "{log}");
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! Tasks, time and randomness. Node code uses only this interface, so that the simulator can run it.
 
 mod cancellation;
+mod current_work;
 mod memory_pressure;
 pub mod mutation;
 mod platform;
@@ -8,6 +9,7 @@ mod runtime;
 mod timeout;
 
 pub use cancellation::{CancellationToken, UntilCancelled};
+pub use current_work::{WorkFormatter, format_current_work, set_current_work};
 pub use memory_pressure::{
     MemoryPressure, ProcessMemory, get_memory_pressure, is_memory_exhausted, release_thread_memory,
     set_memory_pressure, set_process_memory,

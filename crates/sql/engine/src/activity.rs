@@ -1,10 +1,13 @@
 //! What a database is running, for an operator who watches it or cancels a statement.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayString;
+use flotilla_runtime::set_current_work;
 use flotilla_sqlite::CancellationFlag;
 use flotilla_sqlite::lexer::Lexer;
 use parking_lot::Mutex;
@@ -59,7 +62,11 @@ impl Statement {
 
     fn describe(&self, end_time: Duration) -> StatementActivity {
         let duration_ms = convert_to_ms(end_time.saturating_sub(self.start_time));
-        StatementActivity { id: self.get_id(), duration_ms, sql: redact_literals(&self.sql) }
+        StatementActivity {
+            id: self.get_id(),
+            duration_ms,
+            sql: RedactedSql(&self.sql).to_string(),
+        }
     }
 }
 
@@ -77,6 +84,17 @@ struct State {
 #[derive(Default)]
 pub(crate) struct Activity(Mutex<State>);
 
+thread_local! {
+    /// The database and the text of the statement that this thread has begun last.
+    static THREAD_STATEMENT: Cell<(ArrayString<MAX_NAME_BYTES>, ArrayString<MAX_SQL_BYTES>)> =
+        const { Cell::new((ArrayString::new_const(), ArrayString::new_const())) };
+}
+
+fn format_thread_statement(output: &mut dyn fmt::Write) -> fmt::Result {
+    let (name, sql) = THREAD_STATEMENT.get();
+    write!(output, " in database {name}, while it ran: {}", RedactedSql(&sql))
+}
+
 impl Activity {
     pub fn begin_statement(
         &self,
@@ -86,6 +104,8 @@ impl Activity {
         now: Duration,
     ) {
         let statement = Statement { sql: truncate_text(sql), start_time: now };
+        THREAD_STATEMENT.set((truncate_text(name), statement.sql));
+        set_current_work(Some(format_thread_statement));
         let mut state = self.0.lock();
         if state.running.capacity() == 0 {
             state.name = truncate_text(name);
@@ -97,6 +117,7 @@ impl Activity {
 
     /// Returns whether the statement was cancelled. That does not affect the connection's next one.
     pub fn end_statement(&self, cancellation: &Arc<CancellationFlag>, now: Duration) -> bool {
+        set_current_work(None);
         let mut state = self.0.lock();
         let index = state.running.iter().position(|(_, flag)| Arc::ptr_eq(flag, cancellation));
         let (statement, _) = state.running.swap_remove(index.expect("the statement has begun"));
@@ -130,6 +151,8 @@ impl Database {
     ) -> Option<T> {
         let (cancellation, start_time) = (Arc::default(), self.runtime.get_monotonic_time());
         self.activity.begin_statement(name, WAITING_REQUEST_TEXT, &cancellation, start_time);
+        // The thread runs other tasks during the wait.
+        set_current_work(None);
         let wait_until_cancelled = async {
             loop {
                 let signal = self.cancellation_signal.notified();
@@ -232,21 +255,24 @@ fn truncate_text<const CAPACITY: usize>(text: &str) -> ArrayString<CAPACITY> {
     ArrayString::from(&text[..text.floor_char_boundary(CAPACITY)]).unwrap_or_default()
 }
 
-/// Also removes comments, and the control characters with which a tenant could affect a terminal.
-fn redact_literals(sql: &str) -> String {
-    let (mut output, mut previous_end) = (String::new(), 0);
-    for token in Lexer::new(sql) {
-        if token.start > previous_end && !output.is_empty() {
-            output.push(' ');
+/// Omits literals, comments, and the control characters with which a tenant could affect a terminal.
+struct RedactedSql<'a>(&'a str);
+
+impl fmt::Display for RedactedSql<'_> {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut previous_end = None;
+        for token in Lexer::new(self.0) {
+            if previous_end.replace(token.get_end()).is_some_and(|end| token.start > end) {
+                output.write_str(" ")?;
+            }
+            if token.text.starts_with(|first: char| first == '\'' || first.is_ascii_digit()) {
+                output.write_str("?")?;
+            } else {
+                token.text.split(char::is_control).try_for_each(|part| output.write_str(part))?;
+            }
         }
-        previous_end = token.get_end();
-        if token.text.starts_with(|first: char| first == '\'' || first.is_ascii_digit()) {
-            output.push('?');
-        } else {
-            output.extend(token.text.chars().filter(|character| !character.is_control()));
-        }
+        Ok(())
     }
-    output
 }
 
 #[cfg(test)]
@@ -259,7 +285,7 @@ mod tests {
             "/* a */ SELECT t1.a, x'ff', 1.5e3, 'it''s',\n\"\u{1b}b\" -- c\n, '{}'",
             "é".repeat(200)
         );
-        let redacted = redact_literals(&truncate_text::<MAX_SQL_BYTES>(&sql));
+        let redacted = RedactedSql(&truncate_text::<MAX_SQL_BYTES>(&sql)).to_string();
         assert_eq!(redacted, r#"SELECT t1.a, x?, ?.?, ?, "b" , ?"#);
     }
 }
