@@ -71,3 +71,19 @@ The code did not get smaller. It covers more: slow processors and peer links, pr
   each announced to all members, are the likely cause. This was not checked.
 - When most machines are marginal, nodes are found slow again every 30-60 s, and each time some shards move.
 - A tenant that saturates a node's processor or link can make that node shed, and then the next.
+
+## Saturation
+
+On links of 1.3 times the mean demand, which seeds of `faults-on-limited-links` failed changed with every change of timing. A trace of seed 13 showed why. Three nodes had 365, 290 and 235
+requests a second, within the tolerance. After an overload the lightest recovered in 3 s, while the busiest, with 7% of spare rate, made its writes wait for over 50 s.
+
+| Option | Result |
+|---|---|
+| A lower tolerance | Not built. The standard load's busiest databases change every 200 s, so shards would move all the time |
+| A lower weight while writes wait | Not built. The shards would move back afterwards |
+| Equal loads, whatever the counts, only while writes have waited for 5 s | Chosen. Seed 13 recovered from the double load in 23 s with one move (limit 48 s) |
+
+With six nodes, that alone was not enough. The saturated node then lacked shards, and got the busiest ones back. Now it asks for none, and a receiver that is busier than its donor gets idle ones.
+Its busiest shard also warmed for 20 s, so the moves of a saturated node wait for 1 s only. And a restarted node found itself slow from the downloads of its incoming shards, so it ignores its samples for 1.2 s after each.
+
+Seed 30 then passed in two runs with different timing, although a restarted node still found itself slow in one. With the default cost of an idle shard it still fails: counts outweigh the load there, and moves end a few seconds after the limit.

@@ -44,3 +44,7 @@ At 12 MB/s, or 1.8 times the demand, 10,109 failed in one run and none in anothe
 - The fenced node at `b3f189e` completed no write for 3 s while its backlog filled its link, 7 s after the stall. That happened once in these eight stalls, and nothing was changed for it.
 - A node that restarts while it is cut from a peer is a separate matter. In 27 of 200 simulator runs it had no shard after 2 minutes, whether or not it had been slow.
   All 27 had only one or two shards for each node, and every shard had an owner. No run with 4 or 12 for each node showed it.
+
+## A second attempt for throttling
+
+Ignoring samples for 60 s only after a sixth of the requests were refused cannot be renewed by light throttling. It passed 5 of 8 seeds of `backlog-after-throttling`. A lower share would be tuned to the scenario, so it was not kept.

@@ -85,6 +85,7 @@ impl Node {
             profile: MemberProfile {
                 client_url: config.client_url.clone().into(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),
+                zone: config.zone.clone(),
             },
             log,
             transport: services.transport,
@@ -98,13 +99,8 @@ impl Node {
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);
-        let balancer = Balancer::start(
-            runtime.clone(),
-            cluster.clone(),
-            shards.clone(),
-            shard_count,
-            config.base_load,
-        );
+        let balancer =
+            Balancer::start(store, cluster.clone(), shards.clone(), shard_count, config.base_load);
         let node = Arc::new_cyclic(|this| Self {
             incarnation: context.incarnation,
             shard_count,

@@ -134,18 +134,21 @@ impl Announcer {
     async fn exchange_until_owners_are_known(&self, peer: &Member) {
         while !peer.sealed.is_cancelled() {
             let has_orphans = !self.directory.get_view().get_orphans().is_empty();
-            let mut relays = self.directory.get_peers();
-            relays.retain(|relay| relay.is_accepting() && relay.incarnation != peer.incarnation);
-            for relay in relays.iter().take(WATCHED_MEMBER_COUNT) {
-                let exchange = self.exchange_announcements_through(peer, Some(relay.incarnation));
-                if exchange.await.is_some() {
-                    break;
-                }
-            }
+            self.exchange_through_any_relay(peer).await;
             if !has_orphans {
                 return;
             }
             self.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    pub async fn exchange_through_any_relay(&self, peer: &Member) {
+        let mut relays = self.directory.get_peers();
+        relays.retain(|relay| relay.is_accepting() && relay.incarnation != peer.incarnation);
+        for relay in relays.iter().take(WATCHED_MEMBER_COUNT) {
+            if self.exchange_announcements_through(peer, Some(relay.incarnation)).await.is_some() {
+                return;
+            }
         }
     }
 

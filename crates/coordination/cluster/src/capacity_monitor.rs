@@ -25,7 +25,7 @@ use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::view::WATCHED_MEMBER_COUNT;
-use crate::{ClusterServices, Directory};
+use crate::{Capacity, ClusterServices, Directory};
 
 /// A takeover, a surge of commits, or the backlog of a stall loads a node for up to this long, which
 /// says nothing about its capacity.
@@ -89,6 +89,14 @@ impl CapacityMonitor {
             gauge!("flotilla_delay_seconds", "resource" => name).set(delays.get_delay(resource));
             gauge!("flotilla_delay_limit_seconds", "resource" => name)
                 .set(compute_limit(&reference, resource));
+        }
+    }
+
+    /// The downloads of an incoming shard can fill any link. Those of a slow node's shards do not excuse this node,
+    /// which may have the same fault.
+    pub fn record_claim(&self) {
+        if !self.directory.get_view().list_capacities().iter().any(Capacity::is_limited) {
+            self.controller.lock().ignore_delays(self.runtime.get_monotonic_time() + SLOW_DURATION);
         }
     }
 

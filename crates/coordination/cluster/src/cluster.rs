@@ -226,12 +226,16 @@ impl Cluster {
 
     /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
     pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
+        self.capacity_monitor.record_claim();
         self.announcer.announce_shards(shards);
     }
 
-    /// Brings this node's and `peer`'s view of each other up to date, unless `peer` does not answer.
+    /// Brings this node's and `peer`'s view of each other up to date, unless `peer` does not answer, even through
+    /// a relay.
     pub async fn exchange_announcements(&self, peer: &Member) {
-        self.announcer.exchange_announcements(peer).await;
+        if self.announcer.exchange_announcements(peer).await.is_none() {
+            self.announcer.exchange_through_any_relay(peer).await;
+        }
     }
 
     pub fn export_gauges(&self) {

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use crate::control::CHECK_TIME;
 use crate::protocol::Announcement;
 use crate::view::{MemberState, Phase};
-use crate::{Member, MemberProfile, Route, View};
+use crate::{Member, MemberProfile, Route, Usage, View};
 
 pub struct Directory {
     pub own: Arc<Member>,
@@ -77,9 +77,12 @@ impl Directory {
         self.is_suspended.load(Ordering::Relaxed) && !self.is_draining()
     }
 
-    /// Sets the requests per second of all of this node's shards, and of the busiest.
-    pub fn set_load(&self, load: u32, peak_load: u32) {
-        self.own.update_state(|state| (state.load, state.peak_load) = (load, peak_load));
+    /// Has later messages tell the peers of this node's load.
+    pub fn publish_usage(&self, usage: &Usage) {
+        self.own.update_state(|state| {
+            (state.load, state.peak_load) = (usage.load as u32, usage.peak_load as u32);
+            state.is_saturated = usage.is_saturated;
+        });
     }
 
     /// Returns this node's share of the load, relative to that of a healthy node.

@@ -51,6 +51,7 @@ pub(crate) struct MemberState {
     /// Requests executed per second, in all shards and in the busiest.
     pub load: u32,
     pub peak_load: u32,
+    pub is_saturated: bool,
     pub capacity: Capacity,
     pub report: PeerReport,
 }
@@ -61,6 +62,7 @@ pub struct MemberProfile {
     /// `Bytes`, so that each response can name it without a copy.
     pub client_url: Bytes,
     pub version: String,
+    pub zone: Option<String>,
 }
 
 #[derive(Default)]
@@ -89,6 +91,10 @@ impl Member {
     /// Returns `None` until the member's first announcement has arrived.
     pub fn get_profile(&self) -> Option<&MemberProfile> {
         self.profile.get()
+    }
+
+    fn get_zone(&self) -> Option<&str> {
+        self.get_profile()?.zone.as_deref()
     }
 
     /// Returns whether the member takes shards: it has joined, and is not draining.
@@ -228,6 +234,7 @@ impl View {
                 shard_count: self.get_shard_count(member.incarnation),
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),
+                is_saturated: state.is_saturated,
             })
         };
         self.get_members().filter_map(get_usage).collect()
@@ -270,13 +277,21 @@ impl View {
     /// All nodes must agree without a message. So the only inputs are the weights, which are broadcast,
     /// and not counts and loads, of which their views differ. A shard goes to its first member by rendezvous
     /// hashing that is below its share, so few change their standby when a member or a shard is added.
+    /// The members in the owner's zone may fail with it, so they get shards only if no other can.
     fn choose_successors(
         &self,
         owner: IncarnationId,
+        owner_zone: Option<&str>,
         shards: &BTreeSet<ShardId>,
     ) -> BTreeMap<ShardId, IncarnationId> {
         let mut members = self.list_usages();
         members.retain(|usage| usage.member != owner && !self.failed.contains(&usage.member));
+        let is_in_other_zone = |usage: &Usage| {
+            owner_zone.is_none() || self.members[&usage.member].get_zone() != owner_zone
+        };
+        if members.iter().any(|usage| usage.weight > 0.0 && is_in_other_zone(usage)) {
+            members.retain(is_in_other_zone);
+        }
         let total_weight: f64 = members.iter().map(|usage| usage.weight).sum();
         let get_share = |usage: &Usage| {
             let share = if total_weight > 0.0 { usage.weight / total_weight } else { 1.0 };
@@ -299,9 +314,10 @@ impl View {
 
     /// Returns the member that is likely to get each shard of `owner` once that is sealed.
     pub fn predict_successors(&self, owner: IncarnationId) -> BTreeMap<ShardId, IncarnationId> {
+        let zone = self.get_member(owner).and_then(|member| member.get_zone());
         self.owned_shards
             .get(&owner)
-            .map(|shards| self.choose_successors(owner, shards))
+            .map(|shards| self.choose_successors(owner, zone, shards))
             .unwrap_or_default()
     }
 
@@ -349,7 +365,8 @@ impl View {
     ) -> Option<usize> {
         self.sealed.insert(incarnation).then_some(())?;
         self.failed.remove(&incarnation);
-        if let Some(member) = self.members.remove(&incarnation) {
+        let member = self.members.remove(&incarnation);
+        if let Some(member) = &member {
             member.sealed.cancel();
             if member.get_capacity().is_limited() {
                 self.former_capacities.insert(member.address.clone(), member.get_capacity());
@@ -362,7 +379,8 @@ impl View {
         self.orphans.extend(shards.iter().map(|&shard| (shard, now)));
         let unclaimed = self.assignments.extract_if(.., |_, member| *member == incarnation);
         shards.extend(unclaimed.map(|(shard, _)| shard));
-        self.assignments.extend(self.choose_successors(incarnation, &shards));
+        let zone = member.as_ref().and_then(|member| member.get_zone());
+        self.assignments.extend(self.choose_successors(incarnation, zone, &shards));
         Some(shard_count)
     }
 
@@ -431,6 +449,27 @@ mod tests {
             *counts.entry(preferred).or_default() += 1;
         }
         counts.into_values().max().unwrap()
+    }
+
+    #[test]
+    fn shards_go_to_their_standbys_in_other_zones() {
+        let mut view = View::new(24, Duration::ZERO);
+        for index in 0..6 {
+            let member = view.add_member(IncarnationId(index), &index.to_string()).unwrap();
+            member.state.lock().phase = Phase::Accepting;
+            let zone = Some((index % 3).to_string());
+            let profile = MemberProfile { client_url: Bytes::new(), version: String::new(), zone };
+            member.profile.set(profile).unwrap();
+        }
+        let owner = IncarnationId(0);
+        for shard in (0..24).map(ShardId) {
+            view.record_route(shard, Route { epoch: Epoch(1), owner: Some(owner) }, Duration::ZERO);
+        }
+        let standbys = view.predict_successors(owner);
+        let members: BTreeSet<_> = standbys.values().map(|member| member.0).collect();
+        assert_eq!(members, [1, 2, 4, 5].into());
+        view.record_seal(owner, Duration::ZERO);
+        assert_eq!(view.assignments, standbys);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use flotilla_cluster::{Cluster, Member, Placement, ShardLoad, ShardRequest, Usag
 use flotilla_format::{IncarnationId, ShardId};
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_shard::OwnedShards;
+use flotilla_store::Store;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -44,7 +45,7 @@ pub(crate) struct Balancer {
 
 impl Balancer {
     pub fn start(
-        runtime: Runtime,
+        store: Store,
         cluster: Arc<Cluster>,
         shards: Arc<OwnedShards>,
         shard_count: u32,
@@ -52,7 +53,7 @@ impl Balancer {
     ) -> Arc<Self> {
         let (loads, leaving_shards, failed_shards) = Default::default();
         let balancer = Arc::new(Self {
-            runtime,
+            runtime: store.get_runtime().clone(),
             cluster,
             shards,
             shard_count,
@@ -61,12 +62,12 @@ impl Balancer {
             leaving_shards,
             failed_shards,
         });
-        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads());
+        balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store));
         balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
         balancer
     }
 
-    async fn measure_loads(self: Arc<Self>) {
+    async fn measure_loads(self: Arc<Self>, store: Store) {
         loop {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(ROUND_INTERVAL).await;
@@ -74,13 +75,14 @@ impl Balancer {
             let counts = shards.iter().map(|shard| (shard.id, shard.take_request_count()));
             let interval = self.runtime.get_elapsed_time(start_time);
             self.loads.lock().record_counts(counts, interval);
+            self.loads.lock().record_backlog(store.is_backlog_awaited(), interval);
             self.publish_load();
         }
     }
 
     fn publish_load(&self) {
         let usage = self.compute_usage(&self.list_shard_loads());
-        self.cluster.set_load(usage.load as u32, usage.peak_load as u32);
+        self.cluster.publish_usage(&usage);
         metrics::gauge!("flotilla_load_requests_per_second").set(usage.load);
     }
 
@@ -97,6 +99,7 @@ impl Balancer {
             shard_count: shards.len() as u32,
             load: loads.clone().fold(0.0, |sum, load| sum + load),
             peak_load: loads.fold(0.0, f64::max),
+            is_saturated: self.loads.lock().is_saturated(),
         }
     }
 
@@ -172,8 +175,10 @@ impl Balancer {
         };
         let mut shards = self.select_leaving_shards(&request, &receiver);
         let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
+        let reason =
+            if self.loads.lock().is_saturated() { MoveReason::Relief } else { MoveReason::Balance };
         let moved_shards: BTreeSet<_> =
-            mover.move_shards(moves, MoveReason::Balance).await.into_iter().collect();
+            mover.move_shards(moves, reason).await.into_iter().collect();
         shards.retain(|(shard, _)| {
             self.leaving_shards.lock().remove(shard);
             let has_moved = moved_shards.contains(shard);

@@ -17,16 +17,29 @@ struct Average {
 }
 
 #[derive(Default)]
-pub(super) struct LoadMeter(BTreeMap<ShardId, Average>);
+pub(super) struct LoadMeter {
+    averages: BTreeMap<ShardId, Average>,
+    /// For how long writes have waited for checkpoints without a break.
+    waiting_time: Duration,
+}
 
 impl LoadMeter {
     pub fn get_load(&self, shard: ShardId) -> f64 {
-        self.0.get(&shard).map_or(0.0, |average| average.load)
+        self.averages.get(&shard).map_or(0.0, |average| average.load)
+    }
+
+    /// Returns whether writes have waited for so long that the averages show their load.
+    pub fn is_saturated(&self) -> bool {
+        self.waiting_time.as_secs_f64() >= AVERAGING_SECONDS
+    }
+
+    pub fn record_backlog(&mut self, is_awaited: bool, interval: Duration) {
+        self.waiting_time = if is_awaited { self.waiting_time + interval } else { Duration::ZERO };
     }
 
     /// Continues the average of the shard's previous owner.
     pub fn set_load(&mut self, shard: ShardId, load: f64) {
-        self.0.insert(shard, Average { load, seconds: AVERAGING_SECONDS });
+        self.averages.insert(shard, Average { load, seconds: AVERAGING_SECONDS });
     }
 
     /// `counts` has the requests of every owned shard in the last `interval`. A shard's first count is
@@ -38,14 +51,14 @@ impl LoadMeter {
     ) {
         let interval = interval.as_secs_f64().max(0.001);
         let update_average = |(shard, count): (ShardId, u64)| {
-            let average = self.0.get(&shard).map(|average| {
+            let average = self.averages.get(&shard).map(|average| {
                 let seconds = (average.seconds + interval).min(AVERAGING_SECONDS).max(interval);
                 let load = average.load + (count as f64 - average.load * interval) / seconds;
                 Average { load, seconds }
             });
             (shard, average.unwrap_or_default())
         };
-        self.0 = counts.map(update_average).collect();
+        self.averages = counts.map(update_average).collect();
     }
 }
 

@@ -36,6 +36,8 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) enum MoveReason {
     /// The move is given up if it would abort a transaction.
     Balance,
+    /// Like `Balance`, but writes wait meanwhile, so the receiver's cache may stay incomplete.
+    Relief,
     Drain,
     /// This node is too slow for the shard.
     Shed,
@@ -46,7 +48,7 @@ impl MoveReason {
     pub(super) const fn get_warming_timeout(self) -> Duration {
         Duration::from_millis(match self {
             Self::Balance => 30_000,
-            Self::Drain => 1000,
+            Self::Relief | Self::Drain => 1000,
             Self::Shed => 0,
         })
     }
@@ -54,7 +56,7 @@ impl MoveReason {
     /// Returns how long a move waits for open transactions.
     fn get_step_timeout(self) -> Duration {
         Duration::from_millis(match self {
-            Self::Balance => 5000,
+            Self::Balance | Self::Relief => 5000,
             Self::Drain => 1500,
             Self::Shed => 100,
         })
@@ -143,7 +145,8 @@ impl Node {
             retry_delay *= 2;
             // The last attempt may abort transactions, so it needs at least the longest suspension.
             let is_last_attempt = start_time + suspension_time + retry_delay + end >= deadline;
-            let may_abort = is_last_attempt && reason != MoveReason::Balance;
+            let may_abort =
+                is_last_attempt && matches!(reason, MoveReason::Drain | MoveReason::Shed);
             let end_time = if may_abort { deadline } else { start_time + suspension_time };
             if self.stop_between_transactions(&shard, end_time, may_abort).await {
                 break (permit, start_time);

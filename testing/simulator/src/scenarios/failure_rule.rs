@@ -1,4 +1,4 @@
-//! The bounds of the failure rule, for every kind of store request and for a fast and a regional store.
+//! The bounds of the failure rule, for every kind of store request and for each layout of buckets.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -16,7 +16,8 @@ use crate::environment::{Effect, Method, Phase, StoreRequest};
 use crate::executor::{random, sleep, start_task};
 use crate::failure::{Failure, require};
 
-const REGIONAL_LATENCY: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(60);
+/// With the standard latency, a request takes 40-60 ms.
+const REGIONAL_DELAY: Range<Duration> = Duration::from_millis(35)..Duration::from_millis(50);
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A method and a key prefix. `None` is any method.
@@ -27,8 +28,17 @@ impl RequestKind {
     fn draw_kind() -> Self {
         let methods =
             [Method::Put, Method::Put, Method::Get, Method::Get, Method::List, Method::Delete];
-        let prefixes =
-            ["", "log/", "blobs/", "segments/", "layers/", "shards/", "nodes/", "heartbeats/"];
+        let prefixes = [
+            "",
+            "log/",
+            "blobs/",
+            "segments/",
+            "layers/",
+            "shards/",
+            "nodes/",
+            "heartbeats/",
+            "manifest-",
+        ];
         Self(
             random::generate_bool(0.8).then(|| random::choose_item(&methods)),
             random::choose_item(&prefixes),
@@ -40,26 +50,41 @@ impl RequestKind {
     }
 }
 
-fn configure_cluster(machine_count: usize, database_count: usize) -> ClusterConfig {
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Layout {
+    FastBucket,
+    RegionalBucket,
+    /// The log is in three fast buckets, and the main bucket is regional.
+    Zones,
+}
+
+/// Runs `script` on nodes that have restarted with empty caches, so that requests need downloads.
+async fn run_on_random_layout(
+    machine_count: usize,
+    database_count: usize,
+    script: impl AsyncFnOnce(&Rc<Cluster>, Layout) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let layout = random::choose_item(&[Layout::FastBucket, Layout::RegionalBucket, Layout::Zones]);
     let mut config = ClusterConfig::new(machine_count, 12, database_count);
     config.node.snapshot_period = Duration::from_secs(2);
     config.node.has_standbys = false;
-    config
-}
-
-/// Restarts all nodes with empty caches, so that requests need downloads. Returns whether the store is regional.
-async fn restart_on_random_store(cluster: &Rc<Cluster>) -> Result<bool, Failure> {
-    for machine in &cluster.machines {
-        machine.kill();
-        machine.disk.erase();
-    }
-    let is_regional = random::generate_bool(0.5);
-    if is_regional {
-        cluster.store.profile.lock().latency = REGIONAL_LATENCY;
-    }
-    cluster.start_machines(cluster.machines.len()).await?;
-    sleep(random::generate_duration(Duration::from_secs(20)..Duration::from_secs(21))).await;
-    Ok(is_regional)
+    run_script(
+        if layout == Layout::Zones { config.with_zones() } else { config },
+        async |cluster| {
+            for machine in &cluster.machines {
+                machine.kill();
+                machine.disk.erase();
+            }
+            if layout != Layout::FastBucket {
+                cluster.store.profile.lock().main_bucket_delay = REGIONAL_DELAY;
+            }
+            cluster.start_machines(machine_count).await?;
+            sleep(random::generate_duration(Duration::from_secs(20)..Duration::from_secs(21)))
+                .await;
+            script(cluster, layout).await
+        },
+    )
+    .await
 }
 
 /// Writes to every database for `duration`, open loop. Returns the longest latency, unless a write fails.
@@ -88,8 +113,7 @@ async fn measure_writes(
 /// One kind of one node's requests hangs or fails for good. No write through another node may take over 3 s, so the
 /// node must not take shards again either.
 pub async fn run_fault_of_one_kind() -> Result<(), Failure> {
-    run_script(configure_cluster(3, 16), async |cluster| {
-        let is_regional = restart_on_random_store(cluster).await?;
+    run_on_random_layout(3, 16, async |cluster, layout| {
         let (index, kind) = (cluster.find_owner(0)?.index, RequestKind::draw_kind());
         let (phase, effect) = random::choose_item(&[
             (Phase::Request, Effect::Hold),
@@ -102,8 +126,7 @@ pub async fn run_fault_of_one_kind() -> Result<(), Failure> {
         });
         let latency =
             measure_writes(cluster, Target::AnyExcept(index), Duration::from_secs(12)).await?;
-        let description =
-            format!("a write beside {effect:?} of {kind:?} with is_regional={is_regional}");
+        let description = format!("a write beside {effect:?} of {kind:?} on {layout:?}");
         tracing::info!(?latency, description);
         incarnations[index] = cluster.machines[index].get_incarnation();
         require(cluster.list_incarnations() == incarnations, || {
@@ -116,8 +139,7 @@ pub async fn run_fault_of_one_kind() -> Result<(), Failure> {
 
 /// Some or all requests of one kind hang or fail on all nodes, of which only one has commits. No node may be fenced.
 pub async fn run_shared_fault_of_one_kind() -> Result<(), Failure> {
-    run_script(configure_cluster(random::choose_item(&[2, 3, 5]), 1), async |cluster| {
-        restart_on_random_store(cluster).await?;
+    run_on_random_layout(random::choose_item(&[2, 3, 5]), 1, async |cluster, layout| {
         let (kind, incarnations) = (RequestKind::draw_kind(), cluster.list_incarnations());
         let probability = random::choose_item(&[0.5, 0.9, 1.0, 1.0]);
         let (phase, effect) = (
@@ -141,7 +163,7 @@ pub async fn run_shared_fault_of_one_kind() -> Result<(), Failure> {
         let writes = measure_writes(cluster, Target::Any, Duration::from_secs(35));
         let (result, ()) = futures::future::join(writes, repeat_fault).await;
         require(cluster.list_incarnations() == incarnations, || {
-            format!("a node was fenced for {effect:?} of {probability} of {kind:?}")
+            format!("a node was fenced for {effect:?} of {probability} of {kind:?} on {layout:?}")
         })?;
         result.map(drop)
     })

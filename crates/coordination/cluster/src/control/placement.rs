@@ -13,6 +13,8 @@ use crate::view::compute_score;
 /// A member's cost may differ from its share by these fractions of the constant part and of the load.
 const COUNT_TOLERANCE: f64 = 0.06;
 const LOAD_TOLERANCE: f64 = 0.15;
+/// A saturated member gives load if that lowers its own by this fraction.
+const RELIEF_TOLERANCE: f64 = 0.04;
 /// A member gains this fraction of its share as load in a round, whose shards must warm within one timeout.
 const LOAD_PER_ROUND: f64 = 1.0 / 4.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
@@ -52,6 +54,8 @@ pub struct Usage {
     pub load: f64,
     /// That of the busiest shard, which cannot be divided.
     pub peak_load: f64,
+    /// Its writes wait for its checkpoints.
+    pub is_saturated: bool,
 }
 
 impl Usage {
@@ -69,6 +73,8 @@ pub struct ShardRequest {
     max_cost: f64,
     /// The donor adds no shard once it has selected this much load.
     max_load: f64,
+    /// It is for `select_relief`, which has its own limits.
+    is_relief: bool,
 }
 
 /// The members that take shards, as one node sees them.
@@ -194,6 +200,9 @@ impl Placement {
         is_fresh: impl Fn(IncarnationId) -> bool,
         seed: u64,
     ) -> Vec<(IncarnationId, ShardRequest)> {
+        if receiver.is_saturated {
+            return Vec::new();
+        }
         let mut missing_cost = -self.get_excess_cost(receiver);
         let has_deficit = missing_cost >= self.get_tolerance(receiver);
         let is_donor = |donor: &&Usage| {
@@ -211,8 +220,12 @@ impl Placement {
             (missing_cost > 0.0 && remaining_load > 0.0).then_some(())?;
             let mean_cost = self.get_cost(donor) / f64::from(donor.shard_count.max(1));
             let max_cost = self.get_excess_cost(donor).min(missing_cost).max(mean_cost);
-            let request =
-                ShardRequest { receiver: expected_usage, max_cost, max_load: remaining_load };
+            let request = ShardRequest {
+                receiver: expected_usage,
+                max_cost,
+                max_load: remaining_load,
+                is_relief: false,
+            };
             let shard_count = (max_cost / mean_cost).round();
             expected_usage.shard_count += shard_count as u32;
             expected_usage.load += shard_count * (mean_cost - self.shard_cost);
@@ -220,7 +233,23 @@ impl Placement {
             missing_cost -= shard_count * mean_cost;
             Some((donor.member, request))
         };
-        donors.into_iter().take(MAX_REQUESTS_PER_ROUND).map_while(create_request).collect()
+        let requests: Vec<_> =
+            donors.into_iter().take(MAX_REQUESTS_PER_ROUND).map_while(create_request).collect();
+        if requests.is_empty() {
+            self.plan_relief(receiver).into_iter().collect()
+        } else {
+            requests
+        }
+    }
+
+    /// Returns a request to the busiest saturated member, whose recovery depends on the spare rate of its link.
+    fn plan_relief(&self, receiver: &Usage) -> Option<(IncarnationId, ShardRequest)> {
+        let donors = self.members.iter().filter(|donor| compute_relief_load(donor, receiver) > 0.0);
+        let donor = donors.max_by(|left, right| left.load.total_cmp(&right.load))?;
+        Some((
+            donor.member,
+            ShardRequest { receiver: *receiver, max_cost: 0.0, max_load: 0.0, is_relief: true },
+        ))
     }
 
     /// Returns those of `shards` that `donor` gives in answer to `request`. `get_scores` returns those of the donor and of
@@ -232,12 +261,17 @@ impl Placement {
         request: &ShardRequest,
         get_scores: impl Fn(ShardId) -> [u64; 2],
     ) -> Vec<ShardLoad> {
-        let ShardRequest { mut receiver, mut max_cost, mut max_load } = *request;
+        let ShardRequest { mut receiver, mut max_cost, mut max_load, is_relief } = *request;
+        if is_relief {
+            return select_relief(donor, receiver, shards);
+        }
         let get_count =
             |usage: &Usage, change| (f64::from(usage.shard_count) + change) / usage.weight;
-        // A receiver that lacks shards gets an even sample, first of those that it had or whose standby it is.
-        // Any other gets its load in the fewest moves.
-        if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
+        // A receiver that is the busier one gets idle shards. Another that lacks shards gets an even sample, first of
+        // those that it had or whose standby it is. Any other gets its load in the fewest moves.
+        if receiver.load / receiver.weight > donor.load / donor.weight {
+            shards.sort_by(|left, right| left.1.total_cmp(&right.1));
+        } else if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
             shards.sort_by_cached_key(|(shard, _)| {
                 let [donor_score, receiver_score] = get_scores(*shard);
                 Reverse((receiver_score > donor_score, receiver_score))
@@ -274,6 +308,33 @@ impl Placement {
         });
         shards
     }
+}
+
+/// Returns the load whose move would make both members equal, if `donor` is saturated and clearly busier.
+fn compute_relief_load(donor: &Usage, receiver: &Usage) -> f64 {
+    let excess_load = (donor.load * receiver.weight - receiver.load * donor.weight)
+        / (donor.weight + receiver.weight);
+    let is_due =
+        donor.is_saturated && !receiver.is_saturated && excess_load > donor.load * RELIEF_TOLERANCE;
+    if is_due { excess_load } else { 0.0 }
+}
+
+/// Returns the few busiest of `shards` that fit in the relief load. Counts and `LOAD_TOLERANCE` do not apply.
+fn select_relief(
+    mut donor: Usage,
+    mut receiver: Usage,
+    mut shards: Vec<ShardLoad>,
+) -> Vec<ShardLoad> {
+    shards.sort_by(|left, right| right.1.total_cmp(&left.1));
+    shards.retain(|&(_, load)| {
+        let relief_load = compute_relief_load(&donor, &receiver);
+        let is_selected = relief_load > 0.0 && (relief_load / 8.0..=relief_load).contains(&load);
+        if is_selected {
+            (donor.load, receiver.load) = (donor.load - load, receiver.load + load);
+        }
+        is_selected
+    });
+    shards
 }
 
 #[cfg(test)]

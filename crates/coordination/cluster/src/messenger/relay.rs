@@ -45,7 +45,7 @@ impl Messenger {
         link.path.clone()
     }
 
-    /// Runs for as long as there are calls to `target`.
+    /// Runs for as long as there are calls to `target`, or it needs a relay. The first call on a cut link fails.
     async fn watch_link(self: Arc<Self>, target: IncarnationId) {
         let Some(target) = self.directory.get_member(target) else { return };
         while !target.sealed.is_cancelled() {
@@ -53,7 +53,9 @@ impl Messenger {
             self.runtime.sleep(CHECK_TIME).await;
             let relay = {
                 let mut link = target.link.lock();
-                if !std::mem::take(&mut link.has_new_calls) && Arc::strong_count(&link.path) == 1 {
+                let is_idle =
+                    !std::mem::take(&mut link.has_new_calls) && Arc::strong_count(&link.path) == 1;
+                if is_idle && link.path.relay.is_none() {
                     return *link = Link::default();
                 }
                 link.path.relay

@@ -24,6 +24,7 @@ impl Model {
             shard_count: shards.len() as u32,
             load: loads.clone().sum(),
             peak_load: loads.fold(0.0, f64::max),
+            is_saturated: false,
         }
     }
 
@@ -162,4 +163,21 @@ fn members_without_weight_take_shards_if_no_other_does() {
     let placement = Model::new(&[0.0], 1, [0.0]).create_placement();
     assert_eq!(placement.assign_shards(vec![(ShardId(1), 0.0)]), [(ShardId(1), IncarnationId(0))]);
     assert_eq!(Placement::new(Vec::new(), 1, BASE_LOAD).assign_shards(vec![(ShardId(0), 0.0)]), []);
+}
+
+#[test]
+fn saturated_member_gives_load_within_the_tolerance_until_it_is_no_busier() {
+    let loads = [60.0, 10.0, 25.0, 10.0, 10.0, 10.0, 5.0, 5.0].into_iter().chain([5.0; 40]);
+    let model = Model::new(&[1.0; 2], 2, loads);
+    let (busy, idle) = (model.get_usage(0), model.get_usage(1));
+    let select_loads = |is_donor_saturated, is_receiver_saturated| {
+        let donor = Usage { is_saturated: is_donor_saturated, ..busy };
+        let receiver = Usage { is_saturated: is_receiver_saturated, ..idle };
+        let placement = Placement::new(vec![donor, receiver], 48, BASE_LOAD);
+        let (_, request) = placement.plan_requests(&receiver, |_| true, 0).pop()?;
+        let shards = placement.select_shards(donor, model.0[0].1.clone(), &request, |_| [0; 2]);
+        Some(shards.into_iter().map(|(_, load)| load).collect::<Vec<_>>())
+    };
+    assert_eq!(select_loads(true, false), Some(vec![25.0, 5.0]));
+    assert_eq!([select_loads(false, false), select_loads(true, true)], [None, None]);
 }
