@@ -123,6 +123,11 @@ impl Node {
                 databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
                 return Ok(DatabasePage { databases, next: listing.last_name });
             };
+            let has_claimant =
+                self.cluster.get_view().find_preferred_member(missing_shard).is_some();
+            if !has_claimant && self.cluster.is_draining() {
+                return Err(report_unavailability("all nodes are shutting down"));
+            }
             let check = self.find_claim_error(missing_shard);
             if let Some(error) =
                 self.runtime.run_with_timeout(MEMBER_TIMEOUT, check).await.flatten()

@@ -8,6 +8,8 @@ use tokio::sync::{Notify, oneshot};
 use crate::limits::Limits;
 use crate::{Account, Charge, Kind};
 
+/// A full budget has at most this multiple of its size in page versions that a replay applies and then replaces.
+const MAX_OVERWRITE_RATIO: u64 = 4;
 /// Further writes are refused. They would time out, and a takeover would have to run them all first.
 pub(crate) const MAX_WAITER_COUNT: usize = 1024;
 /// Each holds a thread. Further commits are refused. A burst can start a write on each of hundreds of
@@ -84,12 +86,19 @@ impl WriteBudget {
 
     /// Returns the least charge for a record whose replay takes `replay_bytes`, and whose pages have left `reservation`.
     /// Above a threshold, those bytes count twice. So a successor can replay a full budget, however well it compresses.
-    pub fn compute_min_record_bytes(&self, replay_bytes: u64, reservation: &Charge) -> u64 {
+    /// Its `overwritten_bytes` take no more memory, but a successor's processor time, so a part of them counts too.
+    pub fn compute_min_record_bytes(
+        &self,
+        replay_bytes: u64,
+        overwritten_bytes: u64,
+        reservation: &Charge,
+    ) -> u64 {
         let max_inherited_bytes = self.limits.get_max_inherited_bytes();
         let full_bytes = self.limits.max_bytes - self.limits.get_margin_bytes();
         let threshold_bytes = max_inherited_bytes.saturating_sub(full_bytes - max_inherited_bytes);
         replay_bytes
             .min(self.get_used_bytes().saturating_sub(threshold_bytes + reservation.get_bytes()))
+            .max(overwritten_bytes / MAX_OVERWRITE_RATIO)
     }
 
     fn get_inherited_bytes(&self) -> u64 {

@@ -167,7 +167,7 @@ fn a_full_budget_of_compressible_commits_replays_within_the_inherited_limit() {
     while budget.create_account().try_admit(Demand::Write).is_some() {
         let reservation = account.force_charge(Kind::Reserved, 0);
         let pages = account.force_charge(Kind::Pages, MIB);
-        let record_bytes = budget.compute_min_record_bytes(MIB, &reservation);
+        let record_bytes = budget.compute_min_record_bytes(MIB, 0, &reservation);
         charges.push((pages, account.force_charge(Kind::Records, record_bytes)));
     }
     assert_eq!(charges.len() as u64 * MIB, budget.get_max_inherited_bytes());

@@ -61,7 +61,13 @@ impl Shard {
         let bytes = record.encode();
         let mut version = Version::clone(&base);
         version.apply_pages(page_count, pages, &mut reservation);
-        let min_bytes = self.context.budget.compute_min_record_bytes(replay_bytes, &reservation);
+        let added_bytes = version.get_changed_bytes().saturating_sub(base.get_changed_bytes());
+        let overwritten_bytes = replay_bytes.saturating_sub(added_bytes + receipt_bytes);
+        let min_bytes = self.context.budget.compute_min_record_bytes(
+            replay_bytes,
+            overwritten_bytes,
+            &reservation,
+        );
         let record_charge_bytes = min_bytes.max(bytes.len() as u64);
         let charge = reservation.split_off(Kind::Records, record_charge_bytes + receipt_bytes);
         drop(reservation);

@@ -25,15 +25,12 @@ fn get_blob_window_bytes(budget: &WriteBudget) -> u64 {
     (budget.get_max_inherited_bytes() / 8).clamp(1, 256 << 20)
 }
 
-/// Returns the most that the encoded records of `entries` take at once during their replay.
+/// Returns the bytes to reserve for the replay of `entries`: its blobs in flight, and a start for its pages. The inline
+/// records are in memory already, and the failed node's budget has bounded them, so a claim must not wait for them.
 pub(crate) fn compute_buffer_bytes(entries: &[LogEntry], budget: &WriteBudget) -> u64 {
-    let is_blob = |entry: &&LogEntry| matches!(entry.payload, Payload::Blob(_));
-    let mut blob_sizes: Vec<_> = entries.iter().filter(is_blob).map(get_max_record_bytes).collect();
-    blob_sizes.sort_unstable();
-    let inline_sizes = entries.iter().filter(|entry| !is_blob(entry)).map(get_max_record_bytes);
-    let max_blob_bytes = get_blob_window_bytes(budget).max(blob_sizes.last().copied().unwrap_or(0));
-    let blob_bytes: u64 = blob_sizes.iter().rev().take(MAX_CONCURRENT_BLOB_READS).sum();
-    inline_sizes.sum::<u64>() + blob_bytes.min(max_blob_bytes)
+    let sizes = entries.iter().map(get_max_record_bytes);
+    let max_bytes = get_blob_window_bytes(budget).max(sizes.clone().max().unwrap_or(0));
+    sizes.sum::<u64>().min(max_bytes)
 }
 
 /// It fetches no page. Use it on `Pool::Background`, and discard it after an error.

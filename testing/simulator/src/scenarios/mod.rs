@@ -256,7 +256,7 @@ pub enum Scenario {
     IdleStoreCutDuringHeartbeatHang,
     /// An owner's log uploads and heartbeats hang, while its probes of the log succeed.
     HangOfOwnKeys,
-    /// A random kind of one node's store requests hangs or fails, on a fast or a regional store.
+    /// A random kind of one node's store requests hangs or fails, on a fast bucket, a regional one, or zones.
     FaultOfOneKind,
     /// The same on all nodes, three times.
     SharedFaultOfOneKind,
@@ -302,8 +302,12 @@ pub enum Scenario {
     DeletedLatestBatches,
     /// A node with a full write budget is killed while no snapshot completes.
     TakeoverBehindCheckpoints,
-    /// The same for a node with as many pages as one of release 0.4.0. It fails, since they exceed the inherited limit.
-    TakeoverFromOlderRelease,
+    /// The same while one database has most of the records.
+    TakeoverWithUnevenBacklog,
+    /// One row is overwritten with repetitive bytes, and no snapshot completes.
+    CompressibleOverwrites,
+    /// A listing arrives while the only node drains.
+    ListingDuringLastDrain,
     /// One kind of an owner's checkpoint uploads hangs.
     HangingCheckpoints,
     /// One kind of checkpoint upload hangs on all nodes.
@@ -344,7 +348,7 @@ pub enum Scenario {
     OrphanedLogProbes,
     /// A node restarts while its link to one peer is cut.
     RestartDuringCut,
-    /// That node gets its share of the shards. It fails, since it does not ask that peer.
+    /// That node gets its share of the shards.
     BalancingDuringCut,
     /// The only node of 1,024 shards restarts while each listing takes 100 ms.
     ColdStartWithSlowListings,
@@ -585,11 +589,13 @@ impl Scenario {
             Self::BusySealer => congestion::run_busy_sealer().await,
             Self::DeletedLatestBatches => named_damage::run_deleted_log_end(Duration::ZERO).await,
             Self::TakeoverBehindCheckpoints => {
-                write_budget::run_takeover_behind_checkpoints(false).await
+                write_budget::run_takeover_behind_checkpoints().await
             }
-            Self::TakeoverFromOlderRelease => {
-                write_budget::run_takeover_behind_checkpoints(true).await
+            Self::TakeoverWithUnevenBacklog => {
+                write_budget::run_takeover_with_uneven_backlog().await
             }
+            Self::CompressibleOverwrites => write_budget::run_compressible_overwrites().await,
+            Self::ListingDuringLastDrain => stopped_shards::run_listing_during_last_drain().await,
             Self::HangingCheckpoints => impairments::run_hanging_checkpoints().await,
             Self::SharedHangingCheckpoints => impairments::run_shared_hanging_checkpoints().await,
             Self::RejectingPartition => impairments::run_rejecting_partition().await,

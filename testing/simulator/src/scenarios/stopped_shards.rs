@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_checker::OperationKind;
-use flotilla_node::{NodeConfig, Operation};
+use flotilla_node::{ListQuery, NodeConfig, Operation};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 
@@ -88,6 +88,25 @@ pub async fn run_shutdown_during_snapshot() -> Result<(), Failure> {
         cluster.machines[0].shut_down().await;
         let pack_keys = pack_keys.lock().clone();
         require(pack_keys.len() == 1, || format!("the stopped shard has uploaded {pack_keys:?}"))
+    })
+    .await
+}
+
+/// The only node has released its shards, and still answers requests. A listing must fail at once, since the exit
+/// waits for it.
+pub async fn run_listing_during_last_drain() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(1, 4, 4), async |cluster| {
+        let listing = cluster.machines[0].send_request(async |node| {
+            node.drain().await;
+            let listing = node.list_databases(ListQuery { prefix: None, after: None, limit: None });
+            run_with_timeout(Duration::from_secs(1), listing).await?.err()
+        });
+        let error = listing.await.ok().flatten();
+        cluster.machines[0].shut_down().await;
+        cluster.start_machines(1).await?;
+        let is_expected =
+            error.as_ref().is_some_and(|error| error.message.contains("shutting down"));
+        require(is_expected, || format!("the listing has the error {error:?}"))
     })
     .await
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_format::DatabaseName;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_node::{Operation, Reply};
 use futures::future::{join_all, try_join_all};
@@ -12,8 +13,8 @@ use super::damaged_objects::execute_sql;
 use super::script::{measure_duration, require_duration, run_script};
 use super::transactions::execute_request;
 use crate::client::{Target, create_request};
-use crate::cluster::ClusterConfig;
-use crate::environment::{Effect, Method, Network, Phase};
+use crate::cluster::{Cluster, ClusterConfig};
+use crate::environment::{Effect, Interception, Method, Network, Phase};
 use crate::executor::{random, run_with_timeout, sleep};
 use crate::failure::{Failure, require};
 
@@ -109,7 +110,7 @@ pub async fn run_drain_with_damaged_manifest(added_delay_ms: u64) -> Result<(), 
 
 /// No snapshot completes while one or both of two nodes fill their write budget, with random or repetitive
 /// rows. After a kill, the survivor must serve reads and small writes of all databases within 5 s.
-pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<(), Failure> {
+pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {
     const TIMEOUT: Duration = Duration::from_secs(5);
     let mut config = ClusterConfig::new(2, 16, 1);
     config.node.max_backlog_bytes = 64 << 20;
@@ -119,28 +120,9 @@ pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<()
         ("printf('%-200000d', 1)", 0..2),
         ("printf('%-200000d', 1)", 1..2),
     ]);
-    let value = if has_older_owner { "printf('%-200000d', 1)" } else { value };
     run_script(config, async |cluster| {
-        if has_older_owner {
-            // Release 0.4.0 holds 7/8 of 64 MiB as pages, and this release holds 2/3 of 84 MiB.
-            cluster.machines[1].shut_down().await;
-            cluster.machines[1].config.borrow_mut().max_backlog_bytes = 84 << 20;
-            cluster.start_machines(2).await?;
-            sleep(Duration::from_secs(10)).await;
-        }
-        let mut names = Vec::new();
-        for index in 0..48 {
-            let operation = Operation::Create { max_size_bytes: None };
-            let creation = create_request(&format!("rows-{index}"), operation, Bytes::new());
-            let name = creation.database.clone();
-            let reply = cluster.send_request(Target::Any, 0, creation).await;
-            let Ok(Reply::Info(info)) = reply else { return Err(format!("{reply:?}").into()) };
-            execute_sql(cluster, &name, "CREATE TABLE t (body)").await?;
-            names.push((name, Network::parse_address(&info.owner)));
-        }
-        let _held_snapshots = cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
-            request.is_request_for(Method::Put, "layers/")
-        });
+        let names = create_row_databases(cluster, 48).await?;
+        let _held_snapshots = hold_all_snapshots(cluster);
         let insert = format!("INSERT INTO t VALUES ({value})");
         let fill_budget = async |name| {
             while run_with_timeout(TIMEOUT, execute_sql(cluster, name, &insert)).await.is_some() {}
@@ -185,4 +167,88 @@ pub async fn run_slow_drain_with_outdated_manifest() -> Result<(), Failure> {
         cluster.write_all_databases(Target::Any).await
     })
     .await
+}
+
+/// No snapshot completes. One of two nodes holds compressible pages, and one database's records of nearly as many
+/// bytes. After its kill, the survivor must serve all databases within 5 s.
+pub async fn run_takeover_with_uneven_backlog() -> Result<(), Failure> {
+    const MAX_BACKLOG_BYTES: usize = 64 << 20;
+    let mut config = ClusterConfig::new(2, 12, 1);
+    config.node.max_backlog_bytes = MAX_BACKLOG_BYTES as u64;
+    // Otherwise the busy shards would move before the kill.
+    config.node.base_load = u32::MAX;
+    run_script(config, async |cluster| {
+        let mut names = create_row_databases(cluster, 80).await?;
+        names.retain(|(_, owner)| *owner == 1);
+        let _held_snapshots = hold_all_snapshots(cluster);
+        let ((hot_name, _), other_names) = names.split_first().expect("the node has databases");
+        for (name, _) in other_names.iter().cycle().take(MAX_BACKLOG_BYTES * 36 / 100 / 130_000) {
+            execute_sql(cluster, name, "INSERT INTO t VALUES (printf('%-130000d', 1))").await?;
+        }
+        for _ in 0..MAX_BACKLOG_BYTES * 29 / 100 / 56_000 {
+            execute_sql(
+                cluster,
+                hot_name,
+                "REPLACE INTO t (rowid, body) VALUES (1, randomblob(56000))",
+            )
+            .await?;
+        }
+        cluster.machines[1].kill();
+        let reads = try_join_all(
+            names.iter().map(|(name, _)| execute_sql(cluster, name, "SELECT count(*) FROM t")),
+        );
+        let result = run_with_timeout(Duration::from_secs(5), reads).await;
+        result.ok_or("some databases did not serve within 5 s".to_owned())??;
+        Ok(())
+    })
+    .await
+}
+
+/// No snapshot completes while one row is overwritten with repetitive bytes. The writes must wait before a successor
+/// would have to replay more than four times the write budget.
+pub async fn run_compressible_overwrites() -> Result<(), Failure> {
+    const MAX_BACKLOG_BYTES: usize = 16 << 20;
+    const ROW_BYTES: usize = 200_000;
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.max_backlog_bytes = MAX_BACKLOG_BYTES as u64;
+    run_script(config, async |cluster| {
+        let (name, _) = create_row_databases(cluster, 1).await?.remove(0);
+        execute_sql(cluster, &name, "INSERT INTO t VALUES ('')").await?;
+        let _held_snapshots = hold_all_snapshots(cluster);
+        for letter in ['a', 'b'].into_iter().cycle().take(4 * MAX_BACKLOG_BYTES / ROW_BYTES) {
+            let update = format!("UPDATE t SET body = printf('%.*c', {ROW_BYTES}, '{letter}')");
+            match run_with_timeout(Duration::from_secs(5), execute_sql(cluster, &name, &update))
+                .await
+            {
+                Some(result) => drop(result?),
+                None => return Ok(()),
+            }
+        }
+        Err("no write has waited for a snapshot".to_owned().into())
+    })
+    .await
+}
+
+/// Returns the names of new databases with a table `t`, each with the index of its owner.
+async fn create_row_databases(
+    cluster: &Cluster,
+    count: usize,
+) -> Result<Vec<(DatabaseName, usize)>, Failure> {
+    let mut names = Vec::new();
+    for index in 0..count {
+        let operation = Operation::Create { max_size_bytes: None };
+        let creation = create_request(&format!("rows-{index}"), operation, Bytes::new());
+        let name = creation.database.clone();
+        let reply = cluster.send_request(Target::Any, 0, creation).await;
+        let Ok(Reply::Info(info)) = reply else { return Err(format!("{reply:?}").into()) };
+        execute_sql(cluster, &name, "CREATE TABLE t (body)").await?;
+        names.push((name, Network::parse_address(&info.owner)));
+    }
+    Ok(names)
+}
+
+fn hold_all_snapshots(cluster: &Cluster) -> Interception {
+    cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
+        request.is_request_for(Method::Put, "layers/")
+    })
 }

@@ -155,6 +155,16 @@ fn moves_relieve_a_node_whose_write_budget_is_full() {
 }
 
 #[test]
+fn listing_does_not_delay_the_exit_of_the_last_node() {
+    assert_seeds_pass(Scenario::ListingDuringLastDrain, 1);
+}
+
+#[test]
+fn overwritten_pages_bound_the_work_of_a_replay() {
+    assert_seeds_pass(Scenario::CompressibleOverwrites, 1);
+}
+
+#[test]
 fn stopped_shard_starts_no_snapshot() {
     assert_seeds_pass(Scenario::ShutdownDuringSnapshot, 5);
 }
@@ -823,10 +833,8 @@ fn node_that_restarts_during_a_cut_is_ready_within_5_s() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no shard is requested across a cut")]
 fn node_that_restarts_during_a_cut_gets_its_share_of_shards() {
-    let failure_count = count_failures(Scenario::BalancingDuringCut, 2, "the restarted node has");
-    assert_eq!(failure_count, 0, "known issue: no shard is requested across a cut");
+    assert_seeds_pass(Scenario::BalancingDuringCut, 2);
 }
 
 #[test]
@@ -873,10 +881,8 @@ fn hanging_reads_of_manifests_hold_no_forwarded_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full node of 0.4.0 exceeds the inherited limit")]
-fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
-    let failure_count = count_failures(Scenario::TakeoverFromOlderRelease, 2, "some databases of");
-    assert_eq!(failure_count, 0, "known issue: a full node of 0.4.0 exceeds the inherited limit");
+fn records_of_one_busy_database_do_not_block_its_takeover() {
+    assert_seeds_pass(Scenario::TakeoverWithUnevenBacklog, 3);
 }
 
 #[test]

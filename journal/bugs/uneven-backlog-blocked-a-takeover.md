@@ -1,0 +1,9 @@
+# One busy database's records blocked its takeover
+
+Found by a model tester of histories. With all snapshots stalled, a killed node held 294 MiB of compressible pages and 241 MiB of one database's records. That database was unserved until the stall ended.
+
+**Cause.** A claim reserved all its inline records in the inherited limit of 512 MiB, which is sized for pages alone. The reservation bounded nothing, since the records were already in memory.
+
+**Fix.** A claim reserves at most an eighth of the limit, as it did for blobs, and extends that as its pages need.
+
+**Test.** The scenario `takeover-with-uneven-backlog`.
