@@ -101,10 +101,11 @@ impl Placement {
         let mut placement = Self { members, shard_cost, fair_cost: 0.0, fair_shard_count };
         let mut cost: f64 = placement.members.iter().map(|usage| placement.get_cost(usage)).sum();
         // A member with a shard above its share cannot get down to that share, which lowers the others'.
+        // They share its remaining shards.
         placement.members.sort_by(|left, right| right.peak_load.total_cmp(&left.peak_load));
         for usage in &placement.members[..placement.members.len().saturating_sub(1)] {
             if usage.peak_load > usage.weight * cost / weight {
-                (cost, weight) = (cost - placement.get_cost(usage), weight - usage.weight);
+                (cost, weight) = (cost - usage.peak_load - shard_cost, weight - usage.weight);
             }
         }
         Self { fair_cost: cost / weight, ..placement }
