@@ -86,4 +86,10 @@ requests a second, within the tolerance. After an overload the lightest recovere
 With six nodes, that alone was not enough. The saturated node then lacked shards, and got the busiest ones back. Now it asks for none, and a receiver that is busier than its donor gets idle ones.
 Its busiest shard also warmed for 20 s, so the moves of a saturated node wait for 1 s only. And a restarted node found itself slow from the downloads of its incoming shards, so it ignores its samples for 1.2 s after each.
 
-Seed 30 then passed in two runs with different timing, although a restarted node still found itself slow in one. With the default cost of an idle shard it still fails: counts outweigh the load there, and moves end a few seconds after the limit.
+Seed 30 then passed with two of three timings. In the third, a returning node still found itself slow from its downloads, and shed its shards. With the default cost of an idle shard it failed with
+both timings tried: counts outweigh the load there, and moves end after the limit. So its test remains an expected failure.
+
+## A dominant shard
+
+The fair share of the other nodes omitted the *whole* cost of a node with a dominant shard. Equal peers were then exactly at their share, and noise decided whether one asked for that node's other shards.
+In 1 of 60 seeds of `dominant-database` none did for 28 s. The share now omits only the dominant shard, and no seed of 60 fails.
