@@ -80,11 +80,13 @@ confirmation and one upload, about 17 ms.
 
 | One database, three nodes, the standard store | Before | After |
 |---|---|---|
-| Dependent transactions a second: `BEGIN IMMEDIATE`, four reads, two writes, `COMMIT`, from 16 threads through all nodes for 8 s | 19-20 | 65-72 |
-| One such transaction alone, p50; p99 of 200 | 65; 76-77 ms | 23; 31-33 ms |
-| Successes among 40 concurrent Prisma transactions of six calls | 20-22 | 40 |
+| Dependent transactions a second: `BEGIN IMMEDIATE`, four reads, two writes, `COMMIT`, from 16 threads through all nodes for 10 s | 22.3, 21.6, 17.2 | 83.5, 59.3, 61.6 |
+| One such transaction alone, p50 of 300, in ms | 61.6, 62.7, 79.1 | 20.9, 22.2, 29.4 |
+| Its p99 | 71.0, 73.1, 106.3 | 26.5, 28.1, 41.6 |
+| Successes among 40 concurrent Prisma transactions of six calls | 22, 20 | 40, 40 |
 
-Each cell has two runs, on a machine with a load average of 40-75. "Before" is the release build of 0.4.2, and "after" a debug build, with a Python
-client. So the p99 is not a figure for a quiet machine. In the simulator, ten such transactions must take under 15 store round trips.
+The first three rows are alternating runs of release builds of 0.4.2 and of this change, with a Python client, on a 32-core AMD EPYC virtual machine. Its
+host took processor time from the last three runs, of which one misses the target of 30 ms. Prisma ran on a machine with a load average of 40-75, against a
+debug build. In the simulator, ten such transactions must take under 15 store round trips.
 
 The checker's rule changed with the promise. A revoked token's open transaction may get at most two more answers, 200 ms apart, and each must show its snapshot.
