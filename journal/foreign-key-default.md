@@ -20,6 +20,8 @@ one transaction, so a check at the commit separates the two cases for every tool
 The baseline is taken just before the drop: the key values that have no parent, with their counts. It needs no second connection, and
 no knowledge of renamed children. The price is two scans of the children, and none for a table without any.
 In autocommit mode the check runs at the end of the request, whose commits are published together, so a script works without `BEGIN`.
+A failed `COMMIT` first left its transaction open, as SQLite does for a deferred key. An independent model tester showed that Knex then sends no `ROLLBACK`,
+so its next writes were acknowledged and never committed. The transaction is now aborted.
 A rebuild in separate autocommit requests now fails at its drop and loses nothing. Of the listed tools, only a hand-written Kysely migration did that.
 
 ## A rebuild deleted its children

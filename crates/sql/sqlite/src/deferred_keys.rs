@@ -45,7 +45,8 @@ impl TableViolations {
 }
 
 impl Connection {
-    /// Call it before `sql`, which is a COMMIT or a RELEASE. `account` is that of the connection.
+    /// Call it before `sql`, which is a COMMIT or a RELEASE. `account` is that of the connection. If the transaction's
+    /// drops fail their check, it is rolled back.
     pub fn check_commit(&self, sql: &str, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let is_release = Lexer::new(sql).accept(&["RELEASE"]);
         self.recount_deferred_violations(account)?;
@@ -64,7 +65,8 @@ impl Connection {
         {
             return Ok(());
         }
-        self.check_uncommitted_drops()
+        // Knex sends no ROLLBACK after a failed COMMIT, so its later writes would join a transaction that never commits.
+        self.check_uncommitted_drops().or_else(|error| self.roll_back().and(Err(error)))
     }
 
     fn recount_deferred_violations(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {

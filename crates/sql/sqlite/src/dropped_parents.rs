@@ -193,7 +193,7 @@ impl Connection {
                 let name = &parent.names[0];
                 return Err(create_error(format!(
                     "the rebuild of {name} would delete or change its child rows, since DROP TABLE runs their \
-                     actions under PRAGMA foreign_keys = ON; roll back, and send PRAGMA foreign_keys = OFF \
+                     actions under PRAGMA foreign_keys = ON; send PRAGMA foreign_keys = OFF \
                      before the drop to keep them, or DELETE FROM {name} to run the actions"
                 )));
             }

@@ -176,7 +176,8 @@ impl Execution<'_> {
                 self.stream.abort_transaction(error.code, &error.message)
             }
             Some(Failure::Sqlite(error))
-                if error.is_constraint_violation() && kind.changes_rows() =>
+                if error.is_constraint_violation()
+                    && (kind.changes_rows() || kind.is_transaction_control()) =>
             {
                 self.stream.abort_until_retry(&error.to_string());
             }

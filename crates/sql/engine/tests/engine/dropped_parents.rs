@@ -96,20 +96,28 @@ fn script_can_drop_a_parent_before_its_child() {
 }
 
 #[test]
-fn commit_fails_until_each_child_has_its_parent_again() {
+fn commit_with_a_new_orphan_aborts_its_transaction() {
+    const REFILL: [&str; 3] =
+        [CREATE_PARENT, "INSERT INTO parent VALUES (2)", "INSERT INTO parent VALUES (1)"];
     for (begin, commit) in
         [("BEGIN", "COMMIT"), ("SAVEPOINT outer_point", "RELEASE SAVEPOINT 'Outer_Point'")]
     {
         let mut client = create_parent_and_child("CASCADE");
         // A nested savepoint commits nothing.
-        client.execute_all(&[begin, "SAVEPOINT point", DROP_PARENT, "RELEASE point"]);
-        for sql in [CREATE_PARENT, "INSERT INTO parent VALUES (2)", "INSERT INTO parent VALUES (1)"]
-        {
+        let drop = [begin, "SAVEPOINT point", DROP_PARENT, "RELEASE point"];
+        for step_count in 0..REFILL.len() {
+            client.execute_all(&[&drop, &REFILL[..step_count]].concat());
             assert_starts_with(client.execute_error(commit), ORPHAN_ERROR);
-            client.execute(sql);
+            // Knex sends no ROLLBACK, and reuses the connection.
+            assert_starts_with(
+                client.execute_error("INSERT INTO child VALUES (NULL)"),
+                "TRANSACTION_ABORTED",
+            );
+            client.execute_all(&["BEGIN", "INSERT INTO child VALUES (NULL)", "COMMIT"]);
         }
-        client.execute(commit);
+        client.execute_all(&[&drop[..], &REFILL, &[commit]].concat());
         assert_eq!(client.open_stream().execute(COUNT_PAIRS), "1");
+        assert_eq!(client.open_stream().execute("SELECT count(*) FROM child"), "4");
     }
 }
 
