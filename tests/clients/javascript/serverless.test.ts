@@ -216,6 +216,12 @@ test("a batch is atomic after a refused check of autocommit", async (context) =>
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
 });
 
+test("a script that leaves orphans reports its cause", async () => {
+  const connection = connect(getConfig(await createDatabase()));
+  const script = [...PARENT_AND_CHILD, "DROP TABLE parent"].join(";");
+  await assert.rejects(connection.exec(script), /FOREIGN KEY constraint failed/);
+});
+
 test("transaction() recovers from an outage that also failed its ROLLBACK", async (context) => {
   const { connection, observer } = await createMigratedDatabase();
   const insertAuthor = connection.transaction(async (name: string, losesNetwork: boolean) => {

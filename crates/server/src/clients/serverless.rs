@@ -44,7 +44,9 @@ pub fn build_session_response(
         None => BatonSummary::from_session(session),
     };
     let is_commit = baton.has_transaction && starts_with_commit(endpoint, body);
-    if !(is_serverless_body(body) || summary.is_truncated) || !(baton.has_session || is_commit) {
+    // Of an HTTP error the client shows only the status, which says too little about a failed constraint.
+    let needs_results = baton.has_session || is_commit || error.code == ErrorCode::SqliteConstraint;
+    if !(is_serverless_body(body) || summary.is_truncated) || !needs_results {
         return None;
     }
     // After an error of `get_autocommit` the client keeps its previous answer, and may omit the BEGIN of a batch.

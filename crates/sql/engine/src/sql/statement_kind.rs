@@ -84,9 +84,19 @@ impl StatementKind {
 
     pub fn creates_temporary_object(self, statement: &str) -> bool {
         let mut lexer = Lexer::new(statement);
-        self == Self::OtherWrite
-            && lexer.accept(&["CREATE"])
-            && lexer.accept(&["TEMP", "TEMPORARY"])
+        if self != Self::OtherWrite || !lexer.accept(&["CREATE"]) {
+            return false;
+        }
+        if lexer.accept(&["TEMP", "TEMPORARY"]) {
+            return true;
+        }
+        lexer.accept(&["UNIQUE", "VIRTUAL"]);
+        lexer.accept(&["INDEX", "TABLE", "TRIGGER", "VIEW"]);
+        for keyword in ["IF", "NOT", "EXISTS"] {
+            lexer.accept(&[keyword]);
+        }
+        let schema = lexer.next().filter(|_| lexer.next().is_some_and(|token| token.is(".")));
+        schema.is_some_and(|schema| schema.get_name().eq_ignore_ascii_case("temp"))
     }
 
     /// Returns whether `statement`, which has this kind, may change how later statements run.

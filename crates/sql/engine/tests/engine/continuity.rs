@@ -56,6 +56,7 @@ fn closing_request_is_refused_without_effect_if_its_last_statements_prepare_late
         "PRAGMA query_only = 1",
         "PRAGMA recursive_triggers = ON",
         "CREATE TEMP TABLE items (value)",
+        "CREATE TABLE IF NOT EXISTS [Temp].items (value)",
     ] {
         let result = send_script_and_close(&mut client, &format!("{INSERT}; {ending}"));
         assert_starts_with(format_error(&result), "UNSAFE_REQUEST");
@@ -73,6 +74,7 @@ fn closing_request_runs_if_it_loses_nothing() {
         "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM items; COMMIT",
         "PRAGMA foreign_keys = OFF; PRAGMA legacy_alter_table = ON; SELECT 1; PRAGMA legacy_alter_table = OFF",
         "SAVEPOINT point; DELETE FROM items; RELEASE point",
+        "CREATE TABLE temp (value)",
         "CREATE TEMP TABLE scratch (value); INSERT INTO scratch VALUES (1)",
     ] {
         assert_eq!(send_script_and_close(&mut client, script)["type"], "ok", "{script}");
