@@ -109,7 +109,8 @@ impl Execution<'_> {
             ),
             _ => format!(
                 "this client can lose {subject} without an error, unless the node is started with \
-                 --public-url; set that option, or send all dependent statements in one script or batch"
+                 --public-url; set that option, or send one script or batch that ends its transaction, drops its \
+                 temporary objects and resets its pragmas, as with PRAGMA foreign_keys = ON"
             ),
         }))
     }
