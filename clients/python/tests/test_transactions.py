@@ -219,3 +219,21 @@ def test_forked_process_shares_no_socket_and_no_transaction(database, connection
     assert is_correct and os.waitpid(child_pid, 0)[1] == 0
     connection.commit()
     assert read_values() == ["parent"]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+@pytest.mark.parametrize("method_name", ["commit", "rollback"])
+def test_forked_process_cannot_end_the_transaction_of_its_parent(
+    connection, read_values, method_name
+):
+    connection.execute(INSERT, ["first"])
+    if (child_pid := os.fork()) == 0:
+        try:
+            getattr(connection, method_name)()
+        finally:
+            os._exit(not connection.closed)
+    assert os.waitpid(child_pid, 0)[1] == 0
+    assert read_values() == []
+    connection.execute(INSERT, ["second"])
+    connection.commit()
+    assert read_values() == ["first", "second"]

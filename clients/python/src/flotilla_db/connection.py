@@ -77,6 +77,7 @@ class Connection:
     @property
     def closed(self) -> bool:
         """Also true once the server has lost the connection's temporary objects or its database."""
+        self._session.detach_after_fork()
         return self._is_closed or self._session.stream.is_broken
 
     @property

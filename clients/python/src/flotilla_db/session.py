@@ -58,6 +58,9 @@ class Session:
         #: Whether SAVEPOINT or a script has begun the transaction, so that RELEASE can commit it.
         self._can_release_commit = False
 
+    def detach_after_fork(self) -> None:
+        self.stream.detach_after_fork(has_state=self.may_have_server_state)
+
     def begin(self, begin_sql: str) -> None:
         self._end_implicit_queries()
         if self.in_transaction:
@@ -75,6 +78,7 @@ class Session:
 
     def rollback(self) -> None:
         """Cannot fail, because the stream of a transaction that it does not reach is reset."""
+        self.detach_after_fork()
         self._clear_transaction()
         self.stream.rollback()
 

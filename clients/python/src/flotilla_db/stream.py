@@ -51,6 +51,13 @@ class Stream:
     def needs_reset(self) -> bool:
         return self._baton is not None and self._baton.startswith(_RESET_PREFIX)
 
+    def detach_after_fork(self, *, has_state: bool) -> None:
+        """Leaves the stream to the parent process, whose transaction a child could otherwise end."""
+        if self._process_id != os.getpid():
+            self.is_broken |= has_state or self.has_transaction
+            self._process_id, self._baton, self.has_transaction = os.getpid(), None, False
+            self._open_body = None
+
     def reset(self) -> None:
         """Gives up the transaction. The server rolls it back at the next request."""
         self.has_transaction = False
