@@ -14,7 +14,7 @@ and a conversion to cents turned 500 into 50000.
 | Trust `--baseline` alone | Tenants of one fleet are at different versions. One that is behind would skip files, and one that is ahead would repeat them |
 | **Refuse until `--baseline`, and check it against the histories that we can read** | Chosen. A wrong reading can only cause a refusal |
 
-A history is a table with `migration` in its name, one of nine other names, or a `user_version`. A false match costs one `--baseline none`.
+A history is a table with `migration` in its name, one of some other names, or a `user_version`. A false match costs one `--baseline none`.
 A database whose files were applied by hand has no sign of that. `CREATE TABLE IF NOT EXISTS` of an existing table is no evidence, since it is also the usual way to adopt a schema.
 
 ## Files that share a version
@@ -24,3 +24,13 @@ a database that needs it. A record belongs to the file with its version and chec
 
 That key was also what failed a repeated or concurrent attempt. Now the transaction asserts that the records are exactly as they were read, which covers a restore too.
 Equal histories are stored once, so the command's memory for each database is one pointer.
+
+## Finds of an independent model tester
+
+The claim that a wrong reading can only refuse was false, since the refusal names a baseline, and users follow it.
+
+| Case | Result | Fix |
+|---|---|---|
+| The history has `0002_old.sql`, and the file is now `0002_new.sql` | The right baseline was refused, and the named one repeated the file | Such a history counts as unreadable |
+| golang-migrate's last version is `dirty` | It was recorded without running | The same |
+| Files were applied by hand, and the first starts with `DROP TABLE IF EXISTS`, as D1's examples do | The table was emptied | Refused if that table has rows |

@@ -54,6 +54,9 @@ async fn history_of_another_tool_needs_a_baseline() {
         ),
         ("drizzle", "CREATE TABLE __drizzle_migrations (hash)", "in __drizzle_migrations"),
         ("columns", "CREATE TABLE Schema_Migrations (filename)", "in schema_migrations"),
+        ("renamed", "CREATE TABLE d1_migrations AS SELECT '0001_schema.sql' AS name UNION SELECT '0002_old.sql'", "--baseline VERSION"),
+        ("dirty", "CREATE TABLE schema_migrations AS SELECT 3 AS version, 1 AS dirty", "--baseline VERSION"),
+        ("manual", "SELECT 1", "would recreate products"),
         ("pragma", "PRAGMA user_version = 2", "in PRAGMA user_version"),
     ] {
         create_database(&harness, name, history_sql).await;

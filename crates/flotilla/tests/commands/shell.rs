@@ -241,6 +241,8 @@ async fn commit_that_is_pasted_with_a_failed_statement_waits_for_a_decision() {
     let paste = "\x1b[200~BEGIN;\nSELECT missing;\nDELETE FROM t WHERE a = 1;\nCOMMIT;\x1b[201~";
     assert_eq!(type_inputs(&[paste, "ROLLBACK;"]).await, [["1"], ["2"]]);
     assert_eq!(type_inputs(&[paste, "COMMIT;"]).await, [["2"]]);
+    let line = "SAVEPOINT first; SELECT missing; DELETE FROM t; RELEASE first;";
+    assert_eq!(type_inputs(&[line, "ROLLBACK;"]).await, [["1"], ["2"]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

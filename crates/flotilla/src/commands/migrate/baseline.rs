@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
+use flotilla_sqlite::lexer::{Lexer, Token};
 
 use super::files::Migration;
 use super::versions::parse_version;
@@ -10,9 +11,10 @@ use super::versions::parse_version;
 /// Selects the signs of another tool as a JSON array: its tables, or a `user_version`. It is NULL
 /// for a database without tables of its own, which needs every migration.
 pub const OTHER_HISTORY_QUERY: &str = r"WITH tables AS (
-      SELECT lower(name) AS name, name LIKE '%migration%' OR name LIKE '%schema\_history' ESCAPE '\'
-        OR lower(name) IN ('alembic_version', 'atlas_schema_revisions', 'databasechangelog', 'goose_db_version',
-          'schema_info', 'schema_version', 'schemaversions', 'sequelizemeta', 'versioninfo') AS is_history
+      SELECT lower(name) AS name, name LIKE '%migration%' OR name LIKE '%schema_history'
+        OR name LIKE '%schema%version%' OR name LIKE '%db_version%'
+        OR lower(name) IN ('alembic_version', 'atlas_schema_revisions', 'databasechangelog',
+          'schema_info', 'sequelizemeta', 'versioninfo') AS is_history
       FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'sqlite\_%' ESCAPE '\'
         AND name != 'flotilla_migrations')
     SELECT (SELECT json_group_array(name) FROM (SELECT name FROM tables WHERE is_history
@@ -34,7 +36,12 @@ const APPLIED_QUERIES: &[(&str, &str)] = &[
         "SELECT version_id FROM (SELECT version_id, is_applied, max(id) FROM goose_db_version GROUP BY 1) WHERE is_applied",
     ),
     ("gorp_migrations", "SELECT id FROM gorp_migrations"),
-    ("schema_migrations", "SELECT version FROM schema_migrations"),
+    // golang-migrate marks a version that has failed as dirty. The tables of other tools lack that column, and get the outer one.
+    (
+        "schema_migrations",
+        "SELECT version FROM schema_migrations WHERE NOT EXISTS \
+         (SELECT 1 FROM (SELECT 0 AS dirty) WHERE EXISTS (SELECT 1 FROM schema_migrations WHERE dirty))",
+    ),
 ];
 
 /// What another tool has left in a database.
@@ -48,6 +55,25 @@ pub struct OtherHistory {
 pub fn list_applied_queries(sources: &[String]) -> Vec<&'static str> {
     let is_present = |table: &str| sources.iter().any(|source| source == table);
     APPLIED_QUERIES.iter().filter(|(table, _)| is_present(table)).map(|(_, sql)| *sql).collect()
+}
+
+/// Returns the tables that `migration` drops without reading them, and creates again. A file that starts a schema
+/// in this way shows that it has run, in a database without any history.
+pub fn list_recreated_tables(migration: &Migration) -> Vec<&str> {
+    let steps = migration.steps.iter().flatten();
+    let tokens: Vec<_> = steps.flat_map(|step| Lexer::new(&step.sql)).collect();
+    let is_recreated = |index: &usize| {
+        let is_name =
+            |token: &Token| token.get_name().eq_ignore_ascii_case(&tokens[*index].get_name());
+        let is_creation = |[keyword, name, parenthesis]: &[Token; 3]| {
+            keyword.is_any(&["TABLE", "EXISTS"]) && is_name(name) && parenthesis.is("(")
+        };
+        let mut keywords = tokens[index - 4..*index].iter().zip(["DROP", "TABLE", "IF", "EXISTS"]);
+        keywords.all(|(token, keyword)| token.is(keyword))
+            && !tokens[..*index].iter().any(is_name)
+            && tokens[*index..].array_windows().any(is_creation)
+    };
+    (4..tokens.len()).filter(is_recreated).map(|index| tokens[index].text).collect()
 }
 
 /// Returns whether `entry` is the path of `migration`, its name without the suffix, or its version.
@@ -81,7 +107,15 @@ impl OtherHistory {
         };
         let listed: BTreeSet<_> = (0..migrations.len()).filter(is_listed).collect();
         let sources = self.sources.join(" and ");
-        let (Some(&first_index), Some(&last_index)) = (listed.first(), listed.last()) else {
+        // An entry that has only the version of a file may be that file under an earlier name.
+        let is_ambiguous = self.entries.iter().any(|entry| {
+            let version = parse_version(&entry.to_ascii_lowercase()).ok();
+            !migrations.iter().any(|migration| is_named_by(migration, entry))
+                && migrations.iter().any(|migration| Some(migration.version) == version)
+        });
+        let (Some(&first_index), Some(&last_index), false) =
+            (listed.first(), listed.last(), is_ambiguous)
+        else {
             ensure!(
                 baseline_count.is_some() || self.sources.is_empty(),
                 "another tool has recorded migrations in {sources}, so the files may have run already; \

@@ -4,7 +4,9 @@ use anyhow::Result;
 use flotilla_format::DatabaseName;
 use serde_json::{Value, json};
 
-use super::baseline::{OTHER_HISTORY_QUERY, OtherHistory, list_applied_queries};
+use super::baseline::{
+    OTHER_HISTORY_QUERY, OtherHistory, list_applied_queries, list_recreated_tables,
+};
 use super::files::Migration;
 use super::steps::build_assertion;
 use crate::commands::api::ApiClient;
@@ -79,6 +81,24 @@ fn find_pending_indexes(mut records: Vec<Record>, migrations: &[Migration]) -> R
     }
 }
 
+async fn check_recreated_tables(
+    client: &ApiClient,
+    name: &DatabaseName,
+    first: &Migration,
+) -> Result<()> {
+    for table in list_recreated_tables(first) {
+        let query = format!("SELECT 1 FROM {table} LIMIT 1");
+        if !query_values(client, name, &[&query]).await?.concat().is_empty() {
+            Err(PermanentError(format!(
+                "{} would recreate {table}, which has rows, so it may have run already; \
+                 pass the last applied file as --baseline VERSION, or --baseline none",
+                first.path
+            )))?;
+        }
+    }
+    Ok(())
+}
+
 fn build_table_definition(key: &str) -> String {
     format!(
         "CREATE TABLE IF NOT EXISTS flotilla_migrations (version INTEGER, name TEXT NOT NULL, \
@@ -103,9 +123,13 @@ impl History {
                 for query in list_applied_queries(&sources) {
                     entries.extend(query_values(client, name, &[query]).await?.concat());
                 }
-                (OtherHistory { sources, entries })
+                let applied_count = (OtherHistory { sources, entries })
                     .count_applied_migrations(baseline_count, migrations)
-                    .map_err(|error| PermanentError(error.to_string()))?
+                    .map_err(|error| PermanentError(error.to_string()))?;
+                if baseline_count.is_none() {
+                    check_recreated_tables(client, name, &migrations[0]).await?;
+                }
+                applied_count
             }
             _ => 0,
         };

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, IsTerminal};
 
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_format::DatabaseName;
-use flotilla_sqlite::lexer::scan_element;
+use flotilla_sqlite::lexer::{Lexer, scan_element};
 use flotilla_transfer::{Splitter, Statement};
 use rustix::termios::{QueueSelector, tcflush};
 use rustyline::error::ReadlineError;
@@ -18,7 +18,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use super::api::{ApiArguments, ApiClient};
 use super::exit::Failure;
 use super::output::print_line;
-use session::{Session, is_commit};
+use session::Session;
 
 const DUMP_FIRST_STATEMENT: &str = "PRAGMA foreign_keys=OFF;";
 
@@ -263,8 +263,9 @@ impl Shell {
 
     async fn run_statement(&mut self, sql: &str) -> Result<()> {
         ensure!(
-            !(self.has_failure_in_transaction && is_commit(sql)),
-            "the COMMIT was not run, since it was entered together with a statement that failed; enter COMMIT or ROLLBACK"
+            !(self.has_failure_in_transaction
+                && Lexer::new(sql).accept(&["COMMIT", "END", "RELEASE"])),
+            "the statement was not run, since it may commit, and was entered together with one that failed; enter it again, or ROLLBACK"
         );
         let result = self.session.execute_statement(sql, None).await?;
         if result.cols.is_empty() {

@@ -66,7 +66,7 @@ fn begins_transaction(sql: &str) -> bool {
     Lexer::new(sql).accept(&["BEGIN", "SAVEPOINT"])
 }
 
-pub fn is_commit(sql: &str) -> bool {
+fn is_commit(sql: &str) -> bool {
     Lexer::new(sql).accept(&["COMMIT", "END"])
 }
 
