@@ -9,7 +9,6 @@
 | Temporary tables after `BLOCKED` | [four-small-deviations.md](bugs/four-small-deviations.md) |
 | Large requests that wait for buffers; the lock after a lost response | [large-requests-wait-for-each-other.md](bugs/large-requests-wait-for-each-other.md), [write-lock-after-a-lost-response.md](bugs/write-lock-after-a-lost-response.md) |
 | Parsing a schema; `ALTER COLUMN` beside orphans | [quadratic-compilation.md](bugs/quadratic-compilation.md), [alter-column-violation-count.md](bugs/alter-column-violation-count.md), [alter-column-beside-many-orphans.md](bugs/alter-column-beside-many-orphans.md) |
-| A restart during a cut | [restart-during-a-cut.md](bugs/restart-during-a-cut.md) |
 | Shedding after throttling | [slow-node-after-a-stall.md](bugs/slow-node-after-a-stall.md) |
 | Nearly full links | [hedges-on-a-full-link.md](bugs/hedges-on-a-full-link.md) |
 | The sum of the memory limits | [sum-of-memory-limits.md](bugs/sum-of-memory-limits.md) |

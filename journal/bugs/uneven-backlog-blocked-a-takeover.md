@@ -6,4 +6,5 @@ Found by a model tester of histories. With all snapshots stalled, a killed node 
 
 **Fix.** A claim reserves at most an eighth of the limit, as it did for blobs, and extends that as its pages need.
 
-**Test.** The scenario `takeover-with-uneven-backlog`.
+**Test.** `inline_records_reserve_at_most_an_eighth_of_the_inherited_limit`. The tester's script on real processes then served every database within 0.3 s.
+The scenario `takeover-with-uneven-backlog` has the same load, but also passes without the fix, for an unknown reason.

@@ -200,3 +200,18 @@ impl Replica {
         Ok(ControlFlow::Continue(()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inline_records_reserve_at_most_an_eighth_of_the_inherited_limit() {
+        let budget = WriteBudget::new(768 << 20);
+        let payload = Payload::Inline(vec![0; 56_000].into());
+        let entry = LogEntry { shard: ShardId(0), sequence: Sequence(1), payload };
+        let bytes =
+            [1, 4500].map(|count| compute_buffer_bytes(&vec![entry.clone(); count], &budget));
+        assert_eq!(bytes, [entry.get_size() as u64, 64 << 20]);
+    }
+}

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use serde_json::Value;
 
 use super::damaged_objects::execute_sql;
-use super::script::{measure_duration, require_duration, run_script};
+use super::script::{measure_duration, require_duration, run_script, wait_for_condition};
 use super::transactions::execute_request;
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
@@ -169,31 +169,34 @@ pub async fn run_slow_drain_with_outdated_manifest() -> Result<(), Failure> {
     .await
 }
 
-/// No snapshot completes. One of two nodes holds compressible pages, and one database's records of nearly as many
-/// bytes. After its kill, the survivor must serve all databases within 5 s.
+/// No snapshot completes. A node holds compressible pages, and one database's records of nearly as many
+/// bytes. After its kill, a new node must serve all databases within 5 s.
 pub async fn run_takeover_with_uneven_backlog() -> Result<(), Failure> {
     const MAX_BACKLOG_BYTES: usize = 64 << 20;
-    let mut config = ClusterConfig::new(2, 12, 1);
+    let mut config = ClusterConfig::new(2, 32, 1);
     config.node.max_backlog_bytes = MAX_BACKLOG_BYTES as u64;
-    // Otherwise the busy shards would move before the kill.
-    config.node.base_load = u32::MAX;
     run_script(config, async |cluster| {
-        let mut names = create_row_databases(cluster, 80).await?;
-        names.retain(|(_, owner)| *owner == 1);
+        // It would take shards before the kill.
+        cluster.machines[0].shut_down().await;
+        let names = create_row_databases(cluster, 40).await?;
         let _held_snapshots = hold_all_snapshots(cluster);
         let ((hot_name, _), other_names) = names.split_first().expect("the node has databases");
-        for (name, _) in other_names.iter().cycle().take(MAX_BACKLOG_BYTES * 36 / 100 / 130_000) {
+        for (name, _) in other_names.iter().cycle().take(MAX_BACKLOG_BYTES * 37 / 100 / 130_000) {
             execute_sql(cluster, name, "INSERT INTO t VALUES (printf('%-130000d', 1))").await?;
         }
-        for _ in 0..MAX_BACKLOG_BYTES * 29 / 100 / 56_000 {
-            execute_sql(
-                cluster,
-                hot_name,
-                "REPLACE INTO t (rowid, body) VALUES (1, randomblob(56000))",
-            )
-            .await?;
-        }
+        let replacement = "REPLACE INTO t (rowid, body) VALUES (1, randomblob(56000))";
+        let write_row = || {
+            run_with_timeout(Duration::from_secs(1), execute_sql(cluster, hot_name, replacement))
+        };
+        while write_row().await.transpose()?.is_some() {}
+        // The busy shard is replayed last, as on a real link.
+        let key = format_manifest_key(hot_name.get_shard(cluster.config.shard_count));
+        let delay = Effect::Delay(Duration::from_millis(400));
+        let _late_claim =
+            cluster.intercept_store(Phase::Request, delay, move |request| request.key == key);
         cluster.machines[1].kill();
+        cluster.machines[0].start();
+        wait_for_condition("the start", || cluster.machines[0].get_node().is_some()).await?;
         let reads = try_join_all(
             names.iter().map(|(name, _)| execute_sql(cluster, name, "SELECT count(*) FROM t")),
         );
