@@ -9,6 +9,7 @@ mod results;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_format::{DatabaseId, Manifest, PackId};
 use flotilla_pages::{MergedLayer, PackWriter, PageError};
@@ -177,21 +178,24 @@ impl Shard {
         entries.chain(deleted.iter().map(|name| (name.clone(), None))).collect()
     }
 
+    /// Writes that wait for checkpoints go first, but only until `deadline`, so that layers do not pile up.
+    async fn yield_to_checkpoints(&self, deadline: Duration) {
+        let runtime = &self.context.runtime;
+        while self.context.store.is_backlog_awaited() && runtime.get_monotonic_time() < deadline {
+            runtime.sleep(self.context.config.snapshot_period / 16).await;
+        }
+    }
+
     async fn run_batches(self: &Arc<Self>) {
-        // Writes that wait for checkpoints go first, but not for so long that layers pile up.
-        let (runtime, period) = (&self.context.runtime, self.context.config.snapshot_period);
-        let wait_for_checkpoints = async {
-            while self.context.store.is_backlog_awaited() {
-                runtime.sleep(period / 16).await;
-            }
-        };
-        runtime.run_with_timeout(period, wait_for_checkpoints).await;
+        let deadline =
+            self.context.runtime.get_monotonic_time() + self.context.config.snapshot_period;
         self.compaction.state.lock().failed_regions.clear();
         // A damaged receipt file only makes `has_receipt_of_deleted_database` more cautious.
         let receipt_ids = self.list_databases_with_receipts().await.unwrap_or_default();
         let (mut sparse_packs, mut can_rewrite_catalog) = (BTreeSet::new(), true);
         let (mut search_start, mut _found_leases) = (None, Vec::new());
         loop {
+            self.yield_to_checkpoints(deadline).await;
             let (plan, changes) = self.plan_compaction(&sparse_packs, &receipt_ids).await;
             if std::mem::replace(&mut sparse_packs, plan.sparse_packs) != sparse_packs {
                 search_start = Some(String::new());
