@@ -130,7 +130,12 @@ async fn execute_phases(
             report.violations.add_violation(format!("the restart failed: {error:#}"));
             return Ok(report);
         }
-        verify::verify_dataset(&create_client(), &dataset, &mut report).await;
+        let mut client =
+            Client::new(environment.balancer.clone(), MAX_UNMEASURED_CONNECTIONS_PER_NODE);
+        if matches!(scenario, Scenario::Aged(_)) {
+            client.unmeasured_timeout = scenarios::AGED_CHECK_TIMEOUT;
+        }
+        verify::verify_dataset(&Arc::new(client), &dataset, &mut report).await;
     }
     Ok(report)
 }

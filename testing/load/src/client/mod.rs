@@ -113,6 +113,8 @@ impl Route {
 /// The connections of one tokio runtime.
 pub struct Client {
     pub balancer: Arc<Balancer>,
+    /// Of `post_with_retries`.
+    pub unmeasured_timeout: Duration,
     pools: Vec<ConnectionPool>,
 }
 
@@ -120,7 +122,7 @@ impl Client {
     pub fn new(balancer: Arc<Balancer>, max_connections_per_node: usize) -> Self {
         let addresses = balancer.nodes.iter().map(|node| node.address);
         let pools = addresses.map(|address| ConnectionPool::new(address, max_connections_per_node));
-        Self { pools: pools.collect(), balancer }
+        Self { pools: pools.collect(), balancer, unmeasured_timeout: UNMEASURED_TIMEOUT }
     }
 
     /// Opens `count` connections in total. Nodes that are down are left out.
@@ -227,7 +229,7 @@ impl Client {
         body: Bytes,
         is_idempotent: bool,
     ) -> Result<Bytes, Failure> {
-        let deadline = Instant::now() + UNMEASURED_TIMEOUT;
+        let deadline = Instant::now() + self.unmeasured_timeout;
         loop {
             let mut route = Route::new(rand::random(), deadline);
             let failure = match self.post(&mut route, path, token, body.clone()).await {

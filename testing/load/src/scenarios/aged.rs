@@ -26,8 +26,8 @@ const WINDOW_COUNT: u32 = 6;
 const NODE_FLAGS: [[&str; 2]; 4] = [
     ["--disk-cache", "128MiB"],
     ["--memory-cache", "64MiB"],
-    ["--statement-timeout", "10m"],
-    ["--request-timeout", "10m"],
+    ["--statement-timeout", "1h"],
+    ["--request-timeout", "1h"],
 ];
 
 #[derive(Args)]

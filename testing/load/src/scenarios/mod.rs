@@ -33,6 +33,8 @@ use crate::run::worker::Worker;
 
 /// A new owner prefetches the databases that have committed in the last minute.
 const COLD_IDLE_TIME: Duration = Duration::from_secs(90);
+/// The check of a large database that exceeds the cache reads its scattered pages one after another.
+pub const AGED_CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Idle databases move to the catalog within three snapshot periods.
 const CATALOG_IDLE_TIME: Duration = Duration::from_secs(150);
 /// The time in which an interference opens its connections before it starts.
