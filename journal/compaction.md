@@ -58,6 +58,19 @@ One real node with 341 shards and a link of 60 MB/s uploaded 3.09 bytes per payl
 
 Merging at the miss, from the bytes just fetched, was not built. By calculation it needs the same GETs in total (2.0-2.3 a commit to a small database), more of them with a client waiting, and a PUT for each merge.
 
+### The aged hour
+
+`flotilla-load aged --local 1`, once each, on a saturated machine. The new node had the debug profile, and neither the catalog nor the allocator of runs. Counts are from the node's metrics.
+
+| | Before, minutes 10-15 | 25-30 | After, minutes 10-20 | 50-60 |
+|---|---|---|---|---|
+| GETs of packs per commit | 12.1 | 32.6 | 2.65 | 2.57 |
+| CPU per commit | 5.8 ms | 9.2 ms | 4.9 ms | 5.7 ms |
+| Loads of a small database with over 3 GETs | | | 0.5% | 0.8% |
+
+No commit to a small database failed. The run was ended after 13 minutes of its final check, so it has no verified result, p99 or stored bytes. That check scans the large database at about 110 GETs a second,
+one after another: a database above half of the disk cache is never loaded in the background, and updates have scattered its pages over the layers. This remains open.
+
 ### A deadlock
 
 In the first version, the policy with only the limits reached 28 layers. A merge awaited one download while its stream of other downloads, which it did not poll meanwhile, held the pacer's turn. All merges of the node
