@@ -51,3 +51,9 @@ With 2,000,000, a page of 1,000 names took 35-91 ms, and one with a prefix 14-30
 - Eviction is by time, not by a memory budget: a node holds the databases that were used in the last two snapshot periods, or written in about the last three.
 - A takeover reads a block for each idle database in its records, and decompresses inline records twice to learn their names. Logging the entry with its first record would save both, but changes the log's format.
 - `verify` holds the whole catalog of each of the 32 shards that it is checking.
+
+## A dropped snapshot
+
+An independent model reviewer found, by reading, that a drain dropped its repair of a lost manifest after 5 s, while the shard still served. Between the manifest's PUT and
+its application, the next manifest would subtract a changed database's live bytes again, and could delete a pack that an unloaded database shares. The repair now runs as
+a task of its own. It was not reproduced, and has no test.

@@ -160,10 +160,13 @@ impl Node {
         let drain = async move {
             node.balancer.drain_shards(&node).await;
             // A takeover of the remaining shards needs their manifests.
-            let repairs = node.shards.get_all().into_iter().map(|shard| async move {
-                if shard.has_lost_manifest().await {
-                    shard.write_last_snapshot().await;
-                }
+            let repairs = node.shards.get_all().into_iter().map(|shard| {
+                // A task of its own, so that the timeout does not drop the snapshot.
+                node.runtime.run_on(Pool::Background, async move {
+                    if shard.has_lost_manifest().await {
+                        shard.write_last_snapshot().await;
+                    }
+                })
             });
             node.runtime.run_with_timeout(LEAVE_TIMEOUT, futures::future::join_all(repairs)).await;
         };

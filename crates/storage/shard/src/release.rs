@@ -61,7 +61,8 @@ impl Shard {
         self.stored.lock().await
     }
 
-    /// Ends early if the shard stops. Call it on `Pool::Background`.
+    /// Ends early if the shard stops. Call it on `Pool::Background`, and do not drop it: a manifest that is stored
+    /// but not applied would make the next one subtract the catalog's live bytes again.
     pub async fn write_last_snapshot(self: &Arc<Self>) {
         let snapshot = async {
             let mut stored = self.stored.lock().await;

@@ -302,6 +302,8 @@ pub enum Scenario {
     DeletedLatestBatches,
     /// A node with a full write budget is killed while no snapshot completes.
     TakeoverBehindCheckpoints,
+    /// The same for a node with as many pages as one of release 0.4.0. It fails, since they exceed the inherited limit.
+    TakeoverFromOlderRelease,
     /// The same while one database has most of the records.
     TakeoverWithUnevenBacklog,
     /// One row is overwritten with repetitive bytes, and no snapshot completes.
@@ -589,7 +591,10 @@ impl Scenario {
             Self::BusySealer => congestion::run_busy_sealer().await,
             Self::DeletedLatestBatches => named_damage::run_deleted_log_end(Duration::ZERO).await,
             Self::TakeoverBehindCheckpoints => {
-                write_budget::run_takeover_behind_checkpoints().await
+                write_budget::run_takeover_behind_checkpoints(false).await
+            }
+            Self::TakeoverFromOlderRelease => {
+                write_budget::run_takeover_behind_checkpoints(true).await
             }
             Self::TakeoverWithUnevenBacklog => {
                 write_budget::run_takeover_with_uneven_backlog().await

@@ -110,7 +110,7 @@ pub async fn run_drain_with_damaged_manifest(added_delay_ms: u64) -> Result<(), 
 
 /// No snapshot completes while one or both of two nodes fill their write budget, with random or repetitive
 /// rows. After a kill, the survivor must serve reads and small writes of all databases within 5 s.
-pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {
+pub async fn run_takeover_behind_checkpoints(has_older_owner: bool) -> Result<(), Failure> {
     const TIMEOUT: Duration = Duration::from_secs(5);
     let mut config = ClusterConfig::new(2, 16, 1);
     config.node.max_backlog_bytes = 64 << 20;
@@ -120,7 +120,15 @@ pub async fn run_takeover_behind_checkpoints() -> Result<(), Failure> {
         ("printf('%-200000d', 1)", 0..2),
         ("printf('%-200000d', 1)", 1..2),
     ]);
+    let value = if has_older_owner { "printf('%-200000d', 1)" } else { value };
     run_script(config, async |cluster| {
+        if has_older_owner {
+            // Release 0.4.0 holds 7/8 of 64 MiB as pages, and this release holds 2/3 of 84 MiB.
+            cluster.machines[1].shut_down().await;
+            cluster.machines[1].config.borrow_mut().max_backlog_bytes = 84 << 20;
+            cluster.start_machines(2).await?;
+            sleep(Duration::from_secs(10)).await;
+        }
         let names = create_row_databases(cluster, 48).await?;
         let _held_snapshots = hold_all_snapshots(cluster);
         let insert = format!("INSERT INTO t VALUES ({value})");
