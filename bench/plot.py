@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots the JSON reports of flotilla-load. See docs/benchmarks.md."""
+"""Plots the JSON reports of flotilla-load. See testing/load/README.md."""
 
 import argparse
 import json

@@ -13,6 +13,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Throttling: spacing in proportion to the refused share](throttling.md)
 - [Damaged objects](damaged-objects.md)
 - [An outdated manifest was refused by one node, but believed by others](outdated-manifest.md)
+- [A watermark exposes an outdated manifest](manifest-watermark.md)
 
 ## Pages and checkpoints
 
@@ -20,6 +21,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Page cache](page-cache.md)
 - [Checkpoints](checkpoints.md)
 - [Compaction apart from snapshots](compaction.md)
+- [A catalog for idle databases](catalog.md)
+- [Transactions larger than memory](large-transactions.md)
 - [The write budget and the memory bound](write-budget.md)
 - [Pacing by demand](pacing.md)
 - [Congestion on the link to the store](congestion.md)
@@ -28,6 +31,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 ## Ownership and failures
 
 - [Failure detection](failure-detection.md)
+- [One failure rule](one-failure-rule.md)
 - [Faults of the environment](shared-faults.md)
 - [Takeover](takeover.md)
 - [Hand-over without a checkpoint](hand-over.md)
@@ -61,6 +65,11 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Migration files of other tools](migration-files.md)
 - [The first migration of a database that another tool has migrated](migration-baseline.md)
 - [Wrong results through stock clients](stock-client-errors.md)
+- [Clients that lose their stream: a session URL, or a refusal](session-url.md)
+- [A browser's write gets its idempotency key by a redirect](browser-idempotency-key.md)
+- [A Python driver of our own](python-driver.md)
+- [Django's functions in the server](python-django-functions.md)
+- [Decoding rows in pure Python](python-row-decoding.md)
 
 ## Tests and measurements
 

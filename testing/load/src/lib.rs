@@ -1,4 +1,4 @@
-//! An open-loop load generator for Flotilla's public protocol. `docs/benchmarks.md` is the manual.
+//! An open-loop load generator for Flotilla's public protocol. `testing/load/README.md` is the manual.
 
 mod client;
 mod data;

@@ -1,5 +1,5 @@
 //! Runs production nodes, SQLite included, on a seeded scheduler, clock, network and object store,
-//! injects faults, and checks what the clients saw. `docs/simulator.md` describes its use.
+//! injects faults, and checks what the clients saw. `testing/simulator/README.md` describes its use.
 
 mod client;
 mod cluster;
