@@ -7,6 +7,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 
 - [Group commit](group-commit.md)
 - [Fencing and ownership](fencing.md)
+- [A log on two of three zonal buckets](zones.md)
 - [Exactly-once requests](exactly-once.md)
 - [Receipt files](receipt-files.md)
 - [The retry policy](retry-policy.md)
@@ -85,5 +86,6 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Bugs found by the fault tests](bugs-found-by-fault-tests.md)
 - [Audit of changes to fault tests](test-audit.md)
+- [The time of CI](ci-time.md)
 - [Refused requests in transactions, fuzzing, and a reading of the code](review.md)
 - [Open bugs and untried leads](known-issues.md)

@@ -87,7 +87,7 @@ With six nodes, that alone was not enough. The saturated node then lacked shards
 Its busiest shard also warmed for 20 s, so the moves of a saturated node wait for 1 s only. And a restarted node found itself slow from the downloads of its incoming shards, so it ignores its samples for 1.2 s after each.
 
 Seed 30 then passed with two of three timings. In the third, a returning node still found itself slow from its downloads, and shed its shards. With the default cost of an idle shard it failed with
-both timings tried: counts outweigh the load there, and moves end after the limit. So its test remains an expected failure.
+both timings tried: counts outweigh the load there, and moves end after the limit. Both pass after later changes of timing in compaction, so their test now requires that. Neither cause is fixed.
 
 ## A dominant shard
 

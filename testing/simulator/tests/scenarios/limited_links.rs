@@ -29,10 +29,7 @@ fn failures_and_moves_end_with_their_cause() {
 
 /// Six nodes have links of 1.3 times their mean demand.
 #[test]
-#[should_panic(expected = "known issue: the busiest of six nodes recovers too late")]
 fn six_nodes_on_nearly_full_links_recover_in_time() {
     let failures = list_failures(&[(FaultsOnLimitedLinks, 30), (FaultsWithDefaultBaseLoad, 30)]);
-    let is_late_recovery = |failure: &String| failure.starts_with("no recovery within");
-    assert!(failures.iter().all(is_late_recovery), "{failures:#?}");
-    assert!(failures.is_empty(), "known issue: the busiest of six nodes recovers too late");
+    assert!(failures.is_empty(), "{failures:#?}");
 }
