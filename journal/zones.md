@@ -26,8 +26,24 @@ The simulator catches eleven mutations of these rules. A bucket that is emptied 
 |---|---|
 | The old seal in each bucket | Loses commits, by the fourth rule |
 | Read the identity after each request | Also covers surviving connections, but a model of the latency gave a p99 of 21.8 ms instead of 12.7 |
-| Two copies, and the third when one is late | Saves a third of the PUTs. The model gave a p99 of 13.6 ms, and 19.3 instead of 12.8 at a stall probability of 0.01. Built in `c12ac2d` and removed in `fd9aed0`; no measurement of it is recorded |
+| Two copies, and the third when one is late | Saves a third of the PUTs. The model gave a p99 of 13.6 ms, and 19.3 instead of 12.8 at a stall probability of 0.01. Built in `c12ac2d` and removed in `fd9aed0` |
 | **All three at once** | Chosen |
+
+## Measurements
+
+`flotilla-load --three-zones --local 6 --databases 3000 --active 2000` at 9,000 commits a second on 32 cores, one run each. Times are the commit p99 and p99.9 in ms.
+
+| Run | All three | The third when late |
+|---|---|---|
+| Standard, 120 s | 16.35; 17.86 | 18.82; 25.47 |
+| Stall probability 0.01, 40 s | 16.58; 19.46 | 24.90; 28.35 |
+| Log PUTs per commit | 0.667 | 0.446 |
+| Bytes per payload byte | 5.31 | 4.46 |
+| The 30 s after a zone's loss | 60.4; 123.7, over a pause and a later kill | 18.75; 59.65, after one kill |
+
+With all three, a takeover took 2.4 s after a pause and 2.9 s after a kill, and no commit through a survivor failed. On limited links the p99 was 21.06 ms, against 20.42 on one bucket.
+Three later runs of 30 s, with 10,000 databases on each node, had a p99 of 16.45, 16.51 and 17.15 ms. So the targets of 16 ms, and of 20 ms with a zone down, are missed.
+The 60 ms follow the kill. Cold caches on the slow main bucket are an untested guess.
 
 ## An independent check
 
