@@ -902,3 +902,14 @@ fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
     let failure_count = count_failures(Scenario::TakeoverFromOlderRelease, 2, "some databases of");
     assert_eq!(failure_count, 0, "known issue: a full node of 0.4.0 exceeds the inherited limit");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a database stays unavailable after zone faults")]
+fn databases_serve_again_after_rare_zone_faults() {
+    let experiment = Experiment { scenario: Scenario::RandomZoneFaults, mutation: None };
+    let failures = [1727, 17706, 18342].map(|seed| experiment.run_seed(seed).failure);
+    assert!(
+        failures.iter().all(Option::is_none),
+        "known issue: a database stays unavailable after zone faults: {failures:#?}"
+    );
+}
