@@ -56,6 +56,16 @@ async fn application_scenario_commits_interactive_transactions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn closed_loop_scenario_commits_several_rows() {
+    let arguments =
+        "closed-loop --local 1 --concurrency 8 --max-rows 4 --node-flags=--shard-count=32";
+    let report = execute_load(arguments, ["--binary", BINARY]).await;
+    assert_eq!(report.violations.count, 0, "{report}");
+    assert!(report.figures["requests_per_cpu_s"] > 0.0, "{report}");
+    assert_eq!(report.verification.unwrap().commit_count, report.commit_count + 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn overload_scenario_reports_heavy_and_light_databases_apart() {
     for (flags, class) in [("--share-connections", "heavy_commit"), ("--reads", "heavy_read")] {
         let arguments = format!(

@@ -1,7 +1,7 @@
 //! An open-loop load generator for Flotilla's public protocol. `testing/load/README.md` is the manual.
 
 mod client;
-mod data;
+pub mod data;
 mod environment;
 mod links;
 mod options;

@@ -96,6 +96,10 @@ pub struct WorkloadOptions {
     /// The share of commits that are inserts. Of the others, two thirds are updates and a third batches
     #[arg(long, value_name = "PERCENT", default_value_t = 40, value_parser = value_parser!(u32).range(..=100))]
     pub insert_percent: u32,
+    /// Write 1 to this many rows in each commit, each an insert with --insert-percent.
+    /// A commit with both kinds of write has one further statement
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..=100))]
+    pub max_rows: Option<u32>,
     /// The share of commits that are interactive transactions of three requests
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(..=100))]
     pub interactive_percent: u32,

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::content::{Payload, WriteKey};
+use super::content::{Payload, SeededRng, WriteKey};
 
 /// With more updates of unknown outcome on a row, some subset would match any `history` by chance.
 const MAX_SUBSET_SEARCH_TERMS: usize = 16;
@@ -36,7 +37,7 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// A commit that both inserts and updates also inserts an event that links the two rows.
+    /// A commit that both inserts and updates also inserts an event that links its first row of each kind.
     pub fn get_event_target(&self) -> Option<u32> {
         self.updates.first().filter(|_| !self.inserted_rows.is_empty()).map(|update| update.row)
     }
@@ -106,6 +107,18 @@ impl Ledger {
         (0..=candidate).rev().find(exists).expect("row 0 must be acknowledged")
     }
 
+    /// Begins a commit whose updates go to random existing rows.
+    pub fn begin_random_commit(
+        &mut self,
+        insert_count: u32,
+        update_count: u32,
+        rng: &mut SeededRng,
+    ) -> Commit {
+        let rows: Vec<_> =
+            (0..update_count).map(|_| self.choose_existing_row(rng.next_u32())).collect();
+        self.begin_commit(insert_count, &rows)
+    }
+
     /// Reserves a commit's rows and write numbers. `finish_commit` must follow.
     pub fn begin_commit(&mut self, insert_count: u32, updated_rows: &[u32]) -> Commit {
         let updates = updated_rows.iter().map(|&row| {
@@ -117,12 +130,15 @@ impl Ledger {
         let commit = Commit { inserted_rows: first_row..first_row + insert_count, updates };
         let new_row = ExpectedRow {
             insert_effect: Effect::Unknown,
-            event_target: commit.get_event_target(),
+            event_target: None,
             issued_update_count: 0,
             acknowledged_update_count: 0,
             acknowledged_history: 0,
         };
         self.rows.resize(commit.inserted_rows.end as usize, new_row);
+        if let Some(row) = self.rows.get_mut(first_row as usize) {
+            row.event_target = commit.get_event_target();
+        }
         commit
     }
 

@@ -1,6 +1,7 @@
 //! What the generator writes, and what the databases must contain as a result.
 
 pub mod active_set;
+pub mod commit_shape;
 pub mod content;
 pub mod dataset;
 pub mod further_tables;

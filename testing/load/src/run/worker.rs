@@ -262,12 +262,7 @@ impl PreparedCommit {
         rng: &mut SeededRng,
     ) -> Self {
         let database = run.dataset.get_database(database);
-        let commit = {
-            let mut ledger = database.ledger.lock();
-            let rows: Vec<_> =
-                (0..update_count).map(|_| ledger.choose_existing_row(rng.next_u32())).collect();
-            ledger.begin_commit(insert_count, &rows)
-        };
+        let commit = database.ledger.lock().begin_random_commit(insert_count, update_count, rng);
         let (statements, payload_bytes) = build_statements(database.seed, &commit, sizes);
         Self { commit, requests: CommitRequests::Interactive(statements), payload_bytes }
     }

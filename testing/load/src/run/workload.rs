@@ -17,6 +17,7 @@ use super::recorder::{Class, NO_DATABASE};
 use super::worker::{PreparedCommit, Request, RowChoice, Worker};
 use crate::client::pool::ConnectionPool;
 use crate::client::{Failure, Outcome};
+use crate::data::commit_shape::CommitShape;
 use crate::data::content::{MEAN_PAYLOAD_BYTES, STANDARD_PAYLOAD_BYTES, SeededRng, create_rng};
 use crate::data::dataset::{BUSY_GROUP, LARGE_GROUP};
 use crate::data::further_tables::BASE_TABLE_COUNT;
@@ -58,15 +59,15 @@ pub async fn send_standard_commit(
     rng: &mut SeededRng,
 ) -> bool {
     let (run, options) = (&worker.run, &worker.run.options.workload);
-    let half_sizes = STANDARD_PAYLOAD_BYTES.start() / 2..=STANDARD_PAYLOAD_BYTES.end() / 2;
-    let is_insert = rng.random_ratio(options.insert_percent, 100);
-    let is_batch = !is_insert && rng.random_ratio(1, 3);
-    let (row_counts, sizes) = match (is_batch, run.is_update_only) {
-        (true, false) => ((1, 1), half_sizes),
-        (true, true) => ((0, 2), half_sizes),
-        (false, false) if is_insert => ((1, 0), STANDARD_PAYLOAD_BYTES),
-        _ => ((0, 1), STANDARD_PAYLOAD_BYTES),
+    let shape = match options.max_rows {
+        Some(max_count) => CommitShape::choose_uniform(options.insert_percent, max_count, rng),
+        None => CommitShape::choose_standard(options.insert_percent, rng),
     };
+    let row_counts = match run.is_update_only {
+        true => (0, shape.get_row_count()),
+        false => (shape.insert_count, shape.update_count),
+    };
+    let sizes = shape.get_sizes();
     let commit = if rng.random_ratio(options.interactive_percent, 100) {
         if request.class == Class::Commit {
             request.class = Class::Transaction;

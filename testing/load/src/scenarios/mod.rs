@@ -1,6 +1,7 @@
 //! What happens beside the standard workload.
 
 mod aged;
+mod closed_loop;
 mod cold;
 mod degraded_node;
 mod downtime;
@@ -49,6 +50,8 @@ pub enum Scenario {
     Standard,
     /// The workload of web frameworks: 60 tables, nine reads a commit, interactive transactions and keys
     Application,
+    /// The standard commits, or point reads, as fast as the cluster answers them
+    ClosedLoop(closed_loop::ClosedLoop),
     /// Slow down a node's link or processor, and measure the time until the tail has recovered
     DegradedNode(degraded_node::DegradedNode),
     /// The standard workload with updates only, so that the amount of data is fixed
@@ -90,6 +93,9 @@ impl Scenario {
     pub fn adjust_options(&self, options: &mut Options) -> Result<()> {
         if let Self::Aged(scenario) = self {
             scenario.adjust_options(options);
+        }
+        if let Self::ClosedLoop(_) = self {
+            closed_loop::ClosedLoop::adjust_options(options);
         }
         let workload = &mut options.workload;
         if self.is_update_only() && workload.large_databases == 0 && workload.import_concurrency > 0
@@ -150,6 +156,7 @@ impl Scenario {
             }
             Self::Faults(scenario) => scenario.get_added_rate(run),
             Self::Aged(scenario) => scenario.get_rate(run),
+            Self::ClosedLoop(scenario) => scenario.estimate_rate(),
             _ => 0.0,
         }
     }
@@ -210,6 +217,7 @@ impl Scenario {
             Self::DegradedNode(scenario) => return scenario.execute(run, environment).await,
             Self::Aged(scenario) => return scenario.execute(run, &workers[0]).await,
             Self::LongTail(scenario) => return scenario.execute(run).await,
+            Self::ClosedLoop(scenario) => return scenario.execute(run, workers).await,
             _ => {}
         }
         // The first and last quarters show the workload without the interference.
@@ -221,6 +229,7 @@ impl Scenario {
             | Self::Soak
             | Self::DegradedNode(_)
             | Self::Aged(_)
+            | Self::ClosedLoop(_)
             | Self::LongTail(_) => {
                 run.sleep_until(run.duration).await;
                 return Ok(Box::new(|_, _| {}));
