@@ -13,6 +13,7 @@ mod context;
 mod database;
 pub mod inspect;
 mod large_commit;
+mod pack_collection;
 mod pins;
 mod receipts;
 mod release;

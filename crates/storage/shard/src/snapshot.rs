@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use flotilla_format::keys::{format_manifest_key, format_pack_prefix, parse_pack_key};
+use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
     Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest,
     PackId, Sequence, StoredFormat,
@@ -92,16 +92,6 @@ impl Shard {
             }
             self.context.runtime.sleep(PUBLICATION_RETRY_DELAY).await;
         }
-    }
-
-    fn delete_unused_packs(&self, StoredSnapshot { manifest, .. }: &StoredSnapshot) {
-        // A stop cancels the wait for a later manifest, whose write may succeed nevertheless.
-        if self.stopped.is_cancelled() && !is_mutated(Mutation::DeletePacksAfterStop) {
-            return;
-        }
-        let packs: BTreeSet<_> = manifest.pack_sizes.iter().map(|(id, _)| *id).collect();
-        let keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
-        self.context.store.enqueue_deletion(keys);
     }
 
     /// Returns once the stored manifest has all earlier records, or the shard has stopped. It does all the work of
@@ -362,15 +352,6 @@ impl Shard {
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
         state.contents.receipts.apply_cut(&cut.receipts);
         (previous_versions, state.contents.backlog.remove_records(cut.sequence))
-    }
-
-    /// This owner knows every pack of its own or an earlier epoch that any later owner can need.
-    async fn delete_orphans(&self) {
-        let entries = self.context.checkpoint_store.list(&format_pack_prefix(self.id)).await;
-        let is_orphan = |id: PackId| id.epoch <= self.epoch && !self.packs.contains(id);
-        let keys = entries.into_iter().map(|entry| entry.key);
-        let orphans = keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan));
-        self.context.store.enqueue_deletion(orphans.collect());
     }
 }
 
