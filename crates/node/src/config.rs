@@ -66,4 +66,11 @@ impl NodeConfig {
             engine: EngineConfig::default(),
         }
     }
+
+    /// A write that leaves its queue has half of `request_timeout` left. Otherwise an overloaded node would run only
+    /// writes whose requests have timed out.
+    pub(crate) fn get_engine_config(&self) -> EngineConfig {
+        let queue_timeout = self.engine.queue_timeout.min(self.request_timeout / 2);
+        EngineConfig { queue_timeout, ..self.engine.clone() }
+    }
 }

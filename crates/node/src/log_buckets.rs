@@ -30,12 +30,12 @@ const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Makes `settings.urls` the cluster's log buckets, and waits until a quorum of them answers. With
-/// `allows_any_change`, they may differ from the recorded ones in any way.
+/// `allows_any_change`, they may differ in any way from those that are recorded at the time of the call.
 pub async fn open_log_buckets(
     runtime: &Runtime,
     backends: &StoreBackends,
     settings: LogBucketSettings,
-    allows_any_change: bool,
+    mut allows_any_change: bool,
 ) -> Result<Arc<LogBuckets>, StartError> {
     let (store, process_runtime) = (Store::new(runtime.clone(), backends), runtime.clone());
     let opening = async move {
@@ -43,6 +43,8 @@ pub async fn open_log_buckets(
             if let Some(entries) = try_register(&store, &settings, allows_any_change).await? {
                 break entries;
             }
+            // Another node has made a later change, which this one must not undo.
+            allows_any_change = false;
         };
         let buckets =
             LogBuckets::connect(process_runtime, settings, &entries).map_err(StartError)?;

@@ -77,6 +77,7 @@ impl Node {
             max_backlog_bytes,
             max_receipt_bytes,
             catalog_block_bytes: config.catalog_block_bytes,
+            admission_timeout: config.get_engine_config().queue_timeout,
         };
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
@@ -95,7 +96,7 @@ impl Node {
         let shard_count = services.cluster.shard_count;
         let cluster = Cluster::start(cluster_services, &config.peer_address, shard_count);
         let shards = OwnedShards::start(context.clone());
-        let engine = Engine::start(runtime.clone(), config.engine.clone());
+        let engine = Engine::start(runtime.clone(), config.get_engine_config());
         let executor = Executor::new(context.clone(), engine.clone(), &config);
         let router =
             Router::start(cluster.clone(), shards.clone(), executor.clone(), shard_count, &config);

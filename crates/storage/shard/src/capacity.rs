@@ -8,8 +8,6 @@ use flotilla_runtime::Pool;
 
 use crate::{Shard, ShardError};
 
-/// A commit waits with its thread, its write lock and its SQL memory for at most this time.
-const COMMIT_ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time in which a write that has waited usually commits.
 const GRANT_TIME: Duration = Duration::from_millis(20);
 
@@ -46,8 +44,8 @@ impl Shard {
             Admission::Granted(charge) => return Ok(charge),
             Admission::Queued(receiver) => receiver,
         };
-        let runtime = &self.context.runtime;
-        let result = runtime.block_on(runtime.run_with_timeout(COMMIT_ADMISSION_TIMEOUT, receiver));
+        let (runtime, timeout) = (&self.context.runtime, self.context.config.admission_timeout);
+        let result = runtime.block_on(runtime.run_with_timeout(timeout, receiver));
         if let Some(Ok(charge)) = result.ok_or(ShardError::Stopped)? {
             return Ok(charge);
         }

@@ -138,6 +138,7 @@ mod tests {
         max_backlog_bytes: 1600,
         max_receipt_bytes: 0,
         catalog_block_bytes: 0,
+        admission_timeout: Duration::ZERO,
     };
 
     fn create_shards(backlogs_and_ages: &[(u64, u64)]) -> Vec<ShardStatus> {

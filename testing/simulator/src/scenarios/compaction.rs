@@ -12,7 +12,9 @@ use strum::VariantArray;
 
 use super::damaged_objects::execute_sql;
 use super::random_faults::draw_background_faults;
-use super::script::{wait_for_condition, wait_for_match};
+use super::script::{
+    measure_duration, require_duration, run_script, wait_for_condition, wait_for_match,
+};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase};
@@ -186,6 +188,27 @@ pub async fn run_writes_ahead_of_merges() -> Result<(), Failure> {
     last_write?;
     wait_for_condition("the merge of the layers", || count_layer_bytes() < 3 * LIVE_BYTES).await?;
     require_consistency(&execute_sql(&cluster, &name, &format_check(&[0, 1])).await?)
+}
+
+/// A small database outruns its merges, which yield to checkpoints. Their result is a small part of the shard's
+/// layers, and would wait for the next periodic snapshot, but the database's writes wait for it.
+pub async fn run_small_database_ahead_of_merges() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(1, 1, 1);
+    config.node.max_backlog_bytes = 128 << 10;
+    let max_duration = config.node.snapshot_period / 4;
+    run_script(config, async |cluster| {
+        let name = create_database(cluster, 0).await?;
+        for id in 1..200 {
+            execute_sql(cluster, &name, &format_write(id, "insert", 10 * id as usize, 9)).await?;
+        }
+        for _ in 0..300 {
+            let (result, duration) =
+                measure_duration(cluster.write_all_databases(Target::Any)).await;
+            result.and(require_duration("a write", duration, max_duration))?;
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// A drain stops a shard whose manifest is stored but has no response, while a merge waits for its publication.

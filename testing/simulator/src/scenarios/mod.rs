@@ -76,6 +76,10 @@ pub enum Scenario {
     DamagedCopies,
     /// A log bucket is down under load, and returns.
     BucketOutageUnderLoad,
+    /// A node that starts slowly, with outdated log stores, must not undo a later change.
+    SlowStartWithOutdatedBuckets,
+    /// Writers that repeat after a short request timeout offer more than the write budget admits.
+    QueueBeyondRequestTimeout,
     /// H1: a 10 MB commit beside small ones.
     LargeCommit,
     /// Random faults under a load whose large writes spill, and commit as layers.
@@ -180,6 +184,8 @@ pub enum Scenario {
     AgedLoad,
     /// A database is overwritten while its merges cannot download.
     WritesAheadOfMerges,
+    /// The writes of a small database wait for a merge that is too small for a manifest of its own.
+    SmallDatabaseAheadOfMerges,
     /// A shard stops while its manifest has no response, and a compaction waits to publish.
     StopDuringManifestWrite,
     /// Mostly idle databases are written, deleted, created and listed beside the random faults.
@@ -447,6 +453,12 @@ impl Scenario {
             }
             Self::DamagedCopies => zone_outages::run_damaged_copies().await,
             Self::BucketOutageUnderLoad => zone_outages::run_bucket_outage_under_load().await,
+            Self::SlowStartWithOutdatedBuckets => {
+                zone_outages::run_slow_start_with_outdated_buckets().await
+            }
+            Self::QueueBeyondRequestTimeout => {
+                write_budget::run_queue_beyond_request_timeout().await
+            }
             Self::FaultsBesideSpills => large_transactions::run_faults_beside_spills().await,
             Self::KilledLargeTransactions => {
                 large_transactions::run_killed_large_transactions().await
@@ -507,6 +519,9 @@ impl Scenario {
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,
             Self::WritesAheadOfMerges => compaction::run_writes_ahead_of_merges().await,
+            Self::SmallDatabaseAheadOfMerges => {
+                compaction::run_small_database_ahead_of_merges().await
+            }
             Self::MergesAboveDamage => compaction::run_merges_above_damage().await,
             Self::IdleAfterStalledMerges => compaction::run_idle_after_stalled_merges(false).await,
             Self::TakeoverAfterStalledMerges => {

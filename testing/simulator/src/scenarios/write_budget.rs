@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_checker::{OperationKind, Outcome};
 use flotilla_format::DatabaseName;
 use flotilla_format::keys::format_manifest_key;
 use flotilla_node::{Operation, Reply};
@@ -262,4 +263,29 @@ fn hold_all_snapshots(cluster: &Cluster) -> Interception {
     cluster.intercept_store(Phase::Request, Effect::Hold, |request| {
         request.is_request_for(Method::Put, "layers/")
     })
+}
+
+/// Each commit needs a snapshot on a slow store, so the queue of writers is longer than the request timeout. If the
+/// writes of requests that have timed out stayed in it, no write would ever be answered.
+pub async fn run_queue_beyond_request_timeout() -> Result<(), Failure> {
+    const ROUND_COUNT: usize = 30;
+    let mut config = ClusterConfig::new(1, 1, 8);
+    config.node.max_backlog_bytes = 64 << 10;
+    config.node.request_timeout = Duration::from_secs(1);
+    run_script(config, async |cluster| {
+        cluster.store.profile.lock().put_delay = Duration::from_millis(100);
+        let count_successes = async |database| {
+            let mut success_count = 0;
+            for _ in 0..ROUND_COUNT {
+                let write = cluster.run_operation(Target::Any, OperationKind::Write, database);
+                success_count += usize::from(write.await == Outcome::Succeeded);
+            }
+            success_count
+        };
+        let success_count: usize = join_all((0..8).map(count_successes)).await.into_iter().sum();
+        require(success_count >= ROUND_COUNT, || {
+            format!("{success_count} writes succeeded, expected {ROUND_COUNT}")
+        })
+    })
+    .await
 }

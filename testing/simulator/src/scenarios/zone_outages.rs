@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_checker::OperationKind;
 use flotilla_format::{SlotContent, StoredFormat};
 
-use super::script::{require_success, run_script};
+use super::script::{require_success, run_script, wait_for_condition, wait_for_match};
 use crate::client::Target;
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, ZONE_COUNT, format_bucket_key};
@@ -83,6 +83,32 @@ pub async fn run_bucket_outage_under_load() -> Result<(), Failure> {
         sleep(Duration::from_secs(150)).await;
         let keys: Vec<_> = (0..ZONE_COUNT).flat_map(|bucket| list_record_keys(cluster, bucket)).collect();
         require(keys.is_empty(), || format!("{} objects remain, such as {}", keys.len(), keys[0]))
+    })
+    .await
+}
+
+/// Two nodes start with different changes of the log stores. The earlier one is slow, and finishes last.
+pub async fn run_slow_start_with_outdated_buckets() -> Result<(), Failure> {
+    run_script(ClusterConfig::new(3, 2, 2).with_zones(), async |cluster| {
+        let restart = async |index: usize, numbers: [usize; ZONE_COUNT]| {
+            cluster.machines[index].shut_down().await;
+            cluster.set_log_bucket_numbers(numbers);
+            cluster.machines[index].start();
+        };
+        let get_first_new_name =
+            || Some(cluster.read_log_bucket_registry()?.current.last()?.get_name());
+        let slow_bucket =
+            cluster.intercept_store(Phase::Request, Effect::Hold, |r| r.bucket == Some(3));
+        restart(0, [3, 1, 2]).await;
+        wait_for_match(&slow_bucket).await?;
+        restart(1, [6, 1, 2]).await;
+        let is_changed = || get_first_new_name().as_deref() == Some("s3://6");
+        wait_for_condition("the later change", is_changed).await?;
+        drop(slow_bucket);
+        wait_for_condition("the slow node's start", || cluster.machines[0].has_started()).await?;
+        require(is_changed(), || {
+            format!("the newest log store is {:?}, expected s3://6", get_first_new_name())
+        })
     })
     .await
 }

@@ -904,12 +904,23 @@ fn takeover_from_a_full_node_of_an_older_release_waits_for_no_snapshot() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a database stays unavailable after zone faults")]
 fn databases_serve_again_after_rare_zone_faults() {
     let experiment = Experiment { scenario: Scenario::RandomZoneFaults, mutation: None };
     let failures = [1727, 17706, 18342].map(|seed| experiment.run_seed(seed).failure);
-    assert!(
-        failures.iter().all(Option::is_none),
-        "known issue: a database stays unavailable after zone faults: {failures:#?}"
-    );
+    assert!(failures.iter().all(Option::is_none), "{failures:#?}");
+}
+
+#[test]
+fn merge_that_writes_wait_for_is_published_at_once() {
+    assert_seeds_pass(Scenario::SmallDatabaseAheadOfMerges, 4);
+}
+
+#[test]
+fn slow_start_does_not_undo_a_later_change_of_log_stores() {
+    assert_seeds_pass(Scenario::SlowStartWithOutdatedBuckets, 4);
+}
+
+#[test]
+fn overloaded_node_answers_writes_within_a_short_request_timeout() {
+    assert_seeds_pass(Scenario::QueueBeyondRequestTimeout, 4);
 }

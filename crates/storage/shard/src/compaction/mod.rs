@@ -93,8 +93,9 @@ impl Shard {
         let has_work =
             !plan.merges.is_empty() || !plan.sparse_packs.is_empty() || !changes.is_empty();
         let mut state = self.compaction.state.lock();
+        // Writes that wait cause no further snapshot, which would publish deferred results.
         if (has_work || !state.failed_regions.is_empty())
-            && state.results.is_none()
+            && (state.results.is_none() || !state.lagging_databases.is_empty())
             && !std::mem::replace(&mut state.is_running, true)
         {
             let shard = self.clone();
@@ -189,6 +190,7 @@ impl Shard {
     async fn run_batches(self: &Arc<Self>) {
         let deadline =
             self.context.runtime.get_monotonic_time() + self.context.config.snapshot_period;
+        self.publish_compaction().await;
         self.compaction.state.lock().failed_regions.clear();
         // A damaged receipt file only makes `has_receipt_of_deleted_database` more cautious.
         let receipt_ids = self.list_databases_with_receipts().await.unwrap_or_default();
@@ -216,6 +218,7 @@ impl Shard {
                 if is_last
                     && sparse_packs.is_empty()
                     && input_bytes < plan.live_bytes / PUBLICATION_DIVISOR
+                    && self.compaction.state.lock().lagging_databases.is_empty()
                 {
                     return self.defer_publication();
                 }
