@@ -39,4 +39,7 @@ only because `base_url` was always null. All those clients but `@libsql/client` 
 A hand-written rebuild with `execute("PRAGMA foreign_keys = OFF")` now fails at its first statement. A program that repaired a deferred
 violation after `commit()` of Rust or Python gets an error. Behind a proxy, serverless and Go transactions need `--public-url`. Python's
 `executescript` silently runs nothing in an aborted transaction again, because the guess that hid this autocommitted a Rust write.
+No response makes `Connection.executescript` fail, since it discards the result of its call. Against a mock server, version 0.1.11 returned normally after
+status 400, 401 and 500, a closed socket, invalid JSON, an empty result list and error results. `Cursor.executescript` raised an error after all seven, and sends
+the same request. So failing the connection's next call instead would also fail programs that have handled the error.
 The serverless clients are still recognized by the start and end of their bodies, since they send no header.

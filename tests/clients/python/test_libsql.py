@@ -121,6 +121,13 @@ def test_pragma_applies_to_the_next_statement(database: Database) -> None:
     assert connection.execute("SELECT parent_id FROM child").fetchall() == [(1,)]
 
 
+def test_script_of_a_cursor_reports_its_error(database: Database) -> None:
+    connection = connect(database)
+    connection.executescript(";".join(PARENT_AND_CHILD))
+    with pytest.raises(ValueError, match="no such table: missing"):
+        connection.cursor().executescript("DELETE FROM missing;")
+
+
 def test_connection_is_usable_after_errors(database: Database) -> None:
     connection = connect(database)
     connection.executescript(MIGRATION)
