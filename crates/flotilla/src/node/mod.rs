@@ -21,7 +21,7 @@ use flotilla_server::{
     Authenticator, ExternalKey, MetricsExporter, ServerConfig, bind_listener, load_tls_acceptor,
 };
 use flotilla_sqlite::ScratchSpace;
-use flotilla_system::{SystemPlatform, abort_on_panic, reserve_descriptors};
+use flotilla_system::{SystemPlatform, abort_on_panic, collapse_code_pages, reserve_descriptors};
 use flotilla_transfer::{TransferConfig, Transfers, set_temporary_directory};
 use tokio::net::TcpListener;
 
@@ -41,6 +41,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitCode> {
     abort_on_panic();
     crate::dev::exit_with_parent()?;
     logging::start_logging(&arguments.log)?;
+    if let Err(error) = collapse_code_pages() {
+        tracing::debug!(%error, "cannot map the program's code with huge pages");
+    }
     let result = run_until_drained(arguments);
     // A direct write to standard error could block the exit.
     if let Err(error) = &result {

@@ -1,6 +1,7 @@
 //! The production `Platform`, on Linux. `journal/request-path.md` explains the choice of threads.
 
 mod clock;
+mod code_pages;
 mod descriptors;
 mod fatal_errors;
 mod foreground;
@@ -9,6 +10,7 @@ mod priority;
 mod thread_cache;
 mod tokio_runtime;
 
+pub use code_pages::collapse_code_pages;
 pub use descriptors::reserve_descriptors;
 pub use fatal_errors::abort_on_panic;
 pub use foreground::suspend_job_during;
