@@ -20,7 +20,7 @@ pub fn select_database(
     }
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
     if let Some(label) = host.zip(domain).and_then(|(host, domain)| find_host_label(host, domain)) {
-        return Ok(label.to_ascii_lowercase().try_into()?);
+        return Ok(label.to_ascii_lowercase().parse()?);
     }
     let host_form = domain.map(|domain| format!(", the host NAME.{domain}")).unwrap_or_default();
     let message = format!(

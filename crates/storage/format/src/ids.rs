@@ -3,6 +3,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One life of a node, from its start until it is sealed. Random, and never reused.
@@ -55,9 +56,10 @@ impl fmt::Display for ShardId {
     }
 }
 
+/// A clone allocates nothing, and a name of up to 23 bytes is stored inline in the maps that it keys.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct DatabaseName(String);
+#[serde(try_from = "SmolStr")]
+pub struct DatabaseName(SmolStr);
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("database name {0:?} is invalid: expected 1 to 63 characters of a-z, 0-9, - and _")]
@@ -79,10 +81,10 @@ impl Borrow<str> for DatabaseName {
     }
 }
 
-impl TryFrom<String> for DatabaseName {
+impl TryFrom<SmolStr> for DatabaseName {
     type Error = InvalidNameError;
 
-    fn try_from(name: String) -> Result<Self, Self::Error> {
+    fn try_from(name: SmolStr) -> Result<Self, Self::Error> {
         let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
         if (1..=63).contains(&name.len()) && name.bytes().all(is_allowed) {
             Ok(Self(name))
@@ -96,7 +98,7 @@ impl FromStr for DatabaseName {
     type Err = InvalidNameError;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        name.to_owned().try_into()
+        SmolStr::new(name).try_into()
     }
 }
 
