@@ -17,19 +17,21 @@ const MAX_BLOCK_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = 64;
 /// For each class and thread, so a thread keeps at most 2 MiB.
 const MAX_CACHED_BYTES: usize = 32 << 10;
+/// For each class and thread.
+const MAX_CACHED_BLOCK_COUNT: usize = 126;
 
-/// A stack of free blocks. Each starts with the address of the next.
+/// A stack of free blocks. It is no linked list, because a freed block is often outside the processor's caches, and
+/// reading a link from it would stall the allocation.
 struct FreeList {
-    first_block: Cell<*mut u8>,
+    block_count: Cell<usize>,
     /// Stays zero in a thread whose cache is not enabled.
-    free_bytes: Cell<usize>,
+    capacity: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_CACHED_BLOCK_COUNT],
 }
 
 thread_local! {
     /// It has no destructor, so it is accessible during the whole life of the thread.
-    static FREE_LISTS: [FreeList; CLASS_COUNT] = const {
-        [const { FreeList { first_block: Cell::new(ptr::null_mut()), free_bytes: Cell::new(0) } }; CLASS_COUNT]
-    };
+    static FREE_LISTS: [FreeList; CLASS_COUNT] = const { [const { FreeList::new() }; CLASS_COUNT] };
 }
 
 /// Returns the class of `layout` and the layout of its blocks, or `None` if it is never cached.
@@ -58,19 +60,16 @@ pub struct ThreadCache<A>(pub A);
 unsafe impl<A: GlobalAlloc> GlobalAlloc for ThreadCache<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let block = find_class(layout).and_then(|(class, block_layout)| {
-            FREE_LISTS.with(|lists| lists[class].pop_block(block_layout.size()))
-        });
+        let block = find_class(layout)
+            .and_then(|(class, _)| FREE_LISTS.with(|lists| lists[class].pop_block()));
         // SAFETY: The size is not zero.
         block.unwrap_or_else(|| unsafe { self.0.alloc(get_block_layout(layout)) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let is_cached = find_class(layout).is_some_and(|(class, block_layout)| {
-            // SAFETY: The caller gives up `block`, which has the layout of its class.
-            FREE_LISTS.with(|lists| unsafe { lists[class].push_block(block, block_layout.size()) })
-        });
+        let is_cached = find_class(layout)
+            .is_some_and(|(class, _)| FREE_LISTS.with(|lists| lists[class].push_block(block)));
         if !is_cached {
             // SAFETY: `A` has allocated `block` with this layout.
             unsafe { self.0.dealloc(block, get_block_layout(layout)) }
@@ -114,47 +113,57 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for ThreadCache<A> {
 }
 
 impl FreeList {
+    const fn new() -> Self {
+        let blocks = [const { Cell::new(ptr::null_mut()) }; MAX_CACHED_BLOCK_COUNT];
+        Self { block_count: Cell::new(0), capacity: Cell::new(0), blocks }
+    }
+
     #[inline]
-    fn pop_block(&self, block_bytes: usize) -> Option<*mut u8> {
-        let block = Some(self.first_block.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push_block` has written this address, and nothing has used the block since.
-        self.first_block.set(unsafe { block.cast::<*mut u8>().read() });
-        self.free_bytes.set(self.free_bytes.get() + block_bytes);
-        Some(block)
+    fn pop_block(&self) -> Option<*mut u8> {
+        let index = self.block_count.get().checked_sub(1)?;
+        self.block_count.set(index);
+        Some(self.blocks[index].get())
     }
 
     /// Returns false if the list is full. `block` must be an unused block of the list's class.
     #[inline]
-    unsafe fn push_block(&self, block: *mut u8, block_bytes: usize) -> bool {
-        let Some(free_bytes) = self.free_bytes.get().checked_sub(block_bytes) else { return false };
-        self.free_bytes.set(free_bytes);
-        // SAFETY: Every class is large and aligned enough for an address.
-        unsafe { block.cast::<*mut u8>().write(self.first_block.replace(block)) };
+    fn push_block(&self, block: *mut u8) -> bool {
+        let index = self.block_count.get();
+        if index >= self.capacity.get() {
+            return false;
+        }
+        self.blocks[index].set(block);
+        self.block_count.set(index + 1);
         true
+    }
+}
+
+/// Calls `visit` with each of the calling thread's lists, and the layout of its blocks.
+fn visit_free_lists(visit: impl Fn(&FreeList, Layout)) {
+    let mut size = 1;
+    while let Some((class, layout)) = Layout::array::<u8>(size).ok().and_then(find_class) {
+        FREE_LISTS.with(|lists| visit(&lists[class], layout));
+        size = layout.size() + 1;
     }
 }
 
 /// Lets the calling thread cache blocks, if `ThreadCache` is the global allocator. Call
 /// `disable_thread_cache` before the thread exits.
 pub fn enable_thread_cache() {
-    disable_thread_cache();
-    FREE_LISTS.with(|lists| lists.iter().for_each(|list| list.free_bytes.set(MAX_CACHED_BYTES)));
+    visit_free_lists(|list, layout| {
+        list.capacity.set((MAX_CACHED_BYTES / layout.size()).min(MAX_CACHED_BLOCK_COUNT));
+    });
 }
 
 /// Returns the calling thread's cached blocks to the allocator.
 pub fn disable_thread_cache() {
-    let mut size = 1;
-    while let Some((class, layout)) = Layout::array::<u8>(size).ok().and_then(find_class) {
-        FREE_LISTS.with(|lists| {
-            while let Some(block) = lists[class].pop_block(layout.size()) {
-                lists[class].free_bytes.set(0);
-                // SAFETY: The global allocator has put `block` in the list, which is now full.
-                unsafe { std::alloc::dealloc(block, layout) };
-            }
-            lists[class].free_bytes.set(0);
-        });
-        size = layout.size() + 1;
-    }
+    visit_free_lists(|list, layout| {
+        list.capacity.set(0);
+        while let Some(block) = list.pop_block() {
+            // SAFETY: The global allocator has put `block` in the list, which now accepts none.
+            unsafe { std::alloc::dealloc(block, layout) };
+        }
+    });
 }
 
 #[cfg(test)]
