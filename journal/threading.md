@@ -97,3 +97,11 @@ saturated machine, probably because more frames then share a wake-up and a syste
 Keep-alives are frames, since TCP's own cannot see a paused process or a proxy that drops data. The
 connection's task sends them, so a slow handler is not silence. Silence is counted in timer ticks
 that are not made up for, so a node that was itself paused keeps its connections.
+
+## The supervisor's period, and a job's continuation
+
+The supervisor woke every millisecond, for 1.7 to 3% of a node at the standard load. While a thread waits for I/O and the queue is empty it now waits 5 ms.
+A thread that gets stuck in that time is replaced up to 4 ms later than before. Once a tick finds all threads busy, the period is 1 ms again.
+
+On a saturated node, the task that a job woke went to the back of the queue, and then ran on another core. Tasks precede jobs anyway, so it now
+follows its job at once. Neither change was timed by itself.

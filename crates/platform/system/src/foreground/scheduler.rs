@@ -22,8 +22,8 @@ use crate::tokio_runtime::TokioRuntime;
 const WAKE_UP_INTERVAL: Duration = Duration::from_micros(500);
 /// A longer queue for each running thread, as after a large batch, wakes a further thread at once.
 const MAX_BACKLOG_PER_THREAD: usize = 8;
-/// A request's job follows its task on the same thread, and its task follows the job, unless the queue or the
-/// sockets have waited for this long. Their data is then still in that core's caches.
+/// A request's job follows its task on the same thread, unless the queue or the sockets have waited for this long.
+/// Its data is then still in that core's caches. The task always follows the job, since tasks precede jobs anyway.
 const MAX_BYPASSED_DELAY: Duration = Duration::from_millis(2);
 /// A lock chain is the successive holders of one database's lock, which run on one thread. If each waited in
 /// the queue, the lock would be held by no running work, and a busy database would refuse requests beside idle
@@ -36,7 +36,10 @@ const SLOT_TIMEOUT: Duration = Duration::from_millis(2);
 const MAX_SURPLUS_JOB_COUNT: usize = 32;
 /// A surplus job is no longer counted after this time, since it may be blocked in the kernel.
 const SURPLUS_JOB_TIMEOUT: Duration = Duration::from_millis(250);
+/// It applies while no thread waits for I/O.
 const SUPERVISOR_PERIOD: Duration = Duration::from_millis(1);
+/// Otherwise the pool has no backlog, and the supervisor's wake-ups would take 3% of a lightly loaded node's time.
+const RELAXED_SUPERVISOR_PERIOD: Duration = Duration::from_millis(5);
 /// The supervisor stops its timer once no work has started for this long.
 const SUPERVISOR_IDLE_TIMEOUT: Duration = Duration::from_millis(4);
 /// At least 10 s. Periods are counted, so that a pause of the whole process adds only one.
@@ -156,8 +159,9 @@ impl State {
             && self.slots.iter().filter(|slot| slot.is_in_lock_chain).count() < max_chain_count;
         let poll_time = self.poller.is_none().then_some(self.last_poll_time);
         let mut wait_times = self.queue.get_oldest_time().into_iter().chain(poll_time);
-        if (matches!(work, Work::Task(_)) || self.allows_jobs())
-            && (is_in_lock_chain || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY))
+        if matches!(work, Work::Task(_))
+            || self.allows_jobs()
+                && (is_in_lock_chain || wait_times.all(|time| now < time + MAX_BYPASSED_DELAY))
         {
             return Some((work, is_in_lock_chain));
         }
@@ -354,9 +358,13 @@ impl Scheduler {
                 && state.poller_waker.is_some()
                 && state.has_spare_thread()
                 && now >= state.last_start_time + SUPERVISOR_IDLE_TIMEOUT;
+            let period = match state.poller_waker.is_some() && state.queue.get_length() == 0 {
+                true => RELAXED_SUPERVISOR_PERIOD,
+                false => SUPERVISOR_PERIOD,
+            };
             match state.is_supervisor_idle {
                 true => self.supervisor_signal.wait(&mut state),
-                false => drop(self.supervisor_signal.wait_for(&mut state, SUPERVISOR_PERIOD)),
+                false => drop(self.supervisor_signal.wait_for(&mut state, period)),
             }
         }
     }
@@ -486,10 +494,7 @@ mod tests {
         scheduler.add_slot(state, true, false, end_time);
         let queued_count = (0..task_count).filter_map(|_| state.defer_work(create_task())).count();
         assert_eq!(queued_count, task_count - 1);
-        let Some((_, is_in_lock_chain)) = state.finish_work(MAX_CHAIN_COUNT, end_time) else {
-            assert_eq!(state.queue.get_length(), 2);
-            return 0;
-        };
+        let (_, is_in_lock_chain) = state.finish_work(MAX_CHAIN_COUNT, end_time).unwrap();
         scheduler.add_slot(state, false, is_in_lock_chain, end_time);
         assert!(
             state
@@ -500,15 +505,15 @@ mod tests {
     }
 
     #[test]
-    fn continuation_bypasses_only_a_queue_with_a_short_delay() {
+    fn job_bypasses_only_a_queue_with_a_short_delay() {
         assert_eq!(count_bypasses(1, MAX_BYPASSED_DELAY / 2, 0), 2);
-        assert_eq!(count_bypasses(1, MAX_BYPASSED_DELAY, 0), 0);
+        assert_eq!(count_bypasses(1, MAX_BYPASSED_DELAY, 0), 1);
     }
 
     #[test]
     fn limited_number_of_lock_chains_bypass_a_queue_with_a_long_delay() {
         assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY, 1), 2);
-        assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY, 2), 0);
+        assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY, 2), 1);
         assert_eq!(count_bypasses(2, MAX_BYPASSED_DELAY / 2, 2), 2);
     }
 }
