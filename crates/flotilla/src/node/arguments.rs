@@ -177,6 +177,10 @@ pub struct TuningArguments {
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().memory_cache_bytes))]
     memory_cache: ByteSize,
 
+    /// Memory for the compiled statements and cached pages of busy databases' connections
+    #[arg(long, hide = true, value_name = "SIZE")]
+    retained_connections: Option<ByteSize>,
+
     /// Size of the page cache in --cache-dir
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().disk_cache_bytes))]
     pub disk_cache: ByteSize,
@@ -202,6 +206,9 @@ impl TuningArguments {
         defaults.engine.statement_timeout = self.statement_timeout.into();
         defaults.engine.transaction_timeout = self.transaction_timeout.into();
         defaults.engine.idle_timeout = self.stream_idle_timeout.into();
+        if let Some(size) = self.retained_connections {
+            defaults.engine.retained_connection_bytes = size.as_u64() as usize;
+        }
         Ok(NodeConfig {
             client_url,
             batch_interval: self.batch_interval.into(),

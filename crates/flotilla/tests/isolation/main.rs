@@ -24,6 +24,16 @@ fn read_count(name: &str, default: usize) -> Result<usize> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interleaved_databases_match_their_own_sqlite_files() -> Result<()> {
+    compare_databases("0").await
+}
+
+/// The memory suffices for a part of the databases, so connections are also evicted and then shared.
+#[tokio::test(flavor = "multi_thread")]
+async fn databases_that_retain_connections_match_their_own_sqlite_files() -> Result<()> {
+    compare_databases("8MiB").await
+}
+
+async fn compare_databases(retained_size: &str) -> Result<()> {
     let is_patched = rusqlite::Connection::open_in_memory()?.prepare("SELECT uuid4()").is_ok();
     ensure!(!is_patched, "the reference must be plain SQLite");
     let seed_count = read_count("FLOTILLA_ISOLATION_SEEDS", 26)?;
@@ -31,8 +41,9 @@ async fn interleaved_databases_match_their_own_sqlite_files() -> Result<()> {
     let statements_per_seed = read_count("FLOTILLA_ISOLATION_STATEMENTS", 4000)?;
     let binary = env::var("FLOTILLA_ISOLATION_BINARY");
     let binary = binary.as_deref().unwrap_or(env!("CARGO_BIN_EXE_flotilla"));
-    let mut config =
-        ClusterConfig::new_small(binary, 1).with_node_flag("--statement-timeout", "3s");
+    let mut config = ClusterConfig::new_small(binary, 1)
+        .with_node_flag("--statement-timeout", "3s")
+        .with_node_flag("--retained-connections", retained_size);
     config.store_flags = vec!["--latency".to_owned(), "none".to_owned()];
     let cluster = Cluster::start(config).await?;
 

@@ -29,6 +29,8 @@ pub struct EngineConfig {
     pub max_restarted_requests: usize,
     /// The use of the base pool above which idle connections are closed.
     pub connection_pool_bytes: usize,
+    /// The part of it for connections that stay with a busy database.
+    pub retained_connection_bytes: usize,
 }
 
 impl Default for EngineConfig {
@@ -47,6 +49,7 @@ impl Default for EngineConfig {
             max_readers_per_database: 4,
             max_restarted_requests: 128,
             connection_pool_bytes: 384 << 20,
+            retained_connection_bytes: 192 << 20,
         }
     }
 }

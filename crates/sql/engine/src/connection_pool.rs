@@ -1,5 +1,5 @@
-//! The node's idle connections, with their parsed schemas and compiled statements. Databases with equal
-//! schemas share all but the statements (journal/schema-sharing.md).
+//! The node's idle connections. A busy database retains its own. Other databases with equal schemas share
+//! theirs, with the parsed schema but without compiled statements and pages (journal/schema-sharing.md).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,10 +13,14 @@ use flotilla_sqlite::{
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
+use crate::EngineConfig;
 use crate::database::Database;
+use crate::retained_connections::RetainedConnections;
 
 /// This fraction of the capacity is the limit on one connection, and what the pool keeps under any load.
 const CAPACITY_DIVISOR: usize = 8;
+/// A database is busy while its requests are at most this far apart.
+const RETENTION_TIME: Duration = Duration::from_secs(20);
 
 /// Identifies one `Database` value, since a volume can be closed and used again.
 pub(crate) type PoolKey = u64;
@@ -40,12 +44,13 @@ struct CachedSchema {
     /// Of the snapshot from which it was read.
     transaction_id: u64,
     use_time: Duration,
+    previous_use_time: Option<Duration>,
     /// Also keeps the engine from dropping the `Database`, and with it the key of this entry.
     _reservation: Reservation,
 }
 
-#[derive(Default)]
 struct State {
+    retained: RetainedConnections,
     /// Ordered from the least recently used, like `schemas`.
     entries: BTreeMap<u64, Entry>,
     sequences_by_scope: BTreeSet<(Scope, u64)>,
@@ -83,9 +88,16 @@ pub(crate) struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    pub fn new(budget: Arc<MemoryBudget>, capacity_bytes: usize) -> Self {
+    pub fn new(budget: Arc<MemoryBudget>, config: &EngineConfig) -> Self {
+        let state = Mutex::new(State {
+            retained: RetainedConnections::new(config.retained_connection_bytes),
+            entries: BTreeMap::new(),
+            sequences_by_scope: BTreeSet::new(),
+            next_sequence: 0,
+            schemas: LinkedHashMap::new(),
+        });
         let account = budget.create_node_account();
-        Self { budget, account, capacity_bytes, state: Mutex::default() }
+        Self { budget, account, capacity_bytes: config.connection_pool_bytes, state }
     }
 
     /// Returns a connection to `snapshot`, whose memory counts against `database`.
@@ -96,8 +108,18 @@ impl ConnectionPool {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Connection, Error> {
         let Database { runtime, account, pool_key, .. } = database;
-        let schema = self.get_schema(database, &*snapshot)?;
-        let Some(mut connection) = self.take_connection(*pool_key, &schema) else {
+        let transaction_id = snapshot.get_transaction_id();
+        let retained = self.state.lock().retained.take_connection(*pool_key, transaction_id);
+        let cookie = match &retained {
+            Some(connection) if connection.has_cache_of(transaction_id) => {
+                connection.get_schema().get_cookie()
+            }
+            _ => read_schema_cookie(&*snapshot)?,
+        };
+        let schema = self.get_schema(database, &*snapshot, cookie)?;
+        let retained = retained.filter(|connection| Arc::ptr_eq(connection.get_schema(), &schema));
+        let Some(mut connection) = retained.or_else(|| self.take_connection(*pool_key, &schema))
+        else {
             metrics::counter!("flotilla_sql_connections_opened_total").increment(1);
             return Connection::open(runtime.clone(), account, page_size, snapshot, schema);
         };
@@ -120,24 +142,73 @@ impl ConnectionPool {
     }
 
     /// Takes back a connection of the database `key`, or closes it.
-    pub fn release_connection(
-        &self,
-        key: PoolKey,
-        connection: Connection,
-        insertion_time: Duration,
-    ) {
+    pub fn release_connection(&self, key: PoolKey, connection: Connection, now: Duration) {
+        if connection.get_reuse() == Reuse::Never || connection.detach(&self.account).is_err() {
+            return;
+        }
+        let mut state = self.state.lock();
+        let previous_use_time = state.schemas.get(&key).and_then(|cached| cached.previous_use_time);
+        let is_retained = previous_use_time.is_some_and(|time| {
+            now < time + RETENTION_TIME
+                && state.retained.admits(key, connection.get_memory_bytes(), time)
+        });
+        if is_retained {
+            state.retained.insert_connection(key, connection, now);
+            let is_over_capacity = state.retained.is_over_capacity();
+            drop(state);
+            if is_over_capacity {
+                self.evict_retained(Duration::MAX, RetainedConnections::is_over_capacity);
+            }
+        } else {
+            drop(state);
+            self.insert_connection(key, connection, now);
+        }
+        // Compiling a statement again costs far less than parsing a schema again.
+        if self.is_over_capacity() {
+            self.evict_retained(Duration::MAX, |_| self.is_over_capacity());
+        }
+        while self.is_over_capacity() {
+            let Some(evicted) = self.state.lock().take_oldest_if(|_| true) else { return };
+            drop(evicted);
+        }
+    }
+
+    /// Without the pool's share, queued requests that fill the base pool would each have to parse their schema.
+    fn is_over_capacity(&self) -> bool {
+        self.budget.get_base_bytes() > self.capacity_bytes
+            && self.account.get_used_bytes() > self.capacity_bytes / CAPACITY_DIVISOR
+    }
+
+    /// Makes the connections of databases that are no longer busy available to others.
+    pub fn end_retention(&self, now: Duration) {
+        self.evict_retained(now.saturating_sub(RETENTION_TIME), |_| true);
+    }
+
+    /// Evicts the databases that were last used before `time`, from the least recent, while `condition` holds.
+    fn evict_retained(&self, time: Duration, condition: impl Fn(&RetainedConnections) -> bool) {
+        let take_database = || {
+            let retained = &mut self.state.lock().retained;
+            condition(retained).then(|| retained.take_oldest_database(time))?
+        };
+        while let Some((key, release_time, connections)) = take_database() {
+            for connection in connections {
+                self.insert_connection(key, connection, release_time);
+            }
+        }
+    }
+
+    /// Keeps the parsed schema of a detached connection of the database `key`.
+    fn insert_connection(&self, key: PoolKey, connection: Connection, insertion_time: Duration) {
         let scope = match (connection.get_reuse(), connection.get_schema().get_digest()) {
             (Reuse::EqualSchema, Some(digest)) => Scope::Schema(digest),
             (Reuse::SameDatabase, _) => Scope::Database(key),
             _ => return,
         };
-        // Compiling a statement again costs far less than parsing a schema again.
         if self.budget.get_base_bytes() > self.capacity_bytes / 2 {
             connection.trim_statement_cache();
         }
-        let share_bytes = self.capacity_bytes / CAPACITY_DIVISOR;
-        if connection.detach(&self.account).is_err() || connection.get_memory_bytes() > share_bytes
-        {
+        connection.clear_page_cache();
+        if connection.get_memory_bytes() > self.capacity_bytes / CAPACITY_DIVISOR {
             return;
         }
         let mut state = self.state.lock();
@@ -145,21 +216,15 @@ impl ConnectionPool {
         state.next_sequence += 1;
         state.sequences_by_scope.insert((scope, sequence));
         state.entries.insert(sequence, Entry { scope, connection, insertion_time });
-        drop(state);
-        // Without the share, queued requests that fill the base pool would each have to parse their schema.
-        while self.budget.get_base_bytes() > self.capacity_bytes
-            && self.account.get_used_bytes() > share_bytes
-        {
-            let Some(evicted) = self.state.lock().take_oldest_if(|_| true) else { return };
-            drop(evicted);
-        }
     }
 
     /// Removes the connections that only the database `key` may use.
     pub fn remove_database(&self, key: PoolKey) -> Vec<Connection> {
         let mut state = self.state.lock();
         state.schemas.remove(&key);
-        std::iter::from_fn(|| state.take_newest(Scope::Database(key))).collect()
+        let mut connections = state.retained.remove_database(key);
+        connections.extend(std::iter::from_fn(|| state.take_newest(Scope::Database(key))));
+        connections
     }
 
     /// Removes the connections and the schemas that were last used before `time`.
@@ -172,20 +237,21 @@ impl ConnectionPool {
     }
 
     pub fn get_connection_count(&self) -> usize {
-        self.state.lock().entries.len()
+        let state = self.state.lock();
+        state.entries.len() + state.retained.get_connection_count()
     }
 
     fn get_schema(
         &self,
         database: &Database,
         snapshot: &dyn Snapshot,
+        cookie: u32,
     ) -> Result<Arc<Schema>, Error> {
-        let (cookie, use_time) =
-            (read_schema_cookie(snapshot)?, database.runtime.get_monotonic_time());
+        let use_time = database.runtime.get_monotonic_time();
         let transaction_id = snapshot.get_transaction_id();
         let change_id = database.last_schema_change_id.load(Relaxed);
         if let Some(cached) = self.state.lock().schemas.to_back(&database.pool_key) {
-            cached.use_time = use_time;
+            cached.previous_use_time = Some(std::mem::replace(&mut cached.use_time, use_time));
             let is_same_version =
                 (cached.transaction_id >= change_id) == (transaction_id >= change_id);
             if is_same_version && cached.schema.get_cookie() == cookie {
@@ -199,6 +265,7 @@ impl ConnectionPool {
             schema: schema.clone(),
             transaction_id,
             use_time,
+            previous_use_time: None,
             _reservation: reservation,
         };
         let mut state = self.state.lock();

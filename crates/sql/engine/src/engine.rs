@@ -54,7 +54,7 @@ impl Engine {
         let budget = MemoryBudget::with_scratch_space(config.memory, config.scratch_space.clone());
         let engine = Arc::new(Self {
             runtime: runtime.clone(),
-            pool: ConnectionPool::new(budget.clone(), config.connection_pool_bytes),
+            pool: ConnectionPool::new(budget.clone(), &config),
             budget,
             thread_permits: ThreadPermits::new(&config),
             config,

@@ -46,6 +46,7 @@ pub(crate) async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {
 
 impl Engine {
     fn expire_streams_and_connections(&self, now: Duration) {
+        self.pool.end_retention(now);
         let connections = self.pool.take_idle(now.saturating_sub(self.config.idle_timeout));
         let mut garbage = Garbage { connections, streams: Vec::new() };
         let volume_ids = std::mem::take(&mut *self.volumes_with_streams.lock());

@@ -17,6 +17,7 @@ mod job;
 mod plan;
 mod refusal;
 mod request;
+mod retained_connections;
 mod session_url;
 mod sql;
 mod stored_sql;

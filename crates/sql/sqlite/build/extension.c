@@ -61,6 +61,8 @@ struct {
 #define FLOTILLA_MAX_ARGUMENT_SIZE_FACTOR 8
 
 #define FLOTILLA_MAX_MEMORY_JOURNAL_BYTES (128 << 10)
+/* SQLite's default takes four allocations for each page. With its headers, a chunk stays below 16 KiB. */
+#define FLOTILLA_JOURNAL_CHUNK_BYTES ((16 << 10) - 64)
 
 /* Records `work`, and is true if the statement must stop. */
 #define FLOTILLA_CHARGE(db, work) \
@@ -165,6 +167,7 @@ static void flotillaLimitJournal(sqlite3_vfs *vfs, sqlite3_file *file){
   journal->pVfs = vfs;
   journal->flags = SQLITE_OPEN_TEMP_JOURNAL | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_EXCLUSIVE
                  | SQLITE_OPEN_DELETEONCLOSE;
+  journal->nChunkSize = FLOTILLA_JOURNAL_CHUNK_BYTES;
   journal->nSpill = FLOTILLA_MAX_MEMORY_JOURNAL_BYTES;
 }
 

@@ -138,9 +138,11 @@ impl Connection {
     }
 
     fn replace_snapshot(&self, snapshot: Option<Arc<dyn Snapshot>>) {
-        // SQLite validates its page cache by the change counter that it last read. An empty file has
-        // none, so its zeroed first page would pass as valid in the state that was seen before.
-        if self.get_snapshot().is_some_and(|previous| previous.get_page_count() == 0) {
+        // SQLite validates its page cache by the file's change counter, which does not identify a state: an empty
+        // file has none, and a restore can repeat one.
+        let cached_id = self.context.file.borrow().cached_transaction_id;
+        if snapshot.as_ref().zip(cached_id).is_some_and(|(new, id)| new.get_transaction_id() != id)
+        {
             self.release_page_cache();
         }
         self.context.file.borrow_mut().set_snapshot(snapshot);

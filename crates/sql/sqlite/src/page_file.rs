@@ -2,6 +2,7 @@
 //! not published, under the pages of its open transaction (journal/page-capture.md).
 
 use std::cell::OnceCell;
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 
 use rusqlite::ffi;
@@ -59,7 +60,9 @@ impl Snapshot for CommittedSnapshot {
 pub(crate) struct PageFile {
     page_size: usize,
     snapshot: Option<Arc<dyn Snapshot>>,
-    /// Of `snapshot`. Each transaction reads it several times.
+    /// The commit to which `first_page` and SQLite's page cache belong. They outlive `snapshot`.
+    pub cached_transaction_id: Option<u64>,
+    /// Each transaction reads it several times.
     first_page: OnceCell<Page>,
     /// Of `snapshot`, while `Connection::track_reads` is in effect.
     pub read_set: Option<ReadSet>,
@@ -82,6 +85,7 @@ impl PageFile {
         Self {
             page_size: page_size as usize,
             snapshot: None,
+            cached_transaction_id: None,
             first_page: OnceCell::new(),
             read_set: None,
             committed: Overlay::default(),
@@ -102,10 +106,19 @@ impl PageFile {
 
     pub fn set_snapshot(&mut self, snapshot: Option<Arc<dyn Snapshot>>) {
         assert!(!self.has_commits(), "the snapshot must not change under unpublished commits");
+        if let Some(id) = snapshot.as_ref().map(|snapshot| snapshot.get_transaction_id())
+            && self.cached_transaction_id.replace(id) != Some(id)
+        {
+            self.first_page.take();
+        }
         self.snapshot = snapshot;
-        self.first_page.take();
         self.read_set = None;
         self.shrink_charge();
+    }
+
+    pub fn clear_cache(&mut self) {
+        self.cached_transaction_id = None;
+        self.first_page.take();
     }
 
     /// Returns the state on which the open transaction began.
@@ -156,16 +169,20 @@ impl PageFile {
     }
 
     /// Fills `buffer`, with zeros past the end of the file. Returns whether it lies within the file.
-    pub fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> Result<bool, VolumeError> {
+    pub fn read(
+        &self,
+        mut offset: u64,
+        mut buffer: &mut [MaybeUninit<u8>],
+    ) -> Result<bool, VolumeError> {
         while !buffer.is_empty() {
             if offset >= self.get_size() {
-                buffer.fill(0);
+                buffer.fill(MaybeUninit::new(0));
                 return Ok(false);
             }
             let page = self.read_page((offset / self.page_size as u64) as u32 + 1)?;
             let source = &page[(offset % self.page_size as u64) as usize..];
             let (target, remainder) = buffer.split_at_mut(source.len().min(buffer.len()));
-            target.copy_from_slice(&source[..target.len()]);
+            target.write_copy_of_slice(&source[..target.len()]);
             offset += target.len() as u64;
             buffer = remainder;
         }
@@ -245,6 +262,8 @@ impl PageFile {
         let PageMap { resident: pages, spilled: spilled_pages } =
             std::mem::take(&mut self.committed.pages);
         let base_transaction_id = self.snapshot.take()?.get_transaction_id();
+        self.cached_transaction_id = Some(base_transaction_id + 1);
+        self.first_page = pages.get(&1).cloned().map(OnceCell::from).unwrap_or_default();
         Some(PageChanges { base_transaction_id, page_count, pages, spilled_pages })
     }
 

@@ -121,8 +121,14 @@ impl Connection {
         if !is_same_database {
             // The time of a cache hit would show which SQL texts another tenant has run.
             self.statements.get_mut().clear();
+            let cached_id = self.context.file.borrow().cached_transaction_id;
+            assert_eq!(cached_id, None, "the connection has pages of another database");
         }
-        self.evict_statements(account.get_statement_cache_limit());
+        let max_bytes = account.get_statement_cache_limit();
+        if self.get_memory_bytes() > max_bytes {
+            self.release_page_cache();
+            self.evict_statements(max_bytes);
+        }
         self.context.meter.set_account(account)?;
         self.set_snapshot(snapshot)?;
         if is_same_database {
@@ -138,21 +144,33 @@ impl Connection {
         Ok(())
     }
 
-    /// Drops the snapshot and every cached page, and moves the memory to `account`.
+    /// Drops the snapshot, and moves the memory to `account`.
     pub fn detach(&self, account: &Arc<MemoryAccount>) -> Result<(), Error> {
         let reuse = self.get_reuse();
         assert_ne!(reuse, Reuse::Never, "the connection must be closed");
         self.context.file.borrow_mut().set_snapshot(None);
-        self.release_page_cache();
         if reuse == Reuse::EqualSchema {
+            self.evict_statements(self.initial_memory_bytes + MAX_SHARED_STATEMENT_BYTES);
+        }
+        Ok(self.context.meter.set_account(account)?)
+    }
+
+    /// Returns whether the cached pages are those of its database's commit `transaction_id`.
+    pub fn has_cache_of(&self, transaction_id: u64) -> bool {
+        self.context.file.borrow().cached_transaction_id == Some(transaction_id)
+    }
+
+    /// Drops every page of a detached connection, which another database may then `attach`.
+    pub fn clear_page_cache(&self) {
+        self.release_page_cache();
+        self.context.file.borrow_mut().clear_cache();
+        if self.get_reuse() == Reuse::EqualSchema {
             debug_assert_eq!(
                 self.compute_fingerprint(),
                 self.initial_fingerprint,
                 "a shareable connection must equal a new one"
             );
-            self.evict_statements(self.initial_memory_bytes + MAX_SHARED_STATEMENT_BYTES);
         }
-        Ok(self.context.meter.set_account(account)?)
     }
 
     /// Drops compiled statements until the connection has at most `max_bytes`.

@@ -2,6 +2,7 @@
 //! `TemporaryFile`.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::mem::MaybeUninit;
 use std::sync::Once;
 use std::{mem, ptr, slice};
 
@@ -165,10 +166,9 @@ unsafe extern "C" fn read_file(
     size: c_int,
     offset: i64,
 ) -> c_int {
-    // SAFETY: The file is open. `buffer` has `size` bytes, which are initialized before the borrow.
+    // SAFETY: The file is open. `buffer` has `size` bytes, which a temporary file gets after they are initialized.
     unsafe {
-        buffer.write_bytes(0, size as usize);
-        let buffer = slice::from_raw_parts_mut(buffer.cast(), size as usize);
+        let buffer = slice::from_raw_parts_mut(buffer.cast::<MaybeUninit<u8>>(), size as usize);
         let is_journal = (*file.cast::<File>()).is_journal;
         access_file(file, ffi::SQLITE_IOERR_READ, |context, temporary| {
             // Only a rollback reads a journal, and it must end after the deadline too.
@@ -178,7 +178,10 @@ unsafe extern "C" fn read_file(
                 return Ok(ffi::SQLITE_IOERR_READ);
             }
             let is_complete = match temporary {
-                Some(temporary) => temporary.read(offset as u64, buffer)?,
+                Some(temporary) => {
+                    buffer.fill(MaybeUninit::new(0));
+                    temporary.read(offset as u64, buffer.assume_init_mut())?
+                }
                 None => context.file.borrow().read(offset as u64, buffer)?,
             };
             context.interrupt_after_deadline();

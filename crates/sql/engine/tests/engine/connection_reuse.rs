@@ -13,15 +13,18 @@ const SCHEMA: &[&str] = &[
 
 /// Calls `check` on new streams of another database with the same schema, and of the one that `run` got.
 fn check_other_streams(run: impl Fn(&mut Client), check: impl Fn(&mut Client)) {
-    let mut client = Client::new();
-    let mut other_client = client.open_database(2);
-    for client in [&mut other_client, &mut client] {
-        client.execute_all(SCHEMA);
-        client.execute("SELECT * FROM t");
+    for mut client in [Client::without_retention(), Client::new()] {
+        let mut other_client = client.open_database(2);
+        for client in [&mut other_client, &mut client] {
+            client.execute_all(SCHEMA);
+            for _ in 0..2 {
+                client.execute("SELECT * FROM t");
+            }
+        }
+        run(&mut client);
+        check(&mut other_client.open_stream());
+        check(&mut client.open_stream());
     }
-    run(&mut client);
-    check(&mut other_client.open_stream());
-    check(&mut client.open_stream());
 }
 
 #[test]

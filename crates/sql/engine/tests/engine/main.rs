@@ -20,6 +20,7 @@ mod pragmas;
 mod protocol;
 mod reachable_functions;
 mod regexp;
+mod retained_connections;
 mod schema_guards;
 mod schema_sharing;
 mod scratch_space;

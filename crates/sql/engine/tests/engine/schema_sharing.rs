@@ -84,8 +84,12 @@ impl Tenant {
 
 #[test]
 fn databases_with_different_root_pages_match_plain_sqlite() {
+    compare_tenants(&Client::without_retention());
+    compare_tenants(&Client::new());
+}
+
+fn compare_tenants(first_client: &Client) {
     let mut rng = StdRng::seed_from_u64(1);
-    let first_client = Client::new();
     let mut tenants: Vec<_> = (0..8)
         .map(|index| {
             let reference = rusqlite::Connection::open_in_memory().unwrap();
@@ -113,7 +117,7 @@ fn databases_with_different_root_pages_match_plain_sqlite() {
 fn create_databases<const COUNT: usize>(
     build_statements: impl Fn(usize) -> Vec<String>,
 ) -> [Client; COUNT] {
-    let first_client = Client::new();
+    let first_client = Client::without_retention();
     std::array::from_fn(|index| {
         let client = first_client.open_database(index as u128);
         build_statements(index).iter().for_each(|sql| drop(client.open_stream().execute(sql)));
@@ -232,7 +236,7 @@ fn temporary_objects_and_pragmas_stay_with_their_stream() {
 
 #[test]
 fn page_sizes_do_not_share_connections() {
-    let first_client = Client::new();
+    let first_client = Client::without_retention();
     let mut clients = [512, 4096].map(|size| Client {
         volume: MemoryVolume::new(size.into(), size),
         ..first_client.clone()

@@ -49,6 +49,11 @@ impl Client {
         Self::with_config(EngineConfig::default())
     }
 
+    /// Returns a client of an engine that offers each idle connection to other databases at once.
+    pub fn without_retention() -> Self {
+        Self::with_config(EngineConfig { retained_connection_bytes: 0, ..Default::default() })
+    }
+
     pub fn with_config(config: EngineConfig) -> Self {
         let platform = Arc::new(ManualClockPlatform::default());
         Self {
