@@ -3,16 +3,17 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
+use futures::future::BoxFuture;
 use hickory_resolver::TokioResolver;
-use object_store::client::{DnsError, DnsFuture, DnsResolver};
+use hyper_util::client::legacy::connect::dns::Name;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tower::{BoxError, Service};
 
-use super::http::CONNECT_TIMEOUT;
+use super::connection::CONNECT_TIMEOUT;
 
 /// Returns a host's last answer at once, whatever its age, and refreshes it in the background.
 #[derive(Clone, Debug, Default)]
@@ -25,17 +26,13 @@ pub(super) struct CachingResolver {
     refresh_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-// `DnsResolver` requires both. A panic aborts the node.
-impl UnwindSafe for CachingResolver {}
-impl RefUnwindSafe for CachingResolver {}
-
 impl CachingResolver {
     pub fn from_system_config() -> Self {
         let client = TokioResolver::builder_tokio().and_then(|builder| builder.build());
         Self { client: client.ok(), ..Self::default() }
     }
 
-    async fn get_addresses(self, host: String) -> Result<Vec<IpAddr>, DnsError> {
+    async fn get_addresses(self, host: String) -> Result<Vec<IpAddr>, BoxError> {
         if !self.answers.lock().contains_key(&host) {
             let result = self.update_answer(&self.initial_client, &host).await;
             result.map_err(|error| format!("the lookup of {host} failed: {error}"))?;
@@ -60,7 +57,7 @@ impl CachingResolver {
         &self,
         client: &Option<TokioResolver>,
         host: &str,
-    ) -> Result<(), DnsError> {
+    ) -> Result<(), BoxError> {
         let addresses = match client {
             Some(client) => client.lookup_ip(host).await?.iter().collect(),
             None => tokio::net::lookup_host((host, 0)).await?.map(|address| address.ip()).collect(),
@@ -70,18 +67,21 @@ impl CachingResolver {
     }
 }
 
-impl DnsResolver for CachingResolver {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        Box::pin(self.clone().get_addresses(host.to_owned()))
-    }
-}
+impl Service<Name> for CachingResolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = BoxError;
+    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
 
-impl Resolve for CachingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        let addresses = DnsResolver::resolve(self, name.as_str());
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        let addresses = self.clone().get_addresses(name.as_str().to_owned());
         // The URL's port replaces 0.
         Box::pin(async move {
-            Ok(Box::new(addresses.await?.into_iter().map(|ip| SocketAddr::new(ip, 0))) as Addrs)
+            Ok(Vec::from_iter(addresses.await?.into_iter().map(|ip| SocketAddr::new(ip, 0)))
+                .into_iter())
         })
     }
 }

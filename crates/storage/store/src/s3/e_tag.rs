@@ -1,51 +1,41 @@
 //! HTTP requires the ETag of `If-Match` in quotes. Ceph compares it literally with one that has none.
 
-use std::sync::OnceLock;
-
 use bytes::Bytes;
-use object_store::aws::AmazonS3;
-use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, PutMode, PutResult, UpdateVersion};
+use http::header::IF_MATCH;
+use http::{Response, StatusCode};
 
-use super::errors::get_status;
-use crate::ObjectVersion;
+use super::S3Backend;
+use crate::{ObjectVersion, StoreBackend, StoreError};
 
-/// The first write that succeeds decides the form.
-#[derive(Default)]
-pub(super) struct ETagForm {
-    has_quotes: OnceLock<bool>,
-}
-
-impl ETagForm {
-    pub async fn put_if_match(
+impl S3Backend {
+    /// The first write that succeeds decides the form.
+    pub(super) async fn put_if_match(
         &self,
-        client: &AmazonS3,
-        path: &Path,
+        key: &str,
         bytes: Bytes,
         version: ObjectVersion,
-    ) -> object_store::Result<PutResult> {
+    ) -> Result<Response<Bytes>, StoreError> {
+        let e_tag = version.e_tag.as_deref();
+        let e_tag =
+            e_tag.ok_or_else(|| StoreError::Misconfigured("the store sent no ETag".into()))?;
         let put = async |has_quotes: bool| {
-            let format_tag =
-                |tag: &String| if has_quotes { tag } else { tag.trim_matches('"') }.to_owned();
-            let update =
-                UpdateVersion { e_tag: version.e_tag.as_ref().map(format_tag), version: None };
-            let result =
-                client.put_opts(path, bytes.clone().into(), PutMode::Update(update).into());
-            result.await.inspect(|_| {
-                self.has_quotes.get_or_init(|| has_quotes);
-            })
+            let e_tag = if has_quotes { e_tag } else { e_tag.trim_matches('"') };
+            let response = self.send_put(key, bytes.clone(), Some((IF_MATCH, e_tag))).await?;
+            if response.status().is_success() {
+                self.has_quoted_e_tags.get_or_init(|| has_quotes);
+            }
+            Ok(response)
         };
-        if let Some(has_quotes) = self.has_quotes.get() {
+        if let Some(has_quotes) = self.has_quoted_e_tags.get() {
             return put(*has_quotes).await;
         }
-        let result = put(true).await;
+        let response = put(true).await?;
         // Another store might ignore a condition without quotes, so only a rejection of the current ETag counts.
-        if result.as_ref().is_err_and(|error| get_status(error) == Some(412))
-            && let Ok(current) = client.get_opts(path, GetOptions::default()).await
-            && current.meta.e_tag == version.e_tag
+        if response.status() == StatusCode::PRECONDITION_FAILED
+            && self.get(key, None).await.is_ok_and(|current| current.version == version)
         {
             return put(false).await;
         }
-        result
+        Ok(response)
     }
 }

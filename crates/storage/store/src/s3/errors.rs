@@ -1,53 +1,47 @@
-//! Classifies and describes the errors of `object_store`.
+//! Classifies and describes failed requests.
 
 use std::error::Error;
+use std::fmt::Display;
 
+use bytes::Bytes;
+use http::{Response, StatusCode};
 use object_store::RetryError;
+use object_store::client::{HttpError, HttpErrorKind};
 
-use super::validation::InvalidResponse;
 use crate::StoreError;
 
-pub(super) fn get_status(error: &object_store::Error) -> Option<u16> {
-    find_request_error(error).and_then(RetryError::status).map(|status| status.as_u16())
+/// A 404 without this code comes from a missing bucket, or from a server that is not S3.
+pub(super) fn is_missing_key(response: &Response<Bytes>) -> bool {
+    response.status() == StatusCode::NOT_FOUND
+        && find_field(&String::from_utf8_lossy(response.body()), "Code") == Some("NoSuchKey")
 }
 
-pub(super) fn is_rejection(error: &object_store::Error) -> bool {
-    match get_status(error) {
-        Some(304 | 409 | 412) => true,
-        _ => is_missing_key(error),
+pub(super) fn is_rejection(response: &Response<Bytes>) -> bool {
+    matches!(response.status().as_u16(), 304 | 409 | 412) || is_missing_key(response)
+}
+
+pub(super) fn check_status(response: &Response<Bytes>) -> Result<(), StoreError> {
+    match response.status().is_success() {
+        true => Ok(()),
+        false => Err(describe_status(response.status(), &String::from_utf8_lossy(response.body()))),
     }
 }
 
-/// A 404 without this code comes from a missing bucket, or from a server that is not S3.
-pub(super) fn is_missing_key(error: &object_store::Error) -> bool {
-    get_error_code(error) == Some("NoSuchKey")
-}
-
-/// Names the cause. Of a response body it uses only the code and the message, because S3 repeats
-/// the signed request there, session token included.
-pub(super) fn describe_failure(error: object_store::Error) -> StoreError {
+/// Of `body` it uses only the code and the message, because S3 repeats the signed request there, session token included.
+fn describe_status(status: StatusCode, body: &str) -> StoreError {
     metrics::counter!("flotilla_store_errors_total").increment(1);
-    let Some(status) = find_request_error(&error).and_then(RetryError::status) else {
-        let root_cause = list_causes(&error).last().map(ToString::to_string).unwrap_or_default();
-        let message = format!("{error}: {root_cause}");
-        let is_invalid_response = list_causes(&error).any(<dyn Error>::is::<InvalidResponse>);
-        return match is_invalid_response || is_interrupted_exchange(&error) {
-            true => StoreError::Failed(message),
-            false => StoreError::Misconfigured(message),
-        };
-    };
-    let code = get_error_code(&error);
+    let code = find_field(body, "Code");
     let advice = match (status.as_u16(), code) {
         (_, Some("NoSuchBucket")) => "; the bucket does not exist",
         (_, Some("RequestTimeTooSkewed")) => "; synchronize this machine's clock",
         (401 | 403, _) | (_, Some("ExpiredToken" | "InvalidToken")) => {
             "; check the credentials and their permissions"
         }
-        (_, Some("AuthorizationHeaderMalformed")) => "; check the region",
+        (301 | 307, _) | (_, Some("AuthorizationHeaderMalformed")) => "; check the region",
         (..500, None) => "; check that the endpoint is an S3 service",
         _ => "",
     };
-    let details: String = [code, get_error_field(&error, "Message")]
+    let details: String = [code, find_field(body, "Message")]
         .iter()
         .flatten()
         .map(|detail| format!(": {detail:.200}"))
@@ -64,26 +58,36 @@ pub(super) fn describe_failure(error: object_store::Error) -> StoreError {
     }
 }
 
-/// Returns whether an established connection broke or timed out.
-fn is_interrupted_exchange(error: &object_store::Error) -> bool {
-    let transport_error =
-        list_causes(error).find_map(|cause| cause.downcast_ref::<reqwest::Error>());
-    transport_error.is_some_and(|error| !error.is_connect())
+pub(super) fn describe_invalid_response(cause: impl Display) -> StoreError {
+    metrics::counter!("flotilla_store_errors_total").increment(1);
+    StoreError::Failed(format!(
+        "the store sent a successful status with an invalid response: {cause}"
+    ))
 }
 
-fn get_error_code(error: &object_store::Error) -> Option<&str> {
-    get_error_field(error, "Code")
+pub(super) fn describe_transport_error(context: &str, error: &(dyn Error + 'static)) -> String {
+    format!("{context}: {}", list_causes(error).last().unwrap_or(error))
 }
 
-fn get_error_field<'a>(error: &'a object_store::Error, name: &str) -> Option<&'a str> {
-    let (_, rest) = find_request_error(error)?.body()?.split_once(&format!("<{name}>"))?;
+pub(super) fn describe_credential_error(error: object_store::Error) -> StoreError {
+    let request_error = list_causes(&error).find_map(<dyn Error>::downcast_ref::<RetryError>);
+    if let Some((status, body)) = request_error.and_then(|e| Some((e.status()?, e.body()))) {
+        return describe_status(status, body.unwrap_or_default());
+    }
+    let message = describe_transport_error(&error.to_string(), &error);
+    match list_causes(&error).find_map(<dyn Error>::downcast_ref::<HttpError>) {
+        Some(error) if error.kind() != HttpErrorKind::Connect => StoreError::Failed(message),
+        _ => StoreError::Misconfigured(message),
+    }
+}
+
+fn find_field<'a>(body: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = body.split_once(&format!("<{name}>"))?;
     Some(rest.split_once('<')?.0)
 }
 
-fn find_request_error(error: &object_store::Error) -> Option<&RetryError> {
-    list_causes(error).find_map(|cause| cause.downcast_ref())
-}
-
-fn list_causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
-    std::iter::successors(Some(error as &(dyn Error + 'static)), |&cause| cause.source())
+fn list_causes<'a>(
+    error: &'a (dyn Error + 'static),
+) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&cause| cause.source())
 }

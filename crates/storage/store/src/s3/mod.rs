@@ -1,41 +1,108 @@
 //! `StoreBackend` for S3 and compatible stores.
 
+mod client;
+mod connection;
 mod dns;
+mod documents;
 mod e_tag;
 mod errors;
-mod http;
+mod pool;
 mod renewal;
 mod settings;
-mod validation;
+mod signing;
 
-use std::collections::HashSet;
 use std::ops::Range;
-use std::sync::Once;
+use std::sync::{Arc, Once, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore, PutMode, PutOptions, PutResult};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_NONE_MATCH, RANGE};
+use http::request::Builder;
+use http::{HeaderName, Method, Response, StatusCode};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use md5::{Digest, Md5};
 
-use self::e_tag::ETagForm;
-use self::errors::{describe_failure, get_status, is_missing_key, is_rejection};
-use self::http::PacedBody;
-use self::renewal::RenewingClient;
+use self::client::{BucketClient, REQUEST_TIMEOUT, create_body, format_query};
+use self::documents::{format_deletion, parse_deletion_errors, parse_listing_page};
+use self::errors::{check_status, describe_invalid_response, is_missing_key, is_rejection};
+use self::renewal::RenewingSigner;
 pub use self::settings::{S3Credentials, S3Settings, S3SettingsError, create_s3_backends};
 use crate::{ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreError, StoredObject};
 
+/// It includes the time for which a saturated link holds back the body.
+const PACED_REQUEST_TIMEOUT: Duration = Duration::from_secs(180);
+const MAX_KEYS_PER_DELETION: usize = 1000;
+const CHECKSUM_HEADER: HeaderName = HeaderName::from_static("x-amz-checksum-crc64nvme");
+
 struct S3Backend {
-    client: RenewingClient,
+    client: Arc<BucketClient>,
+    signer: RenewingSigner,
     prefix: String,
-    e_tag_form: ETagForm,
+    /// A directory bucket lists in no order, and refuses `start-after`.
+    is_express: bool,
+    has_quoted_e_tags: OnceLock<bool>,
 }
 
 impl S3Backend {
-    fn get_path(&self, key: &str) -> Result<Path, StoreError> {
-        Path::parse(format!("{}{key}", self.prefix))
-            .map_err(|error| StoreError::Failed(error.to_string()))
+    fn format_full_key(&self, key: &str) -> String {
+        [&self.prefix, key].concat()
+    }
+
+    fn create_object_request(&self, method: Method, key: &str) -> Builder {
+        self.client.endpoint.create_request(method, Some(&self.format_full_key(key)), "")
+    }
+
+    fn create_put_request(&self, key: &str, bytes: &[u8]) -> Builder {
+        let checksum = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes);
+        self.create_object_request(Method::PUT, key)
+            .header(CONTENT_LENGTH, bytes.len())
+            .header(CHECKSUM_HEADER, BASE64_STANDARD.encode(checksum.to_be_bytes()))
+    }
+
+    async fn send_request(
+        &self,
+        request: Builder,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, StoreError> {
+        let signer = self.signer.get_signer().await?;
+        self.client.send_request(&signer, request, create_body(body), REQUEST_TIMEOUT).await
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: Option<(HeaderName, &str)>,
+    ) -> Result<Response<Bytes>, StoreError> {
+        let mut request = self.create_put_request(key, &bytes);
+        if let Some((name, value)) = condition {
+            request = request.header(name, value);
+        }
+        self.send_request(request, bytes).await
+    }
+
+    /// Returns the keys that the store has not deleted, each with its error code.
+    async fn send_deletion(&self, keys: &[String]) -> Result<Vec<(String, String)>, StoreError> {
+        let body = format_deletion(keys.iter().map(|key| self.format_full_key(key)));
+        let request = (self.client.endpoint.create_request(Method::POST, None, "delete"))
+            .header(CONTENT_LENGTH, body.len())
+            .header(CONTENT_TYPE, "application/xml")
+            // S3 requires some checksum, and MinIO the first.
+            .header("content-md5", BASE64_STANDARD.encode(Md5::digest(&body)))
+            .header("x-amz-checksum-sha256", BASE64_STANDARD.encode(digest(&SHA256, &body)));
+        let errors = parse_deletion_errors(&self.send_request(request, body).await?)?;
+        let failures = errors.into_iter().map(|error| {
+            let key = keys.iter().find(|key| error.key.strip_prefix(&self.prefix) == Some(key));
+            let cause = "the deletion has an error for a key that was not requested";
+            Ok((key.ok_or_else(|| describe_invalid_response(cause))?.clone(), error.code))
+        });
+        failures.collect()
     }
 }
 
@@ -47,24 +114,17 @@ impl StoreBackend for S3Backend {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ObjectVersion, StoreError> {
-        let (client, path) = (self.client.get_client().await?, self.get_path(key)?);
         let is_conditional = condition != PutCondition::None;
-        let result = match condition {
-            PutCondition::None => {
-                client.put_opts(&path, bytes.into(), PutMode::Overwrite.into()).await
-            }
-            PutCondition::Absent => {
-                client.put_opts(&path, bytes.into(), PutMode::Create.into()).await
-            }
+        let response = match condition {
             PutCondition::Matches(version) => {
-                self.e_tag_form.put_if_match(&client, &path, bytes, version).await
+                Box::pin(self.put_if_match(key, bytes, version)).await
             }
-        };
-        match result {
-            Ok(result) => Ok(get_written_version(result)),
-            Err(error) if is_conditional && is_rejection(&error) => Err(StoreError::Rejected),
-            Err(error) => Err(describe_failure(error)),
+            _ => self.send_put(key, bytes, is_conditional.then_some((IF_NONE_MATCH, "*"))).await,
+        }?;
+        if is_conditional && is_rejection(&response) {
+            return Err(StoreError::Rejected);
         }
+        get_written_version(&response)
     }
 
     async fn put_paced(
@@ -73,26 +133,28 @@ impl StoreBackend for S3Backend {
         bytes: Bytes,
         chunks: BoxStream<'static, Bytes>,
     ) -> Result<ObjectVersion, StoreError> {
-        let mut options = PutOptions::default();
-        options.extensions.insert(PacedBody::new(chunks));
-        let client = self.client.get_client().await?;
-        let result = client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
-        result.map(get_written_version).map_err(describe_failure)
+        let (signer, request) =
+            (self.signer.get_signer().await?, self.create_put_request(key, &bytes));
+        let body = StreamBody::new(chunks.map(|chunk| Ok(Frame::data(chunk)))).boxed_unsync();
+        let response = self.client.send_request(&signer, request, body, PACED_REQUEST_TIMEOUT);
+        get_written_version(&response.await?)
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<StoredObject, StoreError> {
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        let client = self.client.get_client().await?;
-        let result = match client.get_opts(&self.get_path(key)?, options).await {
-            Ok(result) => result,
-            Err(error) if is_missing_key(&error) => return Err(StoreError::NotFound),
-            Err(error) if get_status(&error) == Some(416) => {
-                return Ok(StoredObject { bytes: Bytes::new(), version: ObjectVersion::default() });
-            }
-            Err(error) => return Err(describe_failure(error)),
-        };
-        let version = ObjectVersion { e_tag: result.meta.e_tag.clone() };
-        Ok(StoredObject { bytes: result.bytes().await.map_err(describe_failure)?, version })
+        let mut request = self.create_object_request(Method::GET, key);
+        if let Some(Range { start, end }) = range {
+            request = request.header(RANGE, format!("bytes={start}-{}", end.saturating_sub(1)));
+        }
+        let response = self.send_request(request, Bytes::new()).await?;
+        if is_missing_key(&response) {
+            return Err(StoreError::NotFound);
+        }
+        if response.status() == StatusCode::RANGE_NOT_SATISFIABLE {
+            return Ok(StoredObject { bytes: Bytes::new(), version: ObjectVersion::default() });
+        }
+        check_status(&response)?;
+        check_extent(&response, range)?;
+        Ok(StoredObject { version: get_version(&response), bytes: response.into_body() })
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<ObjectEntry>, StoreError> {
@@ -104,46 +166,100 @@ impl StoreBackend for S3Backend {
         prefix: &str,
         start_after: &str,
     ) -> Result<Vec<ObjectEntry>, StoreError> {
-        let (client, path) = (self.client.get_client().await?, self.get_path(prefix)?);
-        let objects = match start_after {
-            "" => client.list(Some(&path)),
-            _ => client.list_with_offset(Some(&path), &self.get_path(start_after)?),
-        };
-        let entries = objects.map_err(describe_failure).try_filter_map(async |object| {
-            let key = object.location.as_ref().strip_prefix(&self.prefix);
-            let key = key.filter(|key| *key > start_after);
-            Ok(key.map(|key| ObjectEntry { key: key.to_owned(), size: object.size }))
-        });
-        entries.try_collect().await
+        let (prefix, mut token, mut entries) =
+            (self.format_full_key(prefix), String::new(), Vec::new());
+        let can_skip = !self.is_express && !start_after.is_empty();
+        let first_key = if can_skip { self.format_full_key(start_after) } else { String::new() };
+        loop {
+            let parameters = [
+                ("continuation-token", &*token),
+                ("list-type", "2"),
+                ("prefix", &prefix),
+                ("start-after", &first_key),
+            ];
+            let query = format_query(parameters.into_iter().filter(|(_, value)| !value.is_empty()));
+            let request = self.client.endpoint.create_request(Method::GET, None, &query);
+            let page = parse_listing_page(&self.send_request(request, Bytes::new()).await?)?;
+            entries.extend(page.contents.into_iter().filter_map(|object| {
+                let key = object.key.strip_prefix(&self.prefix)?;
+                // Consoles create an empty object for a directory.
+                (key > start_after && !key.ends_with('/'))
+                    .then(|| ObjectEntry { key: key.to_owned(), size: object.size })
+            }));
+            if !page.is_truncated {
+                return Ok(entries);
+            }
+            token = page.next_continuation_token;
+        }
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let paths = keys.iter().map(|key| self.get_path(key)).collect::<Result<Vec<_>, _>>()?;
-        let client = self.client.get_client().await?;
-        let mut results = client.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
-        let (mut deleted_paths, mut first_error) = (HashSet::new(), None);
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(path) => drop(deleted_paths.insert(path)),
-                Err(error) => first_error = first_error.or(Some(error)),
+        let (mut failed_keys, mut first_error) = (Vec::new(), None);
+        for keys in keys.chunks(MAX_KEYS_PER_DELETION) {
+            match self.send_deletion(keys).await {
+                Ok(failures) => {
+                    for (key, code) in failures {
+                        first_error.get_or_insert_with(|| {
+                            StoreError::Failed(format!("{key}: {code:.200}"))
+                        });
+                        failed_keys.push(key);
+                    }
+                }
+                Err(error) => {
+                    first_error.get_or_insert(error);
+                    failed_keys.extend_from_slice(keys);
+                }
             }
         }
-        let Some(error) = first_error.map(describe_failure) else { return Ok(()) };
-        if deleted_paths.is_empty() {
-            return Err(error);
+        match first_error {
+            None => Ok(()),
+            Some(error) if failed_keys.len() >= keys.len() => Err(error),
+            Some(error) => {
+                Err(StoreError::PartiallyDeleted { failed_keys, cause: error.to_string() })
+            }
         }
-        let failed_keys = keys.iter().zip(&paths).filter(|(_, path)| !deleted_paths.contains(path));
-        let failed_keys = failed_keys.map(|(key, _)| key.clone()).collect();
-        Err(StoreError::PartiallyDeleted { failed_keys, cause: error.to_string() })
     }
 }
 
-fn get_written_version(result: PutResult) -> ObjectVersion {
+fn get_header(response: &Response<Bytes>, name: impl http::header::AsHeaderName) -> Option<&str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+fn get_version(response: &Response<Bytes>) -> ObjectVersion {
+    ObjectVersion { e_tag: get_header(response, ETAG).map(str::to_owned) }
+}
+
+fn get_written_version(response: &Response<Bytes>) -> Result<ObjectVersion, StoreError> {
     static VERSIONING_WARNING: Once = Once::new();
-    if result.version.is_some_and(|version| version != "null") {
+    check_status(response)?;
+    if get_header(response, "x-amz-version-id").is_some_and(|version| version != "null") {
         VERSIONING_WARNING.call_once(|| {
             tracing::warn!("the bucket has versioning, whose delete markers make listings slow");
         });
     }
-    ObjectVersion { e_tag: result.e_tag }
+    let cause = "the response to a PUT has no ETag; check that the endpoint is an S3 service";
+    let version = Some(get_version(response)).filter(|version| version.e_tag.is_some());
+    version.ok_or_else(|| StoreError::Misconfigured(cause.to_owned()))
+}
+
+/// Checks that the body of a successful GET is the whole object, or all that it has of `range`.
+fn check_extent(response: &Response<Bytes>, range: Option<Range<u64>>) -> Result<(), StoreError> {
+    let parse_content_range = || {
+        let (first, rest) =
+            get_header(response, CONTENT_RANGE)?.strip_prefix("bytes ")?.split_once('-')?;
+        Some((first.parse::<u64>().ok()?, rest.split_once('/')?.1.parse::<u64>().ok()?))
+    };
+    let is_complete = match (&range, response.status()) {
+        // Without a length, a closed connection would look like the end of the object.
+        (None, StatusCode::OK) => response.headers().contains_key(CONTENT_LENGTH),
+        (Some(range), StatusCode::PARTIAL_CONTENT) => {
+            parse_content_range().is_some_and(|(first, size)| {
+                first == range.start && first + response.body().len() as u64 == range.end.min(size)
+            })
+        }
+        _ => false,
+    };
+    let describe =
+        || describe_invalid_response(format!("its body is not the range {range:?} of the object"));
+    is_complete.then_some(()).ok_or_else(describe)
 }

@@ -2,21 +2,24 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{
-    AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider, Checksum,
-};
-use object_store::path::Path;
-use object_store::{RetryConfig, StaticCredentialProvider};
+use hyper_util::client::proxy::matcher::Matcher;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
+use object_store::{Certificate, ClientOptions, RetryConfig, StaticCredentialProvider};
+use url::Url;
 
 use super::S3Backend;
+use super::client::{BucketClient, Endpoint, REQUEST_TIMEOUT};
+use super::connection::{CONNECT_TIMEOUT, Connector};
 use super::dns::CachingResolver;
-use super::http::{SharedConnector, create_client_options, create_http_client};
-use super::renewal::{ClientFactory, RenewingClient};
+use super::pool::ConnectionPool;
+use super::renewal::{RenewingSigner, SignerFactory, create_session_source};
+use super::signing::SigningScope;
 use crate::store_url::parse_endpoint;
 use crate::{
     ConnectionCheck, StoreBackend, StoreBackends, StoreConnector, StoreUrl, is_identifier,
 };
 
+const DEFAULT_REGION: &str = "us-east-1";
 /// Of a directory bucket, and of an access point for one.
 const EXPRESS_SUFFIXES: [&str; 2] = ["--x-s3", "--xa-s3"];
 /// The environment variables that describe a role. Keys and the S3 endpoint are not among them.
@@ -99,99 +102,129 @@ impl StoreConnector for S3Settings {
             region: url.region.clone().or(self.region.clone()),
             ..self.clone()
         };
-        let factory = create_client_factory(&url.bucket, &url.prefix, &settings, check);
-        let client = RenewingClient::new(factory.map_err(|error| error.0)?);
-        Ok(Arc::new(S3Backend {
-            client,
-            prefix: url.prefix.clone(),
-            e_tag_form: Default::default(),
-        }))
+        Ok(Arc::new(create_backend(url, &settings, check).map_err(|error| error.0)?))
     }
 }
 
-fn create_client_factory(
-    bucket: &str,
-    prefix: &str,
+fn create_backend(
+    StoreUrl { bucket, prefix, .. }: &StoreUrl,
     settings: &S3Settings,
     check: Option<ConnectionCheck>,
-) -> Result<ClientFactory, S3SettingsError> {
-    let mut builder = AmazonS3Builder::new().with_bucket_name(bucket);
-    if let Some(region) = &settings.region {
-        if !is_identifier(region) {
-            return Err(S3SettingsError(format!("{region:?} is not the name of a region")));
-        }
-        builder = builder.with_region(region);
+) -> Result<S3Backend, S3SettingsError> {
+    let region = settings.region.as_deref().unwrap_or(DEFAULT_REGION);
+    if !is_identifier(region) {
+        return Err(S3SettingsError(format!("{region:?} is not the name of a region")));
     }
-    let credentials = create_credential_provider(settings, builder.clone())?;
-    let is_express = EXPRESS_SUFFIXES.iter().any(|suffix| bucket.ends_with(suffix));
-    let (mut uses_tls, mut session_path) = (true, None);
-    if let Some(endpoint) = &settings.endpoint {
-        let mut endpoint = parse_endpoint(endpoint).ok_or_else(|| {
-            // The text is not repeated in the error, since it may contain a password.
+    let credentials = create_credential_provider(settings, region)?;
+    let bucket_url = find_bucket_url(bucket, region, settings)?;
+    let (ca_bundle, resolver) =
+        (settings.ca_bundle.as_deref(), CachingResolver::from_system_config());
+    let connector = Connector::new(&bucket_url, ca_bundle, resolver, &Matcher::from_env(), check);
+    let pool = ConnectionPool::new(connector.map_err(convert_error)?);
+    let client = Arc::new(BucketClient { endpoint: Endpoint::new(&bucket_url), pool });
+    // Only AWS has sessions.
+    let is_express = settings.endpoint.is_none() && strip_express_suffix(bucket).is_some();
+    let factory = SignerFactory {
+        credentials,
+        scope: SigningScope {
+            region: region.to_owned(),
+            service: if is_express { "s3express" } else { "s3" },
+        },
+        session_source: is_express.then(|| create_session_source(client.clone())),
+    };
+    Ok(S3Backend {
+        client,
+        signer: RenewingSigner::new(factory),
+        prefix: prefix.clone(),
+        is_express,
+        has_quoted_e_tags: Default::default(),
+    })
+}
+
+fn strip_express_suffix(bucket: &str) -> Option<&str> {
+    EXPRESS_SUFFIXES.iter().find_map(|suffix| bucket.strip_suffix(suffix))
+}
+
+fn find_bucket_url(
+    bucket: &str,
+    region: &str,
+    settings: &S3Settings,
+) -> Result<Url, S3SettingsError> {
+    let mut url = match (&settings.endpoint, strip_express_suffix(bucket)) {
+        // The text is not repeated in the error, since it may contain a password.
+        (Some(endpoint), _) => parse_endpoint(endpoint).ok_or_else(|| {
             convert_error("the store endpoint must have the form http[s]://HOST[:PORT]")
-        })?;
-        // With an endpoint the bucket goes in the path, but S3 Express accepts it only in the host.
-        if is_express && endpoint.domain().is_some_and(|host| host.ends_with(".amazonaws.com")) {
-            return Err(S3SettingsError(format!(
-                "the endpoint of the S3 Express bucket {bucket} follows from its name and region: \
-                 unset AWS_ENDPOINT_URL"
-            )));
+        })?,
+        (None, None) => {
+            format!("https://s3.{region}.amazonaws.com").parse().map_err(convert_error)?
         }
-        if settings.uses_virtual_host {
-            let host = endpoint.domain().map(|domain| format!("{bucket}.{domain}"));
-            let host = host.ok_or_else(|| {
-                convert_error("virtual-hosted addressing needs an endpoint with a host name")
-            })?;
-            endpoint.set_host(Some(&host)).map_err(convert_error)?;
-        }
-        uses_tls = endpoint.scheme() == "https";
-        builder = builder.with_endpoint(endpoint.as_str().trim_end_matches('/'));
-    } else if is_express {
-        if settings.region.is_none() {
+        (None, Some(_)) if settings.region.is_none() => {
             return Err(S3SettingsError(format!(
                 "the S3 Express bucket {bucket} needs its region: set AWS_REGION, or ?region="
             )));
         }
-        // Express sessions are always requested from AWS, so they do not apply to other endpoints.
-        builder = builder.with_s3_express(true);
-        session_path = Some(Path::parse(format!("{prefix}probes/session")).map_err(convert_error)?);
+        (None, Some(name)) => {
+            let (_, zone) = name.rsplit_once("--").ok_or_else(|| {
+                convert_error(format!("the S3 Express bucket {bucket} is not NAME--ZONE--x-s3"))
+            })?;
+            let url = format!("https://{bucket}.s3express-{zone}.{region}.amazonaws.com");
+            return url.parse().map_err(convert_error);
+        }
+    };
+    // With an endpoint the bucket goes in the path, but S3 Express accepts it only in the host.
+    if strip_express_suffix(bucket).is_some()
+        && url.domain().is_some_and(|host| host.ends_with(".amazonaws.com"))
+    {
+        return Err(S3SettingsError(format!(
+            "the endpoint of the S3 Express bucket {bucket} follows from its name and region: \
+             unset AWS_ENDPOINT_URL"
+        )));
     }
-    let resolver = CachingResolver::from_system_config();
-    let http_client = create_http_client(uses_tls, settings.ca_bundle.as_deref(), resolver, check)
-        .map_err(convert_error)?;
+    if settings.uses_virtual_host {
+        let host = url.domain().map(|domain| format!("{bucket}.{domain}")).ok_or_else(|| {
+            convert_error("virtual-hosted addressing needs an endpoint with a host name")
+        })?;
+        url.set_host(Some(&host)).map_err(convert_error)?;
+    } else {
+        url.set_path(&format!("{}/{bucket}", url.path().trim_end_matches('/')));
+    }
+    Ok(url)
+}
+
+fn create_role_provider(
+    variables: &[(String, String)],
+    region: &str,
+    ca_bundle: Option<&[u8]>,
+) -> object_store::Result<AwsCredentialProvider> {
+    // The builder requires a bucket, which its provider does not use.
+    let mut builder = AmazonS3Builder::new().with_bucket_name("unused").with_region(region);
+    for (name, value) in variables.iter().filter(|(_, value)| !value.is_empty()) {
+        if let Some((_, key)) = ROLE_VARIABLES.iter().find(|variable| variable.0 == name) {
+            builder = builder.with_config(*key, value);
+        }
+    }
+    let options =
+        ClientOptions::new().with_connect_timeout(CONNECT_TIMEOUT).with_timeout(REQUEST_TIMEOUT);
+    let certificates = Certificate::from_pem_bundle(ca_bundle.unwrap_or_default())?;
     let builder = builder
-        .with_http_connector(SharedConnector(http_client))
-        .with_virtual_hosted_style_request(settings.uses_virtual_host)
-        // A retry by the library would report a write that succeeded as rejected.
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        // The signed CRC protects the body at a fraction of the cost of SHA-256.
-        .with_unsigned_payload(true)
-        .with_checksum_algorithm(Checksum::CRC64NVME);
-    // Reports an invalid bucket name now, and not with the first request.
-    builder.clone().with_credentials(credentials.clone()).build().map_err(convert_error)?;
-    Ok(ClientFactory { builder, credentials, session_path })
+        .with_client_options(
+            certificates.into_iter().fold(options, ClientOptions::with_root_certificate),
+        )
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    Ok(builder.build()?.credentials().clone())
 }
 
 fn create_credential_provider(
     settings: &S3Settings,
-    mut builder: AmazonS3Builder,
+    region: &str,
 ) -> Result<AwsCredentialProvider, S3SettingsError> {
     let (access_key_id, secret_access_key, session_token) = match &settings.credentials {
         S3Credentials::Static { access_key_id, secret_access_key, session_token } => {
             (access_key_id, secret_access_key, session_token)
         }
         S3Credentials::Instance { variables } => {
-            for (name, value) in variables.iter().filter(|(_, value)| !value.is_empty()) {
-                if let Some((_, key)) = ROLE_VARIABLES.iter().find(|variable| variable.0 == name) {
-                    builder = builder.with_config(*key, value);
-                }
-            }
-            let options =
-                create_client_options(settings.ca_bundle.as_deref()).map_err(convert_error)?;
-            let builder = builder
-                .with_client_options(options)
-                .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-            return Ok(builder.build().map_err(convert_error)?.credentials().clone());
+            return create_role_provider(variables, region, settings.ca_bundle.as_deref())
+                .map_err(convert_error);
         }
     };
     let is_header_value =
@@ -207,4 +240,30 @@ fn create_credential_provider(
         secret_key: secret_access_key.clone(),
         token: session_token.clone(),
     })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bucket_url_follows_from_the_name_the_endpoint_and_the_addressing_style() {
+        for (bucket, endpoint, uses_virtual_host, expected) in [
+            ("b", None, false, "https://s3.r.amazonaws.com/b"),
+            ("b", None, true, "https://b.s3.r.amazonaws.com/"),
+            ("b--z--x-s3", None, false, "https://b--z--x-s3.s3express-z.r.amazonaws.com/"),
+            ("b--z--x-s3", Some("http://host:1"), false, "http://host:1/b--z--x-s3"),
+            ("b", Some("https://host/base/"), false, "https://host/base/b"),
+            ("b", Some("https://host"), true, "https://b.host/"),
+        ] {
+            let credentials = S3Credentials::Static {
+                access_key_id: "id".into(),
+                secret_access_key: "key".into(),
+                session_token: None,
+            };
+            let settings = S3Settings::new(endpoint.map(Into::into), Some("r".into()), credentials);
+            let url = find_bucket_url(bucket, "r", &S3Settings { uses_virtual_host, ..settings });
+            assert_eq!(url.unwrap().as_str(), expected);
+        }
+    }
 }

@@ -2,18 +2,18 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_teststore::{LatencyProfile, TestStore, TestStoreArgs};
-use futures::{StreamExt, stream};
 use hickory_resolver::config::{NameServerConfig, ResolverConfig};
 use hickory_resolver::proto::op::{Message, ResponseCode};
 use hickory_resolver::proto::rr::{RData, Record, RecordType};
-use object_store::client::HttpClient;
+use hyper_util::client::proxy::matcher::Matcher;
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
-use super::super::http::{PacedBody, create_http_client};
 use super::*;
+use crate::s3::client::create_body;
+use crate::s3::connection::Connector;
+use crate::s3::pool::ConnectionPool;
 
 const HOST: &str = "store.flotilla.test";
 /// Shorter than the timeout of a lookup.
@@ -67,34 +67,30 @@ impl NameServer {
     }
 }
 
-/// Sends one plain and one paced PUT, which use different connections.
-async fn put_objects(client: &HttpClient, url: &str) {
-    for is_paced in [false, true] {
-        let content = Bytes::from_static(b"x");
-        let mut request = http::Request::put(url).header("content-length", 1);
-        if is_paced {
-            request = request.extension(PacedBody::new(stream::iter([content.clone()]).boxed()));
-        }
-        let response = timeout(TIMEOUT, client.execute(request.body(content.into()).unwrap()));
-        assert_eq!(response.await.unwrap().unwrap().status(), 200);
-    }
+async fn put_object(pool: &Arc<ConnectionPool>) {
+    let request =
+        http::Request::put("/bucket/key").header("host", HOST).body(create_body("x".into()));
+    let response = timeout(TIMEOUT, pool.send_request(request.unwrap()));
+    assert_eq!(response.await.unwrap().unwrap().status(), 200);
 }
 
 #[tokio::test]
 async fn requests_reconnect_while_dns_fails() {
     let args = TestStoreArgs { latency: LatencyProfile::None, ..TestStoreArgs::default() };
     let store = TestStore::start(args).await.unwrap();
-    let url = store.get_endpoint().replace("127.0.0.1", HOST) + "/bucket/key";
+    let url = store.get_endpoint().replace("127.0.0.1", HOST).parse().unwrap();
     let errors = [ResponseCode::ServFail, ResponseCode::NXDomain].map(Reply::Error);
     for failure in errors.into_iter().chain([Reply::Timeout]) {
         let (server, resolver) = NameServer::start().await;
-        let client = create_http_client(false, None, resolver, None).unwrap();
-        put_objects(&client, &url).await;
+        let connector =
+            Connector::new(&url, None, resolver, &Matcher::builder().build_lossy(), None);
+        let pool = ConnectionPool::new(connector.unwrap());
+        put_object(&pool).await;
         sleep(Duration::from_millis(100)).await;
         *server.reply.lock() = failure;
         server.query_count.store(0, SeqCst);
         for _ in 0..350 {
-            put_objects(&client, &url).await;
+            put_object(&pool).await;
         }
         assert!(server.query_count.load(SeqCst) > 0, "no connection was opened during {failure:?}");
     }
@@ -106,7 +102,7 @@ async fn changed_address_replaces_the_last_answer() {
     for expected in [Ipv4Addr::new(127, 0, 0, 2), Ipv4Addr::new(127, 0, 0, 3)] {
         *server.reply.lock() = Reply::Address(expected);
         let wait_for_address = async {
-            while DnsResolver::resolve(&resolver, HOST).await.unwrap() != [expected] {
+            while resolver.clone().get_addresses(HOST.into()).await.unwrap() != [expected] {
                 sleep(Duration::from_millis(10)).await;
             }
         };

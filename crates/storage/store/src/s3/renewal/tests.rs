@@ -1,15 +1,13 @@
-//! The mocks replace the HTTP client and the credential provider, so no test opens a connection.
+//! The mocks replace the source of sessions and the credential provider, so no test opens a connection.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use async_trait::async_trait;
-use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
-use object_store::{CredentialProvider, RetryConfig};
+use object_store::{CredentialProvider, StaticCredentialProvider};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::*;
-use crate::s3::http::SharedConnector;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 enum Fault {
@@ -24,8 +22,6 @@ enum Fault {
 struct TokenIssuer {
     fault: Mutex<Fault>,
     issued_count: AtomicU32,
-    /// Of the last GET of an object.
-    last_token: Mutex<String>,
 }
 
 impl TokenIssuer {
@@ -56,39 +52,28 @@ fn create_credential(token: Option<u32>) -> AwsCredential {
     }
 }
 
-#[derive(Debug)]
-struct MockStore(Arc<TokenIssuer>);
-
-#[async_trait]
-impl HttpService for MockStore {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (status, body) = if request.uri().query().is_none() {
-            let headers = request.headers();
-            let token =
-                headers.get("x-amz-s3session-token").or(headers.get("x-amz-security-token"));
-            *self.0.last_token.lock() = token.unwrap().to_str().unwrap().to_owned();
-            (404, "<Error><Code>NoSuchKey</Code></Error>".to_owned())
-        } else if let Some(token) = self.0.issue_token().await {
+fn create_mock_sessions(issuer: Arc<TokenIssuer>) -> SessionSource {
+    Box::new(move |_| {
+        let issuer = issuer.clone();
+        Box::pin(async move {
+            let token = issuer.issue_token().await.ok_or(StoreError::Failed("no token".into()))?;
             let keys = "<AccessKeyId>id</AccessKeyId><SecretAccessKey>key</SecretAccessKey>";
             let rest = format!(
                 "<SessionToken>{token}</SessionToken><Expiration>2100-01-01T00:00:00Z</Expiration>"
             );
-            (200, format!("<Session><Credentials>{keys}{rest}</Credentials></Session>"))
-        } else {
-            (503, String::new())
-        };
-        Ok(http::Response::builder().status(status).body(body.into()).unwrap())
-    }
+            let body = format!("<Session><Credentials>{keys}{rest}</Credentials></Session>");
+            parse_session(&http::Response::new(body.into()))
+        })
+    })
 }
 
-/// Returns the token with which a request is sent, and asserts that the request does not wait.
-async fn send_request(client: &RenewingClient, issuer: &TokenIssuer) -> String {
-    let start_time = Instant::now();
-    let client = client.get_client().await.unwrap();
-    let error = client.get_opts(&"key".into(), GetOptions::default()).await.unwrap_err();
-    assert!(is_missing_key(&error), "{error}");
+/// Returns the token with which a request is signed, and asserts that the request does not wait.
+async fn sign_request(signer: &RenewingSigner, is_express: bool) -> String {
+    let (start_time, mut request) = (Instant::now(), http::Request::new(()));
+    signer.get_signer().await.unwrap().sign_request(&mut request, jiff::Timestamp::UNIX_EPOCH);
     assert_eq!(start_time.elapsed(), Duration::ZERO);
-    issuer.last_token.lock().clone()
+    let name = if is_express { "x-amz-s3session-token" } else { "x-amz-security-token" };
+    request.headers()[name].to_str().unwrap().to_owned()
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,25 +83,21 @@ async fn requests_keep_the_last_token_while_renewals_fail_or_stall() {
         .flat_map(|is_express| [Fault::Failure, Fault::Stall].map(|fault| (is_express, fault)))
     {
         let issuer = Arc::new(TokenIssuer::default());
-        let builder = AmazonS3Builder::new()
-            .with_bucket_name("bucket--use1-az4--x-s3")
-            .with_s3_express(is_express)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .with_http_connector(SharedConnector(HttpClient::new(MockStore(issuer.clone()))));
         let credentials: AwsCredentialProvider = match is_express {
             true => Arc::new(StaticCredentialProvider::new(create_credential(None))),
             false => issuer.clone(),
         };
-        let session_path = is_express.then(|| "session".into());
-        let client = RenewingClient::new(ClientFactory { builder, credentials, session_path });
-        assert_eq!(send_request(&client, &issuer).await, "0");
+        let session_source = is_express.then(|| create_mock_sessions(issuer.clone()));
+        let scope = SigningScope { region: "region".into(), service: "s3" };
+        let signer = RenewingSigner::new(SignerFactory { credentials, scope, session_source });
+        assert_eq!(sign_request(&signer, is_express).await, "0");
         *issuer.fault.lock() = fault;
         for _ in 0..150 {
             sleep(Duration::from_secs(1)).await;
-            assert_eq!(send_request(&client, &issuer).await, "0", "{is_express}, {fault:?}");
+            assert_eq!(sign_request(&signer, is_express).await, "0", "{is_express}, {fault:?}");
         }
         *issuer.fault.lock() = Fault::None;
         sleep(Duration::from_secs(40)).await;
-        assert_ne!(send_request(&client, &issuer).await, "0", "{is_express}, {fault:?}");
+        assert_ne!(sign_request(&signer, is_express).await, "0", "{is_express}, {fault:?}");
     }
 }
