@@ -25,6 +25,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [A catalog for idle databases](catalog.md)
 - [Transactions larger than memory](large-transactions.md)
 - [The write budget and the memory bound](write-budget.md)
+- [One plan for a node's memory](memory-plan.md)
 - [Pacing by demand](pacing.md)
 - [Congestion on the link to the store](congestion.md)
 - [The link scheduler](link-scheduler.md)

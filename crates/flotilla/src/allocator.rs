@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -33,6 +33,8 @@ const PURGE_PERIOD: Duration = Duration::from_secs(20);
 /// Above this percentage, the process gets no new huge pages, and a purge splits them, which slows its memory.
 const MAX_HUGE_PAGE_PERCENT: u64 = 60;
 const EXHAUSTED_PERCENT: u64 = 95;
+/// A core faults in a few MB in this time. A measurement for each reservation took 5% of a node's time.
+const MEASUREMENT_LIFETIME_US: u64 = 500;
 const HUGE_PAGE_KIB: i64 = 2048;
 const ALLOCATOR_SLICE_KIB: i64 = 64;
 const CHECK_PERIOD: Duration = Duration::from_millis(50);
@@ -55,13 +57,26 @@ struct ResidentMemory {
     max_bytes: u64,
     /// Whether the last sample was above `MAX_HUGE_PAGE_PERCENT`. A smaller process saves the system calls.
     is_large: Arc<AtomicBool>,
+    start_time: Instant,
+    /// The microseconds since `start_time` until which the last measurement below `EXHAUSTED_PERCENT` applies.
+    valid_until_us: AtomicU64,
 }
 
 impl ProcessMemory for ResidentMemory {
     fn is_exhausted(&self) -> bool {
-        self.is_large.load(Relaxed)
-            && read_resident_bytes(&self.statistics)
-                .is_ok_and(|bytes| bytes * 100 / self.max_bytes >= EXHAUSTED_PERCENT)
+        if !self.is_large.load(Relaxed) {
+            return false;
+        }
+        let now_us = self.start_time.elapsed().as_micros() as u64;
+        if now_us < self.valid_until_us.load(Relaxed) {
+            return false;
+        }
+        let is_exhausted = read_resident_bytes(&self.statistics)
+            .is_ok_and(|bytes| bytes * 100 / self.max_bytes >= EXHAUSTED_PERCENT);
+        if !is_exhausted {
+            self.valid_until_us.store(now_us + MEASUREMENT_LIFETIME_US, Relaxed);
+        }
+        is_exhausted
     }
 
     fn release_thread_memory(&self) {
@@ -81,6 +96,8 @@ pub fn start_memory_monitor(max_bytes: u64) -> anyhow::Result<()> {
         statistics: statistics.clone(),
         max_bytes,
         is_large: was_large.clone(),
+        start_time: Instant::now(),
+        valid_until_us: AtomicU64::new(0),
     });
     let allows_huge_pages = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false);
     let monitor_memory = move || {

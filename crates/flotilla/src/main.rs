@@ -46,7 +46,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Node(arguments) => {
-            allocator::start_memory_monitor(arguments.tuning.compute_memory_bound())?;
+            let memory_plan = arguments.tuning.create_memory_plan()?;
+            memory_plan.install();
+            allocator::start_memory_monitor(memory_plan.bound_bytes)?;
             return node::run_node(*arguments);
         }
         Command::Client(command) => commands::run_client_command(command),

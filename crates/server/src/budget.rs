@@ -1,14 +1,14 @@
 //! Bounds the memory of buffered requests and responses, per database and for the node.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use flotilla_budget::attach_reservation;
+use flotilla_budget::{BufferPool, BufferReservation, ORDINARY_BUFFER_BYTES, get_memory_plan};
 use flotilla_format::DatabaseName;
 use flotilla_node::ErrorCode;
 use flotilla_runtime::{MemoryPressure, get_memory_pressure};
-use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::error::ApiError;
@@ -30,14 +30,11 @@ struct UsageLimit {
 /// A buffer must be within one of these. The more a database holds, the earlier it is stopped, so
 /// over a hundred databases at their limits still leave memory for those with ordinary traffic.
 const FAIRNESS_TIERS: [UsageLimit; 4] = [
-    UsageLimit { database_bytes: 256 << 10, node_bytes: 576 << 20 },
+    UsageLimit { database_bytes: ORDINARY_BUFFER_BYTES, node_bytes: 576 << 20 },
     UsageLimit { database_bytes: 2 << 20, node_bytes: 512 << 20 },
     UsageLimit { database_bytes: 48 << 20, node_bytes: 288 << 20 },
     UsageLimit { database_bytes: 192 << 20, node_bytes: 256 << 20 },
 ];
-
-// An owner must be able to receive all that this node forwards.
-const _: () = assert!(FAIRNESS_TIERS[0].node_bytes < flotilla_peer::MAX_PENDING_BYTES);
 
 // It must also be within the limit of its kind. Large requests leave room for small ones, and
 // both leave room for responses, whose refusal makes the outcome of a write unknown.
@@ -47,32 +44,49 @@ const RESPONSE: UsageLimit = UsageLimit { database_bytes: usize::MAX, node_bytes
 /// Reading ahead is optional, so it stops while the next request of any size still fits.
 const READ_AHEAD: UsageLimit = UsageLimit { database_bytes: 48 << 20, node_bytes: 128 << 20 };
 
-#[derive(Default)]
-struct Usage {
-    node_bytes: usize,
-    database_bytes: HashMap<DatabaseName, usize>,
-}
-
-#[derive(Default)]
 pub struct MemoryBudget {
-    usage: Mutex<Usage>,
-    large_release: Notify,
-    /// The node's limits in `FAIRNESS_TIERS` are shifted right by this many bits.
-    node_limit_shift: u32,
+    pool: Arc<BufferPool<DatabaseName>>,
+    large_release: Arc<Notify>,
+    /// What the first of `FAIRNESS_TIERS` allows. Each `node_bytes` is scaled in proportion.
+    max_bytes: usize,
 }
 
 /// A part of the budget, which is returned on drop.
 pub struct Reservation {
-    budget: Arc<MemoryBudget>,
-    database: DatabaseName,
-    byte_count: usize,
+    // The fields drop in this order, so a waiter finds the memory free.
+    _buffer: BufferReservation<DatabaseName>,
+    _large_release: Option<NotifyOnDrop>,
+}
+
+struct NotifyOnDrop(Arc<Notify>);
+
+impl Drop for NotifyOnDrop {
+    fn drop(&mut self) {
+        self.0.notify_waiters();
+    }
+}
+
+impl Default for MemoryBudget {
+    fn default() -> Self {
+        Self::new(get_memory_plan().client_buffer_bytes, FAIRNESS_TIERS[0].node_bytes)
+    }
 }
 
 impl MemoryBudget {
+    fn new(guaranteed_bytes: u64, default_max_bytes: usize) -> Self {
+        let max_bytes = get_memory_plan().scale_limit(default_max_bytes);
+        Self {
+            pool: BufferPool::new(guaranteed_bytes as usize),
+            large_release: Arc::default(),
+            // An owner must be able to receive all that this node forwards.
+            max_bytes: max_bytes.min(flotilla_peer::MAX_PENDING_BYTES / 10 * 9),
+        }
+    }
+
     /// Returns a budget of half the size, for what WebSockets keep between requests. Idle clients hold that
     /// for hours, so it must not count against requests.
     pub fn for_socket_state() -> Self {
-        Self { node_limit_shift: 1, ..Self::default() }
+        Self::new(get_memory_plan().socket_state_bytes, FAIRNESS_TIERS[0].node_bytes / 2)
     }
 
     /// Reserves memory for a stream or a stored SQL text, without waiting.
@@ -99,7 +113,7 @@ impl MemoryBudget {
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.usage.lock().node_bytes
+        self.pool.get_used_bytes()
     }
 
     /// Reserves memory for a request body. A large one waits up to `WAIT_TIMEOUT` for it.
@@ -182,54 +196,23 @@ impl MemoryBudget {
         limit: UsageLimit,
         pressure: MemoryPressure,
     ) -> Option<Reservation> {
-        let mut usage = self.usage.lock();
-        let database_bytes = usage.database_bytes.get(database).copied().unwrap_or(0);
-        let is_within = |limit: &UsageLimit| {
-            database_bytes + byte_count <= limit.database_bytes
-                && usage.node_bytes + byte_count <= limit.node_bytes >> self.node_limit_shift
+        let tiers = match pressure {
+            MemoryPressure::Normal => &FAIRNESS_TIERS[..],
+            MemoryPressure::High => &FAIRNESS_TIERS[..2],
+            MemoryPressure::Critical => &[],
         };
-        let tier_count = match pressure {
-            MemoryPressure::Normal => FAIRNESS_TIERS.len(),
-            MemoryPressure::High => 2,
-            MemoryPressure::Critical => 0,
+        let compute_limit = |database_bytes| {
+            let tier = tiers.iter().find(|tier| database_bytes <= tier.database_bytes)?;
+            let node_bytes = tier.node_bytes.min(limit.node_bytes);
+            (database_bytes <= limit.database_bytes)
+                .then(|| node_bytes * self.max_bytes / FAIRNESS_TIERS[0].node_bytes)
         };
-        if !is_within(&limit) || !FAIRNESS_TIERS[..tier_count].iter().any(is_within) {
-            return None;
-        }
-        usage.node_bytes += byte_count;
-        usage.database_bytes.insert(database.clone(), database_bytes + byte_count);
-        Some(Reservation { budget: self.clone(), database: database.clone(), byte_count })
+        Some(Reservation {
+            _buffer: self.pool.try_reserve(database, byte_count, compute_limit)?,
+            _large_release: (byte_count > LARGE_REQUEST_BYTES)
+                .then(|| NotifyOnDrop(self.large_release.clone())),
+        })
     }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        let mut usage = self.budget.usage.lock();
-        usage.node_bytes -= self.byte_count;
-        let database_bytes =
-            usage.database_bytes.get_mut(&self.database).expect("a reservation has a usage entry");
-        *database_bytes -= self.byte_count;
-        if *database_bytes == 0 {
-            usage.database_bytes.remove(&self.database);
-        }
-        drop(usage);
-        if self.byte_count > LARGE_REQUEST_BYTES {
-            self.budget.large_release.notify_waiters();
-        }
-    }
-}
-
-/// Returns `bytes`, which keeps `reservation` until its last clone is dropped.
-pub fn attach_reservation(bytes: impl Into<Bytes>, reservation: impl Send + 'static) -> Bytes {
-    struct Owner<R>(Bytes, R);
-
-    impl<R> AsRef<[u8]> for Owner<R> {
-        fn as_ref(&self) -> &[u8] {
-            &self.0
-        }
-    }
-
-    Bytes::from_owner(Owner(bytes.into(), reservation))
 }
 
 #[cfg(test)]
@@ -274,7 +257,7 @@ mod tests {
 
         drop(reservations);
         assert_eq!(budget.get_used_bytes(), 0);
-        assert!(budget.usage.lock().database_bytes.is_empty());
+        assert_eq!(budget.pool.get_account_count(), 0);
     }
 
     #[tokio::test]
@@ -314,25 +297,6 @@ mod tests {
         assert!(is_kept(35_000, MemoryPressure::Critical));
         assert!(
             is_kept(4 << 20, MemoryPressure::Normal) && !is_kept(4 << 20, MemoryPressure::High)
-        );
-    }
-
-    /// It leaves out the smaller pools, whose limits other crates keep private.
-    #[test]
-    #[should_panic(expected = "known issue: the limits of the pools exceed the memory bound")]
-    fn limits_of_the_pools_fit_in_the_memory_bound() {
-        const MEMORY_BOUND_BYTES: u64 = 4_000_000_000;
-        const SQL_THREAD_BYTES: usize = 1024 * 1_500_000;
-        let config = flotilla_node::NodeConfig::new(String::new());
-        let sql_bytes =
-            config.engine.memory.base_pool_bytes + config.engine.memory.burst_pool_bytes;
-        let buffer_bytes = FAIRNESS_TIERS[0].node_bytes * 3 / 2;
-        let total_bytes = 2 * config.max_backlog_bytes
-            + config.memory_cache_bytes
-            + (sql_bytes + buffer_bytes + SQL_THREAD_BYTES) as u64;
-        assert!(
-            total_bytes <= MEMORY_BOUND_BYTES,
-            "known issue: the limits of the pools exceed the memory bound, with {total_bytes} bytes"
         );
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use flotilla_budget::{MemoryOptions, MemoryPlan, get_memory_plan};
 use flotilla_format::DEFAULT_SHARD_COUNT;
 use flotilla_node::NodeConfig;
 use humantime::Duration as DurationText;
@@ -169,13 +170,17 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().engine.idle_timeout.into())]
     stream_idle_timeout: DurationText,
 
-    /// Limit on commits that are not yet in snapshots; writers wait at the limit
-    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().max_backlog_bytes))]
-    max_backlog: ByteSize,
+    /// Limit on the resident size, from which the sizes of all memory pools follow; at least 2GB [default: 4GB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
 
-    /// Size of the page cache in memory
-    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(get_defaults().memory_cache_bytes))]
-    memory_cache: ByteSize,
+    /// Limit on commits that are not yet in snapshots; writers wait at the limit [default: 768MiB with 4GB of --memory]
+    #[arg(long, value_name = "SIZE")]
+    max_backlog: Option<ByteSize>,
+
+    /// Size of the page cache in memory [default: 256MiB with 4GB of --memory]
+    #[arg(long, value_name = "SIZE")]
+    memory_cache: Option<ByteSize>,
 
     /// Memory for the compiled statements and cached pages of busy databases' connections
     #[arg(long, hide = true, value_name = "SIZE")]
@@ -191,17 +196,16 @@ pub struct TuningArguments {
 }
 
 impl TuningArguments {
-    /// Returns the limit on the resident size. It grows with the options that exceed their defaults.
-    pub fn compute_memory_bound(&self) -> u64 {
-        let defaults = get_defaults();
-        let backlog_bytes = self.max_backlog.as_u64().saturating_sub(defaults.max_backlog_bytes);
-        let cache_bytes = self.memory_cache.as_u64().saturating_sub(defaults.memory_cache_bytes);
-        let added_bytes = backlog_bytes.saturating_add(cache_bytes).saturating_mul(2);
-        added_bytes.saturating_add(ByteSize::gb(4).as_u64())
+    pub fn create_memory_plan(&self) -> Result<MemoryPlan> {
+        let [memory_bytes, backlog_bytes, page_cache_bytes] =
+            [self.memory, self.max_backlog, self.memory_cache]
+                .map(|size| size.map(|size| size.as_u64()));
+        ensure!(backlog_bytes != Some(0), "--max-backlog must be greater than 0");
+        MemoryPlan::new(MemoryOptions { memory_bytes, backlog_bytes, page_cache_bytes })
+            .map_err(anyhow::Error::msg)
     }
 
     pub fn build_config(&self, peer_address: String, client_url: String) -> Result<NodeConfig> {
-        ensure!(self.max_backlog.as_u64() > 0, "--max-backlog must be greater than 0");
         let mut defaults = NodeConfig::new(peer_address);
         defaults.engine.statement_timeout = self.statement_timeout.into();
         defaults.engine.transaction_timeout = self.transaction_timeout.into();
@@ -218,8 +222,8 @@ impl TuningArguments {
             segment_period: self.segment_period.into(),
             snapshot_period: self.snapshot_period.into(),
             request_timeout: self.request_timeout.into(),
-            max_backlog_bytes: self.max_backlog.as_u64(),
-            memory_cache_bytes: self.memory_cache.as_u64(),
+            max_backlog_bytes: get_memory_plan().backlog_bytes,
+            memory_cache_bytes: get_memory_plan().page_cache_bytes,
             disk_cache_bytes: self.disk_cache.as_u64(),
             ..defaults
         })

@@ -10,7 +10,7 @@ use flotilla_format::ReceiptKey;
 use hashlink::LinkedHashMap;
 use parking_lot::Mutex;
 
-const CAPACITY_BYTES: usize = 32 << 20;
+const CAPACITY_BYTES: usize = flotilla_budget::fixed::KEYED_OUTCOME_BYTES;
 /// A larger response would evict too many others.
 const MAX_RESPONSE_BYTES: usize = CAPACITY_BYTES / 8;
 /// An entry's memory apart from its response, with a key of the greatest length.

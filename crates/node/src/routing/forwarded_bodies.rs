@@ -1,32 +1,32 @@
 //! Bounds the memory of forwarded SQL requests that the engine has not yet decoded, for all senders together.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_budget::{BufferPool, attach_reservation, get_memory_plan};
 use flotilla_format::DatabaseName;
 use flotilla_runtime::MemoryPressure;
-use parking_lot::Mutex;
 
+/// For the default memory.
 const MAX_TOTAL_BYTES: usize = 256 << 20;
 /// Per database, as in the client port.
 const MAX_BYTES_UNDER_PRESSURE: usize = 2 << 20;
 /// A body up to this size is smaller than its task, and is not counted.
 const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
-pub(super) struct ForwardedBodies(Arc<Mutex<Usage>>);
-
-#[derive(Default)]
-struct Usage {
-    total_bytes: usize,
-    database_bytes: BTreeMap<DatabaseName, usize>,
+pub(super) struct ForwardedBodies {
+    pool: Arc<BufferPool<DatabaseName>>,
+    max_bytes: usize,
 }
 
-struct CountedBody {
-    usage: Arc<Mutex<Usage>>,
-    database: DatabaseName,
-    body: Bytes,
+impl Default for ForwardedBodies {
+    fn default() -> Self {
+        let plan = get_memory_plan();
+        Self {
+            pool: BufferPool::new(plan.forwarded_body_bytes as usize),
+            max_bytes: plan.scale_limit(MAX_TOTAL_BYTES),
+        }
+    }
 }
 
 impl ForwardedBodies {
@@ -41,42 +41,16 @@ impl ForwardedBodies {
         if body.len() <= MAX_UNCOUNTED_BYTES {
             return Some(body);
         }
-        let mut usage = self.0.lock();
-        let database_bytes = usage.database_bytes.get(database).unwrap_or(&0) + body.len();
-        let is_allowed = match pressure {
-            MemoryPressure::Normal => true,
-            MemoryPressure::High => database_bytes <= MAX_BYTES_UNDER_PRESSURE,
-            MemoryPressure::Critical => false,
+        let compute_limit = |database_bytes| {
+            let is_allowed = match pressure {
+                MemoryPressure::Normal => true,
+                MemoryPressure::High => database_bytes <= MAX_BYTES_UNDER_PRESSURE,
+                MemoryPressure::Critical => false,
+            };
+            self.max_bytes.checked_sub(database_bytes).filter(|_| is_allowed)
         };
-        if !is_allowed || usage.total_bytes + body.len() + database_bytes > MAX_TOTAL_BYTES {
-            return None;
-        }
-        usage.total_bytes += body.len();
-        usage.database_bytes.insert(database.clone(), database_bytes);
-        Some(Bytes::from_owner(CountedBody {
-            usage: self.0.clone(),
-            database: database.clone(),
-            body,
-        }))
-    }
-}
-
-impl AsRef<[u8]> for CountedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
-}
-
-impl Drop for CountedBody {
-    fn drop(&mut self) {
-        let usage = &mut *self.usage.lock();
-        usage.total_bytes -= self.body.len();
-        let database_bytes =
-            usage.database_bytes.get_mut(&self.database).expect("the body is counted");
-        *database_bytes -= self.body.len();
-        if *database_bytes == 0 {
-            usage.database_bytes.remove(&self.database);
-        }
+        let reservation = self.pool.try_reserve(database, body.len(), compute_limit)?;
+        Some(attach_reservation(body, reservation))
     }
 }
 
@@ -111,7 +85,6 @@ mod tests {
         assert!((MAX_TOTAL_BYTES / 2..MAX_TOTAL_BYTES).contains(&(admitted.len() * body.len())));
         assert!(admit_body(0).is_none() && admit_body(100).is_some());
         drop(admitted);
-        let usage = bodies.0.lock();
-        assert!(usage.total_bytes == 0 && usage.database_bytes.is_empty());
+        assert_eq!((bodies.pool.get_used_bytes(), bodies.pool.get_account_count()), (0, 0));
     }
 }

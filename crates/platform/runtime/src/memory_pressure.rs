@@ -1,5 +1,5 @@
-//! How close the process is to its memory bound. The limits of all pools together exceed that bound,
-//! since they are rarely full at once, so each pool also obeys this level.
+//! How close the process is to its memory bound. No pool counts threads, connections or the allocator's free
+//! pages, so each pool also obeys this level.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_budget::get_memory_plan;
 use flotilla_sqlite::{MemoryLimits, ScratchSpace};
 
 /// The engine's limits. docs/limits.md states the defaults.
@@ -48,8 +49,8 @@ impl Default for EngineConfig {
             max_streams_per_database: 256,
             max_readers_per_database: 4,
             max_restarted_requests: 128,
-            connection_pool_bytes: 384 << 20,
-            retained_connection_bytes: 192 << 20,
+            connection_pool_bytes: get_memory_plan().scale_limit(384 << 20),
+            retained_connection_bytes: get_memory_plan().scale_limit(192 << 20),
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use flotilla_budget::{MemoryPool, Priority, get_memory_plan};
 use flotilla_runtime::{MemoryPressure, get_memory_pressure, is_memory_exhausted};
 use parking_lot::Mutex;
 
@@ -40,12 +41,13 @@ pub struct MemoryLimits {
 
 impl Default for MemoryLimits {
     fn default() -> Self {
+        let plan = get_memory_plan();
         Self {
             max_bytes_per_database: 256 * MIB,
             base_bytes_per_database: 2 * MIB,
-            base_pool_bytes: 512 * MIB,
-            burst_pool_bytes: 384 * MIB,
-            burst_reserve_bytes: 128 * MIB,
+            base_pool_bytes: plan.sql_bytes as usize,
+            burst_pool_bytes: plan.scale_limit(384 * MIB),
+            burst_reserve_bytes: plan.scale_limit(128 * MIB),
         }
     }
 }
@@ -70,8 +72,9 @@ pub enum MemoryLimitError {
 /// The memory of all databases of a node.
 pub struct MemoryBudget {
     limits: MemoryLimits,
-    base_bytes: AtomicUsize,
-    burst_bytes: AtomicUsize,
+    base_pool: MemoryPool,
+    /// All of it is the process's shared memory.
+    burst_pool: MemoryPool,
     scratch_space: Option<Arc<ScratchSpace>>,
 }
 
@@ -87,8 +90,8 @@ impl MemoryBudget {
     ) -> Arc<Self> {
         Arc::new(Self {
             limits,
-            base_bytes: AtomicUsize::new(0),
-            burst_bytes: AtomicUsize::new(0),
+            base_pool: MemoryPool::new(limits.base_pool_bytes),
+            burst_pool: MemoryPool::new(0),
             scratch_space,
         })
     }
@@ -124,11 +127,11 @@ impl MemoryBudget {
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.base_bytes.load(Relaxed) + self.burst_bytes.load(Relaxed)
+        self.base_pool.get_used_bytes() + self.burst_pool.get_used_bytes()
     }
 
     pub fn get_base_bytes(&self) -> usize {
-        self.base_bytes.load(Relaxed)
+        self.base_pool.get_used_bytes()
     }
 }
 
@@ -184,7 +187,7 @@ impl MemoryAccount {
 
     pub(crate) fn is_burst_pool_contended(&self) -> bool {
         get_memory_pressure() != MemoryPressure::Normal
-            || self.budget.burst_bytes.load(Relaxed) > self.budget.limits.burst_pool_bytes / 2
+            || self.budget.burst_pool.get_used_bytes() > self.budget.limits.burst_pool_bytes / 2
     }
 
     /// Returns the size up to which a pooled connection may bring compiled statements. While the burst pool may refuse
@@ -232,18 +235,20 @@ impl MemoryAccount {
             }
             _ => 0,
         };
-        let try_add = |pool: &AtomicUsize, increase: usize, limit: usize| {
-            let add =
-                |used: usize| Some(used + increase).filter(|&sum| !is_enforced || sum <= limit);
-            increase == 0 || pool.try_update(Relaxed, Relaxed, add).is_ok()
+        let try_add = |pool: &MemoryPool, increase: usize, limit: usize| {
+            increase == 0
+                || match is_enforced {
+                    true => pool.try_add_bytes(increase, limit, Priority::Low),
+                    false => pool.try_add_bytes(increase, usize::MAX, Priority::Essential),
+                }
         };
         let headroom_bytes = compute_headroom(limits.base_pool_bytes, new_used_bytes, is_for_queue);
         let base_limit = limits.base_pool_bytes - headroom_bytes;
-        if !try_add(&budget.base_bytes, new_base - old_base, base_limit) {
+        if !try_add(&budget.base_pool, new_base - old_base, base_limit) {
             return Err(MemoryLimitError::Node { pool_bytes: base_limit });
         }
-        if !try_add(&budget.burst_bytes, new_burst - old_burst, burst_limit) {
-            budget.base_bytes.fetch_sub(new_base - old_base, Relaxed);
+        if !try_add(&budget.burst_pool, new_burst - old_burst, burst_limit) {
+            budget.base_pool.subtract_bytes(new_base - old_base);
             let limit_bytes = self.max_bytes;
             return Err(match self.is_throttled() {
                 true => MemoryLimitError::Throttled { limit_bytes, pool_limit_bytes: burst_limit },
@@ -263,9 +268,9 @@ impl MemoryAccount {
         let (old_base, old_burst) = self.split_usage(*used_bytes);
         *used_bytes -= size_bytes;
         let (new_base, new_burst) = self.split_usage(*used_bytes);
-        self.budget.base_bytes.fetch_sub(old_base - new_base, Relaxed);
+        self.budget.base_pool.subtract_bytes(old_base - new_base);
         if old_burst > 0 {
-            self.budget.burst_bytes.fetch_sub(old_burst - new_burst, Relaxed);
+            self.budget.burst_pool.subtract_bytes(old_burst - new_burst);
         }
     }
 }

@@ -50,7 +50,7 @@ impl Account {
 
     /// Counts `bytes` that cannot be refused, such as a replayed record, whatever the limit.
     pub fn force_charge(self: &Arc<Self>, kind: Kind, bytes: u64) -> Charge {
-        self.budget.get_counter(kind).fetch_add(bytes, SeqCst);
+        self.budget.get_pool(kind).force_add_bytes(bytes as usize);
         self.create_charge(kind, bytes)
     }
 

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::limits::Limits;
-use crate::{Account, Charge, Kind};
+use crate::plan::get_shared_memory_bytes;
+use crate::{Account, Charge, Kind, MemoryPool, Priority};
 
 /// A full budget has at most this multiple of its size in page versions that a replay applies and then replaces.
 const MAX_OVERWRITE_RATIO: u64 = 4;
@@ -43,9 +44,10 @@ struct Waiter {
 
 pub struct WriteBudget {
     limits: Limits,
-    /// Without `inherited_bytes`.
-    used_bytes: AtomicU64,
-    inherited_bytes: AtomicU64,
+    /// Its limit is guaranteed.
+    own_pool: MemoryPool,
+    /// It is part of the shared memory, but a takeover does not wait for other pools to free that.
+    inherited_pool: MemoryPool,
     pub(crate) bytes_by_kind: [AtomicU64; Kind::ALL.len()],
     is_paused: AtomicBool,
     /// In order of arrival.
@@ -58,8 +60,8 @@ impl WriteBudget {
     pub fn new(max_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
             limits: Limits { max_bytes },
-            used_bytes: AtomicU64::new(0),
-            inherited_bytes: AtomicU64::new(0),
+            own_pool: MemoryPool::new(max_bytes as usize),
+            inherited_pool: MemoryPool::new(0),
             bytes_by_kind: Default::default(),
             is_paused: AtomicBool::new(false),
             waiters: Mutex::default(),
@@ -77,7 +79,7 @@ impl WriteBudget {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.used_bytes.load(SeqCst)
+        self.own_pool.get_used_bytes() as u64
     }
 
     pub fn get_max_inherited_bytes(&self) -> u64 {
@@ -102,7 +104,7 @@ impl WriteBudget {
     }
 
     fn get_inherited_bytes(&self) -> u64 {
-        self.inherited_bytes.load(SeqCst)
+        self.inherited_pool.get_used_bytes() as u64
     }
 
     /// Returns whether a planned move leaves half of the inherited bytes to takeovers, and its databases
@@ -123,7 +125,7 @@ impl WriteBudget {
     pub fn get_shortage_bytes(&self) -> u64 {
         let compute_shortage = |waiter: &Waiter| {
             let account = waiter.account.upgrade().filter(|_| !waiter.sender.is_closed())?;
-            let used_bytes = self.get_counter(waiter.demand.get_kind()).load(SeqCst);
+            let used_bytes = self.get_pool(waiter.demand.get_kind()).get_used_bytes() as u64;
             let missing_bytes =
                 used_bytes.saturating_add_signed(-self.compute_max_usage(&account, waiter.demand));
             Some(missing_bytes - account.get_used_bytes().min(missing_bytes / 2))
@@ -154,6 +156,7 @@ impl WriteBudget {
             let bytes = self.bytes_by_kind[kind as usize].load(SeqCst);
             metrics::gauge!("flotilla_write_budget_bytes", "kind" => label).set(bytes as f64);
         }
+        metrics::gauge!("flotilla_shared_memory_bytes").set(get_shared_memory_bytes() as f64);
         let backlog_bytes = self.get_used_bytes() + self.get_inherited_bytes();
         metrics::gauge!("flotilla_backlog_bytes").set(backlog_bytes as f64);
         metrics::gauge!("flotilla_write_budget_limit_bytes").set(self.limits.max_bytes as f64);
@@ -162,7 +165,7 @@ impl WriteBudget {
 
     pub(crate) fn release_bytes(&self, kind: Kind, bytes: u64) {
         self.bytes_by_kind[kind as usize].fetch_sub(bytes, SeqCst);
-        self.get_counter(kind).fetch_sub(bytes, SeqCst);
+        self.get_pool(kind).subtract_bytes(bytes as usize);
         if self.waiter_count.load(SeqCst) > 0 {
             self.release_signal.notify_one();
         }
@@ -192,9 +195,8 @@ impl WriteBudget {
         self.waiter_count.store(waiters.len(), SeqCst);
     }
 
-    /// Returns the usage of the limit that applies to `kind`.
-    pub(crate) fn get_counter(&self, kind: Kind) -> &AtomicU64 {
-        if kind == Kind::Inherited { &self.inherited_bytes } else { &self.used_bytes }
+    pub(crate) fn get_pool(&self, kind: Kind) -> &MemoryPool {
+        if kind == Kind::Inherited { &self.inherited_pool } else { &self.own_pool }
     }
 
     /// Returns the highest usage at which `demand` is admitted, which may be negative.
@@ -254,8 +256,10 @@ impl Account {
             let is_admitted = budget.get_used_bytes() <= max_used_bytes;
             return is_admitted.then(|| Charge::create_empty(self));
         };
-        let add_bytes = |used_bytes| (used_bytes <= max_used_bytes).then_some(used_bytes + bytes);
-        budget.get_counter(demand.get_kind()).try_update(SeqCst, SeqCst, add_bytes).ok()?;
+        let (pool, limit_bytes) =
+            (budget.get_pool(demand.get_kind()), max_used_bytes.saturating_add(bytes));
+        pool.try_add_bytes(bytes as usize, limit_bytes as usize, Priority::Essential)
+            .then_some(())?;
         self.last_commit_bytes.store(bytes, SeqCst);
         Some(self.create_charge(demand.get_kind(), bytes))
     }

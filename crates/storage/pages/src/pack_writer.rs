@@ -16,7 +16,7 @@ use crate::{Layer, PackSet, PageStore};
 const PACK_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 4;
 /// The buffers of all snapshots of a node, from the compression of a layer to the end of the upload.
-pub(crate) const SNAPSHOT_BUFFER_BYTES: usize = 96 << 20;
+pub(crate) const SNAPSHOT_BUFFER_BYTES: usize = flotilla_budget::fixed::SNAPSHOT_BUFFER_BYTES;
 
 struct OpenPack {
     id: PackId,

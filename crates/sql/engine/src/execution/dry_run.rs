@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_budget::fixed::DRY_RUN_BYTES;
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::{MemoryLimits, Session};
 
@@ -21,8 +22,8 @@ pub(crate) const MAX_DRY_RUNS: usize = 128;
 /// Of all dry runs, each of which counts as a database. One that needs more is a scan, which reads ahead.
 pub(crate) const DRY_RUN_MEMORY_LIMITS: MemoryLimits = MemoryLimits {
     max_bytes_per_database: 16 << 20,
-    base_bytes_per_database: 512 << 10,
-    base_pool_bytes: MAX_DRY_RUNS * (512 << 10),
+    base_bytes_per_database: DRY_RUN_BYTES / MAX_DRY_RUNS,
+    base_pool_bytes: DRY_RUN_BYTES,
     burst_pool_bytes: 64 << 20,
     burst_reserve_bytes: 0,
 };

@@ -1,6 +1,7 @@
 //! The response under construction, within the limits on its size and on memory.
 
 use bytes::Bytes;
+use flotilla_budget::attach_reservation;
 use flotilla_hrana::{Column, Error, ResponseWriter, ValueRef};
 use flotilla_runtime::Runtime;
 use flotilla_sqlite::{Reservation, Statement};
@@ -21,18 +22,6 @@ pub(super) struct Output {
     runtime: Runtime,
     reservation: Reservation,
     max_bytes: usize,
-}
-
-/// A response that stays in the database's account until a slow client has read it.
-struct ReservedBody {
-    body: Vec<u8>,
-    _reservation: Reservation,
-}
-
-impl AsRef<[u8]> for ReservedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
 }
 
 pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
@@ -111,7 +100,8 @@ impl Output {
             return (body.into(), Some(self.reservation));
         }
         self.reservation.shrink(body.len());
-        (Bytes::from_owner(ReservedBody { body, _reservation: self.reservation }), None)
+        // It stays in the database's account until a slow client has read it.
+        (attach_reservation(body, self.reservation), None)
     }
 
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The input of all running batches.
-const MEMORY_BYTES: u64 = 48 << 20;
+const MEMORY_BYTES: u64 = flotilla_budget::fixed::MERGE_BYTES as u64;
 /// A batch counts as at least this, which limits their number.
 const MIN_BATCH_BYTES: u64 = 2 << 20;
 /// Merges of idle databases may write one part in this many of the bytes that snapshots have written.
