@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
-use flotilla_pages::CacheDevice;
+use flotilla_pages::{CacheDevice, Extent};
 use flotilla_system::suspend_job_during;
 use parking_lot::Mutex;
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -38,8 +38,12 @@ impl CacheDevice for CacheFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let (file, bytes) = (self.file.clone(), bytes.to_vec());
-        self.threads.run_call(compute_timeout(bytes.len()), move || file.write_at(&bytes, offset))
+        self.write_extents(bytes.to_vec(), vec![(offset, 0..bytes.len())])
+    }
+
+    fn write_extents(&self, bytes: Vec<u8>, extents: Vec<Extent>) -> io::Result<()> {
+        let (file, timeout) = (self.file.clone(), compute_timeout(bytes.len()));
+        self.threads.run_call(timeout, move || file.write_extents(bytes, extents))
     }
 }
 

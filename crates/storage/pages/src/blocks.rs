@@ -164,21 +164,6 @@ impl PageStore {
         blocks.into_iter().filter(|block| !self.is_block_cached(block)).collect()
     }
 
-    /// Caches a layer that this node has just written.
-    pub(crate) fn cache_layer(&self, layer: &LayerRef, bytes: &[u8]) {
-        for (block, bytes) in bytes.chunks(BLOCK_BYTES).enumerate() {
-            self.write_to_disk(get_block_position(layer, block), bytes);
-        }
-    }
-
-    pub(crate) fn write_to_disk(&self, position: PackPosition, bytes: &[u8]) {
-        match self.disk.write_block(bytes) {
-            Ok(Some(disk_block)) => self.disk_blocks.insert(position, Arc::new(disk_block)),
-            Ok(None) => {}
-            Err(_) => metrics::counter!("flotilla_cache_disk_errors_total").increment(1),
-        }
-    }
-
     pub(crate) fn evict_layer(&self, layer: &LayerRef) {
         self.indexes.remove(&(layer.pack, layer.offset));
         for block in 0..get_block_count(layer) {

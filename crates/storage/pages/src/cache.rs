@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::blocks::BLOCK_BYTES;
 use crate::disk::{Disk, DiskBlock};
+use crate::disk_writes::UnwrittenBlock;
 use crate::fetches::Fetch;
 use crate::layer::OpenLayer;
 use crate::loader::MissHistory;
@@ -81,6 +82,7 @@ pub struct PageStore {
     pub(crate) fetches: Mutex<BTreeMap<PackPosition, Fetch>>,
     pub(crate) open_layers: Mutex<BTreeMap<PackPosition, OpenLayer>>,
     pub(crate) retains_closed_layers: AtomicBool,
+    pub(crate) unwritten_blocks: Mutex<Vec<UnwrittenBlock>>,
     pub(crate) disk_write_permits: Semaphore,
     /// One for each byte of `SNAPSHOT_BUFFER_BYTES`.
     pub(crate) snapshot_buffer_permits: Arc<Semaphore>,
@@ -114,6 +116,7 @@ impl PageStore {
             fetches: Mutex::default(),
             open_layers: Mutex::default(),
             retains_closed_layers: AtomicBool::new(false),
+            unwritten_blocks: Mutex::default(),
             disk_write_permits: Semaphore::new(MAX_CONCURRENT_DISK_WRITES),
             snapshot_buffer_permits: Arc::new(Semaphore::new(SNAPSHOT_BUFFER_BYTES)),
             load_permits: Arc::new(Semaphore::new(MAX_LOADING_BLOCKS)),

@@ -49,7 +49,7 @@ pub(crate) fn split_into_requests<T>(
 impl PageStore {
     /// Starts to fetch those of `blocks` that are not being fetched, and returns a result for each block.
     ///
-    /// A `permit` is held until the disk has the blocks, so that prefetching runs at the disk's speed.
+    /// A `permit` is held while the disk is behind, so that prefetching runs at the disk's speed.
     /// Without one they are written later, or never if the disk is too far behind.
     pub(crate) fn fetch_blocks(
         self: &Arc<Self>,
@@ -100,13 +100,7 @@ impl PageStore {
             drop(sender.send(result));
         }
         drop(response);
-        let _write_permit = self.disk_write_permits.acquire().await;
-        for (block, bytes) in writes {
-            match bytes.or_else(|| self.get_recent_block(block.get_position())) {
-                Some(bytes) => self.write_to_disk(block.get_position(), &bytes),
-                None => metrics::counter!("flotilla_cache_skipped_writes_total").increment(1),
-            }
-        }
+        self.write_fetched_blocks(writes, permit).await;
     }
 
     /// Reads all of `layer` at the pace of compaction, without the cache. It is a task of its own, since a

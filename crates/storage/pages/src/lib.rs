@@ -8,6 +8,7 @@ mod cache;
 mod device;
 mod disk;
 mod disk_index;
+mod disk_writes;
 mod fetches;
 mod flush;
 mod layer;
@@ -23,7 +24,7 @@ mod version;
 mod working_set;
 
 pub use cache::{CacheConfig, PageError, PageStore};
-pub use device::{CacheDevice, NoCacheDevice};
+pub use device::{CacheDevice, Extent, NoCacheDevice};
 pub use disk_index::has_disk_index;
 pub use layer::{Layer, Layers, PackReference, PackSet};
 pub use merge::{Merge, MergedLayer, Replacement};

@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flotilla_format::{Epoch, LayerBuilder, LayerRef, PackId};
 use flotilla_runtime::Pool;
 use flotilla_store::Store;
@@ -22,6 +23,7 @@ struct OpenPack {
     id: PackId,
     pack: PackReference,
     bytes: Vec<u8>,
+    layers: Vec<Arc<Layer>>,
     memory_permits: Vec<OwnedSemaphorePermit>,
 }
 
@@ -100,6 +102,7 @@ impl<'a> PackWriter<'a> {
                 id,
                 pack: self.packs.open_pack(id, 0),
                 bytes: Vec::new(),
+                layers: Vec::new(),
                 memory_permits: Vec::new(),
             }
         });
@@ -107,9 +110,8 @@ impl<'a> PackWriter<'a> {
         open_pack.memory_permits.extend(permit.and_then(|mut permit| {
             permit.split(permit.num_permits().min(reference.length as usize))
         }));
-        let layer_bytes = &open_pack.bytes[reference.offset as usize..];
         let layer = self.packs.open_layer(reference);
-        self.packs.get_page_store().cache_layer(&reference, layer_bytes);
+        open_pack.layers.push(layer.clone());
         if open_pack.bytes.len() >= PACK_BYTES {
             self.start_upload();
         }
@@ -131,15 +133,17 @@ impl<'a> PackWriter<'a> {
     }
 
     fn start_upload(&mut self) {
-        let Some(OpenPack { pack, bytes, memory_permits, .. }) = self.open_pack.take() else {
+        let Some(OpenPack { pack, bytes, layers, memory_permits, .. }) = self.open_pack.take()
+        else {
             return;
         };
         self.written_bytes += bytes.len() as u64;
         pack.set_size(bytes.len() as u32);
         metrics::counter!("flotilla_layer_bytes_total").increment(bytes.len() as u64);
-        let store = self.store.clone();
+        let (store, bytes) = (self.store.clone(), Bytes::from(bytes));
+        self.get_page_store().cache_layers(&layers, &bytes);
         let upload = async move {
-            store.put(pack.get_key(), bytes.into()).await;
+            store.put(pack.get_key(), bytes).await;
             drop(memory_permits);
         };
         self.uploads.push_back(self.store.get_runtime().run_on(Pool::Background, upload).boxed());

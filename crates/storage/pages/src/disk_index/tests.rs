@@ -86,9 +86,9 @@ fn list_slots(page_store: &PageStore) -> BTreeMap<PackPosition, Box<[u32]>> {
 fn save_cache(writes: &[(u8, usize)]) -> (Arc<File>, BTreeMap<PackPosition, Box<[u32]>>) {
     let file = Arc::new(tempfile::tempfile().unwrap());
     let page_store = open_page_store(&file, MAX_BYTES);
-    for &(pack, length) in writes {
-        page_store.write_to_disk(create_position(pack, 0), &vec![pack; length]);
-    }
+    page_store.write_to_disk(
+        writes.iter().map(|&(pack, length)| (create_position(pack, 0), vec![pack; length].into())),
+    );
     page_store.save_disk_index().unwrap();
     (file, list_slots(&page_store))
 }
@@ -96,7 +96,8 @@ fn save_cache(writes: &[(u8, usize)]) -> (Arc<File>, BTreeMap<PackPosition, Box<
 /// Overwrites all free slots with zeros.
 fn assert_each_slot_is_used_or_free(page_store: &PageStore) {
     let new_blocks: Vec<_> =
-        std::iter::from_fn(|| page_store.disk.write_block(&[0; SLOT_BYTES]).unwrap()).collect();
+        std::iter::from_fn(|| page_store.disk.write_blocks(&[&[0; SLOT_BYTES]]).unwrap().pop())
+            .collect();
     let mut slots: Vec<_> = list_slots(page_store).into_values().flatten().collect();
     slots.extend(new_blocks.iter().flat_map(|block| &block.slots));
     slots.sort_unstable();
@@ -175,7 +176,7 @@ fn only_blocks_of_open_layers_outlast_the_retention_time() {
     let page_store = open_page_store(&save_cache(&[]).0, MAX_BYTES);
     let positions = [(2, 100), (2, 32_868), (2, 99), (2, 40_100), (1, 100), (3, 100)]
         .map(|(pack, offset)| create_position(pack, offset));
-    positions.iter().for_each(|position| page_store.write_to_disk(*position, &[1]));
+    page_store.write_to_disk(positions.map(|position| (position, Bytes::from_static(&[1]))));
     let ((pack, offset), length) = (positions[0], 40_000);
     let (region, index_length, index_hash, page_count) = Default::default();
     let reference = LayerRef { region, pack, offset, length, index_length, index_hash, page_count };
