@@ -52,8 +52,10 @@ pub struct CacheConfig {
     pub disk_bytes: u64,
 }
 
-/// A page as of one layer that has it. Its hash is no identity, since tenants choose the bytes.
-pub(crate) type PageKey = (DatabaseId, PackPosition, u32);
+pub(crate) type PageKey = (DatabaseId, u32);
+/// A page as of one layer that has it. Its hash is no identity, since tenants choose the bytes. The layer is not
+/// part of the key, so that a newer image replaces an older one.
+pub(crate) type CachedPage = (PackPosition, Page);
 /// A pack, and the offset of a layer or block in it.
 pub(crate) type PackPosition = (PackId, u32);
 
@@ -72,7 +74,7 @@ impl<K, V> Weighter<K, V> for Weigher<V> {
 pub struct PageStore {
     /// On `Pool::Background`.
     pub(crate) store: Store,
-    pub(crate) pages: Cache<PageKey, Page>,
+    pub(crate) pages: Cache<PageKey, CachedPage>,
     pub(crate) indexes: Cache<PackPosition, Arc<LayerIndex>>,
     pub(crate) recent_blocks: Mutex<RecentBlocks>,
     pub(crate) disk_blocks: Cache<PackPosition, Arc<DiskBlock>>,
@@ -103,7 +105,7 @@ impl PageStore {
         let reserve_bytes = (config.disk_bytes / 32).max(BLOCK_BYTES as u64);
         let page_store = Arc::new(Self {
             store,
-            pages: create_cache(config.memory_bytes / 8 * 5, 4096, |page| page.len() as u64),
+            pages: create_cache(config.memory_bytes / 8 * 5, 4096, |(_, page)| page.len() as u64),
             indexes: create_cache(config.memory_bytes / 8, 2048, get_index_size),
             recent_blocks: Mutex::new(RecentBlocks::new(fetched_bytes)),
             disk_blocks: create_cache(

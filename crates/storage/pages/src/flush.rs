@@ -2,8 +2,9 @@
 //! freeing memory depends only on uploads.
 
 use crate::layer::get_region_layers;
+use crate::page_filter::PageFilter;
 use crate::region::RegionPages;
-use crate::{Layers, PackWriter, PageStore, Version};
+use crate::{Layer, Layers, PackWriter, Page, PageStore, Version};
 
 /// `PageStore::compression_ratio` is an average over about this many bytes of pages.
 const AVERAGING_BYTES: f64 = 64e6;
@@ -12,6 +13,21 @@ impl PageStore {
     /// Returns the expected size of `page_bytes` of changed pages in layers.
     pub fn estimate_layer_bytes(&self, page_bytes: u64) -> u64 {
         (page_bytes as f64 * *self.compression_ratio.lock()) as u64
+    }
+
+    /// Keeps those `pages` of the new `layer` in memory whose older images are there, since reads have needed them.
+    fn update_cached_pages(
+        &self,
+        version: &Version,
+        layer: &Layer,
+        pages: Vec<(u32, Option<Page>)>,
+    ) {
+        layer.page_filter.get_or_init(|| PageFilter::new(pages.iter().map(|(number, _)| *number)));
+        for (page_number, image) in pages {
+            let Some(image) = image else { continue };
+            let key = (version.database_id, page_number);
+            drop(self.pages.replace(key, (layer.get_position(), image), true));
+        }
     }
 
     fn record_flush(&self, page_bytes: usize, layer_bytes: u32) {
@@ -40,9 +56,11 @@ impl PackWriter<'_> {
                 // The layer, and its copy in the pack.
                 let page_bytes = pages.get_size();
                 let permit = self.reserve_memory(2 * page_bytes).await;
+                let images = pages.list_pages();
                 let builder = pages.encode().await;
                 let layer = self.add_reserved_layer(region, builder, Some(permit)).await;
                 self.get_page_store().record_flush(page_bytes, layer.reference.length);
+                self.get_page_store().update_cached_pages(version, &layer, images);
                 new_layers.push(layer);
             }
             new_layers.extend_from_slice(kept_layers);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use flotilla_format::keys::format_pack_key;
 use flotilla_format::{LayerRef, PackId, Sequence, ShardId};
@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 
 use crate::PageStore;
 use crate::cache::PackPosition;
+use crate::page_filter::PageFilter;
 
 struct Pack {
     key: String,
@@ -54,6 +55,8 @@ impl Drop for PackReference {
 pub struct Layer {
     pub reference: LayerRef,
     pub(crate) pack: PackReference,
+    /// Set once a flush has written the layer or a read has seen its index. It outlasts the cached index.
+    pub(crate) page_filter: OnceLock<Box<PageFilter>>,
     /// Set once `PageStore::load_initial_blocks` has run for a version that starts with this layer.
     pub(crate) initial_load: OnceCell<()>,
     /// Held during the fetch of the index, so that concurrent reads share it.
@@ -85,6 +88,7 @@ impl Layer {
         Arc::new(Self {
             reference,
             pack,
+            page_filter: OnceLock::new(),
             initial_load: OnceCell::new(),
             index_lock: ().into(),
             is_retained: false.into(),
@@ -94,6 +98,10 @@ impl Layer {
 
     pub(crate) fn get_position(&self) -> PackPosition {
         (self.reference.pack, self.reference.offset)
+    }
+
+    pub(crate) fn may_contain(&self, page_number: u32) -> bool {
+        self.page_filter.get().is_none_or(|filter| filter.may_contain(page_number))
     }
 
     pub fn get_pack_size(&self) -> u32 {
@@ -169,6 +177,7 @@ impl PackSet {
         Arc::new(Layer {
             reference,
             pack,
+            page_filter: OnceLock::new(),
             initial_load: OnceCell::new(),
             index_lock: ().into(),
             is_retained: false.into(),

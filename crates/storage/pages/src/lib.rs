@@ -15,6 +15,7 @@ mod layer;
 mod loader;
 mod merge;
 mod pack_writer;
+mod page_filter;
 mod prefetch;
 mod reader;
 mod recent_blocks;

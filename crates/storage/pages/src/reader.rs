@@ -11,6 +11,7 @@ use futures::FutureExt;
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count};
 use crate::layer::get_region_layers;
+use crate::page_filter::PageFilter;
 use crate::version::PageContent;
 use crate::{Layer, Page, PageError, PageStore, ReadHistory, Version};
 
@@ -23,7 +24,28 @@ enum OnMiss<'a> {
 impl PageStore {
     /// Returns the page if no store request is needed. It may read the disk.
     pub fn read_cached_page(self: &Arc<Self>, version: &Version, page_number: u32) -> Option<Page> {
-        self.find_page(version, page_number, OnMiss::Fail).now_or_never()?.ok()
+        self.find_decoded_page(version, page_number)
+            .or_else(|| self.find_page(version, page_number, OnMiss::Fail).now_or_never()?.ok())
+    }
+
+    /// Returns the page if memory has its image. This is the path of most reads, and needs no index.
+    fn find_decoded_page(&self, version: &Version, page_number: u32) -> Option<Page> {
+        if !(1..=version.page_count).contains(&page_number) {
+            return None;
+        }
+        match version.find_changed_page(page_number) {
+            Some(PageContent::Image(page)) => return Some(page),
+            Some(PageContent::Diff(_)) => return None,
+            None => {}
+        }
+        let layers = get_region_layers(&version.layers, version.get_region(page_number));
+        let layer = layers.iter().find(|layer| layer.may_contain(page_number))?;
+        self.get_layer_page(version, layer, page_number)
+    }
+
+    fn get_layer_page(&self, version: &Version, layer: &Layer, page_number: u32) -> Option<Page> {
+        let (position, page) = self.pages.get(&(version.database_id, page_number))?;
+        (position == layer.get_position()).then_some(page)
     }
 
     /// It may read the disk, so call it from a blocking job or from `Pool::Background`.
@@ -45,9 +67,8 @@ impl PageStore {
         if !(1..=version.page_count).contains(&page_number) {
             return Err(PageError::Missing(page_number));
         }
-        let replayed_diff = match version.changed_pages.get(&page_number).map(|page| &page.content)
-        {
-            Some(PageContent::Image(page)) => return Ok(page.clone()),
+        let replayed_diff = match version.find_changed_page(page_number) {
+            Some(PageContent::Image(page)) => return Ok(page),
             Some(PageContent::Diff(diff)) => Some(diff),
             None => None,
         };
@@ -64,24 +85,27 @@ impl PageStore {
         page_number: u32,
         on_miss: OnMiss<'_>,
     ) -> Result<Page, PageError> {
-        // The diffs that apply to the image, newest first, and the key of their result.
-        let (mut diffs, mut result_key) = (Vec::new(), None);
+        // The diffs that apply to the image, newest first, and the layer of their result.
+        let (mut diffs, mut result_position) = (Vec::new(), None);
         let layers = get_region_layers(&version.layers, version.get_region(page_number));
-        for layer in layers {
+        for layer in layers.iter().filter(|layer| layer.may_contain(page_number)) {
             let index = match (self.read_cached_index(layer), on_miss) {
                 (Some(index), _) => index,
                 (None, OnMiss::Fail) => return Err(PageError::NotCached),
                 (None, OnMiss::Fetch(_)) => {
                     self.refetch_small_database(&version.layers);
-                    drop(self.fetch_indexes(layers));
+                    drop(self.fetch_indexes(
+                        layers.iter().filter(|layer| layer.may_contain(page_number)),
+                    ));
                     // Boxed, so that the future of a cache hit is small.
                     Box::pin(self.fetch_index(layer)).await?
                 }
             };
+            let page_numbers = index.0.iter().map(|entry| entry.page_number);
+            layer.page_filter.get_or_init(|| PageFilter::new(page_numbers));
             let Some(entry) = index.find_page(page_number) else { continue };
-            let key = (version.database_id, layer.get_position(), page_number);
-            let result_key = *result_key.get_or_insert(key);
-            let mut page = match self.pages.get(&key) {
+            let result_position = *result_position.get_or_insert(layer.get_position());
+            let mut page = match self.get_layer_page(version, layer, page_number) {
                 Some(page) if diffs.is_empty() => return Ok(page),
                 Some(page) => page,
                 None if entry.is_diff() => {
@@ -98,7 +122,7 @@ impl PageStore {
             for diff in diffs.iter().rev() {
                 diff.apply(Arc::make_mut(&mut page).as_mut_slice())?;
             }
-            self.pages.insert(result_key, page.clone());
+            self.pages.insert((version.database_id, page_number), (result_position, page.clone()));
             return Ok(page);
         }
         Err(PageError::Missing(page_number))
@@ -116,10 +140,10 @@ impl PageStore {
     }
 
     /// Starts to fetch the indexes of `layers` that are not cached, and returns their completions.
-    pub(crate) fn fetch_indexes(
+    pub(crate) fn fetch_indexes<'a, I: IntoIterator<Item = &'a Arc<Layer>>>(
         self: &Arc<Self>,
-        layers: &[Arc<Layer>],
-    ) -> Vec<impl Future<Output = ()> + use<>> {
+        layers: I,
+    ) -> Vec<impl Future<Output = ()> + use<I>> {
         let is_missing = |layer: &&Arc<Layer>| {
             !self.indexes.contains_key(&layer.get_position())
                 && !self.is_block_cached(&Block { layer: (*layer).clone(), index: 0 })
@@ -129,7 +153,7 @@ impl PageStore {
             let fetch = async move { drop(page_store.fetch_index(&layer).await) };
             self.store.get_runtime().run_on(Pool::Background, fetch)
         };
-        layers.iter().filter(is_missing).map(start_fetch).collect()
+        layers.into_iter().filter(is_missing).map(start_fetch).collect()
     }
 
     /// A read needs the indexes of all newer layers but a page of only one, so an index is read without

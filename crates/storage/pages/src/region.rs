@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use crate::blocks::list_blocks;
 use crate::layer::get_region_layers;
 use crate::version::PageContent;
-use crate::{Layer, PageError, PageStore, Version};
+use crate::{Layer, Page, PageError, PageStore, Version};
 
 /// The number of pages that take about 0.5 ms to compress.
 const PAGES_PER_YIELD: usize = 128;
@@ -80,6 +80,15 @@ impl<'a> RegionPages<'a> {
     pub fn is_complete(&self) -> bool {
         self.pages.len() == self.page_numbers.clone().count()
             && !self.pages.values().any(RegionPage::is_diff)
+    }
+
+    /// Returns the number of each page, with its image if that is decoded.
+    pub fn list_pages(&self) -> Vec<(u32, Option<Page>)> {
+        let pages = self.pages.iter().map(|(&page_number, page)| match page {
+            RegionPage::Decoded(PageContent::Image(image)) => (page_number, Some(image.clone())),
+            _ => (page_number, None),
+        });
+        pages.collect()
     }
 
     pub async fn encode(self) -> LayerBuilder {

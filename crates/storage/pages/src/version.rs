@@ -87,7 +87,7 @@ impl Version {
     }
 
     pub fn get_size(&self) -> u64 {
-        self.get_summary().get_size()
+        u64::from(self.page_count) * u64::from(self.page_size)
     }
 
     /// Returns whether a first read fetches the whole database.
@@ -103,6 +103,10 @@ impl Version {
     /// Returns the commit that last changed the page, or 0 if that is in a layer, and so is durable.
     pub fn find_last_change(&self, page_number: u32) -> u64 {
         self.changed_pages.get(&page_number).map_or(0, |page| page.transaction_id)
+    }
+
+    pub(crate) fn find_changed_page(&self, page_number: u32) -> Option<PageContent> {
+        self.changed_pages.get(&page_number).map(|page| page.content.clone())
     }
 
     pub fn get_region_count(&self) -> u32 {
