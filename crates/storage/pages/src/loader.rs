@@ -7,8 +7,9 @@ use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
 use parking_lot::Mutex;
 
-use crate::blocks::list_blocks;
-use crate::{Layers, PageStore, Version};
+use crate::blocks::{BLOCK_BYTES, Block, list_blocks};
+use crate::layer::get_region_layers;
+use crate::{Layer, Layers, PageStore, Version};
 
 /// A point query by an index misses less often, so it causes no load. A transaction that has this many
 /// misses by itself is a scan, whose client awaits the load.
@@ -22,12 +23,37 @@ const SERIES_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this many blocks, the order is computed again from the latest miss.
 const BLOCKS_PER_ROUND: usize = 1536;
 
+/// This many misses in a row, each at most a region from the one before, show that a transaction reads in order.
+const MIN_SEQUENTIAL_COUNT: usize = 6;
+/// A full cache keeps a block that nothing has read for 3% of its size. The window ahead of a scan is half of that.
+const WINDOW_DIVISOR: u64 = 64;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TransactionMisses {
+    count: usize,
+    sequential_count: usize,
+    last_region: u32,
+    is_descending: bool,
+}
+
+impl TransactionMisses {
+    pub fn record_miss(&mut self, region: u32) {
+        let is_sequential = self.count > 0 && region.abs_diff(self.last_region) <= 1;
+        if is_sequential && region != self.last_region {
+            self.is_descending = region < self.last_region;
+        }
+        self.sequential_count = if is_sequential { self.sequential_count + 1 } else { 1 };
+        (self.count, self.last_region) = (self.count + 1, region);
+    }
+}
+
 /// The current series of one database's misses.
 #[derive(Default)]
 pub(crate) struct MissHistory {
     miss_count: usize,
     last_miss_time: Duration,
     last_region: u32,
+    is_descending: bool,
     /// The number of blocks that may still be loaded.
     remaining_block_count: usize,
     /// Whether a scan has missed since the last round began.
@@ -46,40 +72,52 @@ impl MissHistory {
 }
 
 impl PageStore {
-    pub(crate) fn record_miss(
-        self: &Arc<Self>,
-        version: &Version,
-        region: u32,
-        transaction_miss_count: usize,
-    ) {
-        if version.get_size() > self.get_max_prefetch_bytes() {
+    /// A database that fits in the cache is loaded whole. Of a larger one, only a window ahead of a sequential
+    /// reader is, since its other blocks would be evicted unread.
+    pub(crate) fn record_miss(self: &Arc<Self>, version: &Version, misses: TransactionMisses) {
+        let is_whole = version.get_size() <= self.get_max_prefetch_bytes();
+        if !is_whole && misses.sequential_count < MIN_SEQUENTIAL_COUNT {
             return;
         }
         let shared_history = self.miss_histories.get(&version.database_id).unwrap_or_default();
         self.miss_histories.insert(version.database_id, shared_history.clone());
         let mut history = shared_history.lock();
-        history.record_miss(self.store.get_runtime().get_monotonic_time(), region);
-        history.has_scan |= transaction_miss_count >= MIN_MISS_COUNT;
+        history.record_miss(self.store.get_runtime().get_monotonic_time(), misses.last_region);
+        history.is_descending = misses.is_descending;
+        history.has_scan |= misses.count >= MIN_MISS_COUNT;
         if history.remaining_block_count > 0 && !std::mem::replace(&mut history.is_loading, true) {
-            let load = self.clone().load_blocks(version.layers.clone(), shared_history.clone());
+            let (layers, history) = (version.layers.clone(), shared_history.clone());
+            let load = self.clone().load_blocks(layers, is_whole, history);
             self.store.get_runtime().spawn(Pool::Background, load);
         }
     }
 
-    async fn load_blocks(self: Arc<Self>, layers: Layers, history: Arc<Mutex<MissHistory>>) {
+    async fn load_blocks(
+        self: Arc<Self>,
+        layers: Layers,
+        is_whole: bool,
+        history: Arc<Mutex<MissHistory>>,
+    ) {
         loop {
-            let mut blocks = self.remove_cached_blocks(list_blocks(&layers));
+            let MissHistory { last_region, is_descending, remaining_block_count, .. } =
+                *history.lock();
+            let layers = match is_whole {
+                true => sort_by_distance(&layers, last_region),
+                false => list_window(&layers, last_region, is_descending, self.get_window_bytes()),
+            };
+            // A layer's index is in its first block, and every read of its region needs it.
+            let first_blocks = layers.iter().map(|layer| Block { layer: layer.clone(), index: 0 });
+            let blocks = first_blocks.chain(list_blocks(&layers).filter(|block| block.index > 0));
+            let missing_blocks = blocks.filter(|block| !self.is_block_cached(block));
+            let blocks =
+                Vec::from_iter(missing_blocks.take(remaining_block_count.min(BLOCKS_PER_ROUND)));
             let has_scan = {
                 let mut history = history.lock();
-                // A layer's index is in its first block, and every read of its region needs it. The
-                // regions nearest to the last miss serve a scan in either direction.
-                blocks.sort_by_key(|block| {
-                    (block.index > 0, block.layer.reference.region.abs_diff(history.last_region))
-                });
-                history.remaining_block_count = history.remaining_block_count.min(blocks.len());
-                blocks.truncate(history.remaining_block_count.min(BLOCKS_PER_ROUND));
-                history.remaining_block_count -= blocks.len();
                 history.is_loading = !blocks.is_empty();
+                history.remaining_block_count = match history.is_loading {
+                    true => history.remaining_block_count - blocks.len(),
+                    false => 0,
+                };
                 std::mem::take(&mut history.has_scan)
             };
             if blocks.is_empty() {
@@ -89,6 +127,39 @@ impl PageStore {
             self.prefetch_blocks(blocks, class).await;
         }
     }
+
+    fn get_window_bytes(&self) -> u64 {
+        let memory_bytes = self.recent_blocks.lock().get_capacity_bytes() / 2;
+        memory_bytes.max(self.disk_blocks.capacity() / WINDOW_DIVISOR)
+    }
+}
+
+/// The regions nearest to the last miss serve a scan in either direction.
+fn sort_by_distance(layers: &[Arc<Layer>], region: u32) -> Vec<Arc<Layer>> {
+    let mut layers = layers.to_vec();
+    layers.sort_by_key(|layer| layer.reference.region.abs_diff(region));
+    layers
+}
+
+/// Returns the layers of `region`, and those of the following regions that fit in `max_bytes` with them.
+fn list_window(
+    layers: &[Arc<Layer>],
+    region: u32,
+    is_descending: bool,
+    max_bytes: u64,
+) -> Vec<Arc<Layer>> {
+    let mut following = sort_by_distance(layers, region);
+    following.retain(|layer| match is_descending {
+        true => layer.reference.region <= region,
+        false => layer.reference.region >= region,
+    });
+    let mut size = 0;
+    let fitting_count = following.iter().take_while(|layer| {
+        size += u64::from(layer.reference.length).next_multiple_of(BLOCK_BYTES as u64);
+        size <= max_bytes
+    });
+    following.truncate(fitting_count.count().max(get_region_layers(layers, region).len()));
+    following
 }
 
 #[cfg(test)]

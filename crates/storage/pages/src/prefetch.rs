@@ -16,6 +16,7 @@ use crate::blocks::{BLOCK_BYTES, Block, get_block_count, list_blocks};
 use crate::cache::PackPosition;
 use crate::fetches::{MAX_BLOCKS_PER_REQUEST, split_into_requests};
 use crate::layer::get_region_layers;
+use crate::loader::TransactionMisses;
 use crate::{Layer, Layers, PageStore, Version, VersionSummary};
 
 /// A database whose layers are within this size is fetched whole, in one round trip.
@@ -46,7 +47,7 @@ pub struct ReadHistory(Mutex<Misses>);
 
 #[derive(Default)]
 struct Misses {
-    count: usize,
+    series: TransactionMisses,
     /// For each layer, the block of the last miss and the number of blocks that were fetched with it.
     windows: BTreeMap<PackPosition, (usize, usize)>,
 }
@@ -54,7 +55,6 @@ struct Misses {
 impl Misses {
     /// Returns the indexes of the blocks to fetch. A miss next to the layer's last ones widens the range.
     fn record_miss(&mut self, layer: PackPosition, index: usize) -> std::ops::Range<usize> {
-        self.count += 1;
         let previous = self.windows.get(&layer).copied();
         let previous = previous.filter(|(last_index, count)| last_index.abs_diff(index) <= *count);
         let count = previous.map_or(1, |(_, count)| MAX_READ_AHEAD_BLOCKS.min(4 * count));
@@ -149,7 +149,8 @@ impl PageStore {
             let blocks = indexes.map(|index| Block { layer: layer.clone(), index });
             self.fetch_blocks(self.remove_cached_blocks(blocks), Awaited, None);
         }
-        self.record_miss(version, layer.reference.region, misses.count);
+        misses.series.record_miss(layer.reference.region);
+        self.record_miss(version, misses.series);
     }
 
     /// Fetches those of `blocks` that are not cached by their turn. A fetch starts only once it has a

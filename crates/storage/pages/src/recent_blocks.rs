@@ -22,6 +22,10 @@ impl RecentBlocks {
         Self { capacity_bytes, used_bytes: 0, entries: BTreeMap::new(), order: BTreeMap::new() }
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes
     }
