@@ -1,6 +1,6 @@
 //! Group commit as a state machine: which entries go into which slot and when, and what is durable.
 //!
-//! Batches overlap. An entry whose upload is not among the fastest is repeated in the next batch, and again
+//! Batches overlap. An entry whose upload is not among the fastest is repeated in a later batch, and again
 //! whenever it is overdue, so a stalled upload costs less than a round trip. Repeats are limited to a share of
 //! the new bytes, so they cannot fill a slow link. `journal/group-commit.md` has the alternatives.
 
@@ -14,11 +14,17 @@ use flotilla_store::Latencies;
 
 /// See `NodeRecord::slot_window`.
 pub const SLOT_WINDOW: u64 = 64;
-/// A batch is sent early once its new entries have this size, because a larger one loses more in
+/// A batch is sent early once it has this many new entries, so more load shortens the wait at no more requests
+/// per commit. An interval that is longer than this many times `INTERVAL_PER_ENTRY` raises the count.
+const FULL_BATCH_COUNT: usize = 16;
+const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(187);
+/// The count closes at most this many batches in an interval. More would save too little of the wait.
+const MAX_BATCHES_PER_INTERVAL: u32 = 6;
+/// A batch is sent at once when its new entries have this size, because a larger one loses more in
 /// transfer time than it saves in requests.
-pub const FULL_BATCH_BYTES: usize = 64 << 10;
+pub const FULL_BATCH_BYTES: usize = 112 << 10;
 /// Entries that are not overdue are repeated only while the batch stays below this size.
-const MAX_EAGER_BATCH_BYTES: usize = 160 << 10;
+const MAX_EAGER_BATCH_BYTES: usize = 2 * FULL_BATCH_BYTES;
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// On a slow store or link, the interval grows so that about this many batches are in flight. Each is a TCP
 /// connection and a request, and more of them would save little of the latency.
@@ -26,7 +32,7 @@ const BATCHES_PER_ROUND_TRIP: u32 = 8;
 const QUEUE_LATENCY_FACTOR: u32 = 6;
 /// A new entry adds one part in this many of its size to `Batcher::repeatable_bytes`.
 const REPEAT_DIVISOR: usize = 2;
-const MAX_REPEATABLE_BYTES: usize = 4 * FULL_BATCH_BYTES;
+const MAX_REPEATABLE_BYTES: usize = 256 << 10;
 /// The bounds of the overdue delay of an entry that exceeds `Batcher::repeatable_bytes`.
 const STALL_DELAY_RANGE: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(2);
 const MIN_OVERDUE_DELAY: Duration = Duration::from_millis(2);
@@ -70,6 +76,8 @@ pub struct Batcher {
     repeatable_bytes: usize,
     /// Whether only overdue entries are repeated, because checkpoints need the link.
     pub is_link_needed: bool,
+    /// Whether the quorum hides a stall of one bucket, so that only the slowest uploads are worth a repeat.
+    pub has_spare_bucket: bool,
     durable_lsn: Lsn,
     /// The entries after `durable_lsn` that have been sent.
     sent: VecDeque<PendingEntry>,
@@ -95,6 +103,7 @@ impl Batcher {
             request_spacing: None,
             repeatable_bytes: MAX_REPEATABLE_BYTES,
             is_link_needed: false,
+            has_spare_bucket: false,
             durable_lsn: Lsn::ZERO,
             sent: VecDeque::new(),
             unsent: VecDeque::new(),
@@ -148,6 +157,10 @@ impl Batcher {
         self.interval.max(self.latencies.recent.min(self.latencies.p25) / BATCHES_PER_ROUND_TRIP)
     }
 
+    fn get_full_count(&self) -> usize {
+        FULL_BATCH_COUNT.max(self.get_interval().div_duration_f32(INTERVAL_PER_ENTRY) as usize)
+    }
+
     pub fn get_durable_lsn(&self) -> Lsn {
         self.durable_lsn
     }
@@ -187,12 +200,15 @@ impl Batcher {
         self.unsent.push_back(entry);
         let new_sizes = previous_bytes + 1..=self.unsent_bytes;
         [1, FULL_BATCH_BYTES, MAX_BATCH_BYTES].iter().any(|size| new_sizes.contains(size))
+            || self.unsent.len() == self.get_full_count()
     }
 
     pub fn take_step(&mut self, now: Duration) -> Step {
         let add_to_last_send = |gap| self.last_send_time.map_or(now, |time| time + gap);
         let send_time = if self.unsent_bytes >= FULL_BATCH_BYTES {
             now
+        } else if self.unsent.len() >= self.get_full_count() {
+            add_to_last_send(self.get_interval() / MAX_BATCHES_PER_INTERVAL)
         } else if !self.unsent.is_empty() {
             add_to_last_send(self.get_interval() / 2).max(self.first_unsent_time + self.delay)
         } else {
@@ -217,8 +233,10 @@ impl Batcher {
         let slot = self.next_slot;
         self.next_slot += 1;
         self.adjust_delay(now);
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(self.unsent.len());
         let mut size = 0;
+        let late_delay =
+            if self.has_spare_bucket { self.latencies.p90 } else { self.latencies.p25 };
         for (lsn, index) in (self.durable_lsn + 1).iterate_upward().zip(0..self.sent.len()) {
             let pending = &self.sent[index];
             if pending.is_stored {
@@ -228,7 +246,7 @@ impl Batcher {
             let is_eager = pending.send_count <= self.eager_repeat_count;
             // Half of the repeatable bytes are kept for overdue entries.
             let is_late = pending.send_count == 1
-                && pending.timer_start_time + self.latencies.p25 <= now
+                && pending.timer_start_time + late_delay <= now
                 && self.repeatable_bytes > MAX_REPEATABLE_BYTES / 2;
             let has_room = !self.is_link_needed
                 && !self.has_queue()

@@ -142,9 +142,13 @@ impl Log {
             let interval = MIN_REQUEST_INTERVAL
                 .max(self.get_read_overdue_delay() / MAX_REQUESTS_PER_ROUND_TRIP);
             let min_interval = if is_failing { MAX_RETRY_DELAY } else { interval };
-            self.runtime.sleep_precisely(min_interval).await;
             self.wait_for_spacing(send_time + idle_interval).await;
             self.wait_until_request_is_due(ticket, send_time, idle_interval).await;
+            // It comes last, since most reads arrive after it, and then need no timer.
+            let delay = min_interval.saturating_sub(self.runtime.get_elapsed_time(send_time));
+            if !delay.is_zero() {
+                self.runtime.sleep_precisely(delay).await;
+            }
             let first_unconfirmed = self.confirmations.state.lock().first_unconfirmed;
             oldest_waiting_time = oldest_waiting_time
                 .filter(|(waiting_ticket, _)| first_unconfirmed <= *waiting_ticket)

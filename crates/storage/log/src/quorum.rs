@@ -122,6 +122,12 @@ impl BucketSet {
         self.members.iter().enumerate().filter(|(_, member)| !member.is_lost())
     }
 
+    /// Returns whether more buckets than a quorum answer in time.
+    pub fn has_spare_bucket(&self) -> bool {
+        let is_prompt = |m: &&Member| m.get_state() == LogBucketState::Up && !m.is_lagging();
+        self.members.iter().filter(is_prompt).count() > self.quorum_size
+    }
+
     /// Returns every bucket that may have an object of the log.
     pub fn list_with_main_bucket(&self) -> Vec<Member> {
         let main = (!self.is_main_bucket())

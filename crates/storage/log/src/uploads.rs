@@ -41,11 +41,13 @@ impl Log {
             let is_link_needed = self.log_store.is_backlog_awaited();
             let latencies = self.buckets.get_upload_latencies();
             let request_spacing = self.buckets.get_request_spacing();
+            let has_spare_bucket = self.buckets.has_spare_bucket();
             let (step, overdue_delay) = {
                 let batcher = &mut self.state.lock().batcher;
                 batcher.set_latencies(latencies);
                 batcher.set_request_spacing(request_spacing);
                 batcher.is_link_needed = is_link_needed;
+                batcher.has_spare_bucket = has_spare_bucket;
                 (batcher.take_step(now), batcher.get_overdue_delay())
             };
             let wake_time = match step {

@@ -111,7 +111,10 @@ impl Scenario {
             workload.idempotency_keys = true;
         }
         if let Self::Faults(scenario) = self {
-            scenario.validate_events(options.cluster.local.unwrap_or(0).into())?;
+            scenario.validate_events(
+                options.cluster.local.unwrap_or(0).into(),
+                options.cluster.three_zones,
+            )?;
         }
         let minimum_node_count = match self {
             Self::DegradedNode(scenario) => scenario.get_minimum_node_count(),

@@ -100,6 +100,36 @@ fn entry_is_repeated_in_a_new_batch_once_it_is_slower_than_the_lower_quartile() 
 }
 
 #[test]
+fn spare_bucket_defers_that_repeat_to_the_ninth_decile() {
+    let mut batcher = create_batcher(INTERVAL, 0);
+    batcher.has_spare_bucket = true;
+    let batches = [0, 8, 10].map(|now_ms| {
+        append_entry(&mut batcher, 100, now_ms);
+        take_batch(&mut batcher, now_ms).unwrap().1
+    });
+    assert_eq!(batches, [vec![1], vec![2], vec![1, 3]]);
+}
+
+#[test]
+fn load_shortens_the_wait_at_a_bounded_number_of_batches() {
+    for (interval, rate, expected_size) in
+        [(INTERVAL, 10_000, 16), (INTERVAL, 100_000, 50), (10 * INTERVAL, 10_000, 160)]
+    {
+        let (mut batcher, mut last_size) = (create_batcher(interval, 0), 0);
+        for index in 0..20_000 {
+            let now = Duration::from_secs(index) / rate;
+            let payload = Payload::Inline(Bytes::from_static(&[0; 100]));
+            batcher.append(LogEntry { shard: ShardId(0), sequence: Sequence(index), payload }, now);
+            if let Step::Send(Batch { slot, entries }) = batcher.take_step(now) {
+                last_size = entries.len();
+                batcher.record_upload(slot, &Vec::from_iter(entries.iter().map(|pair| pair.0)));
+            }
+        }
+        assert_eq!(last_size, expected_size, "{rate} entries a second, interval {interval:?}");
+    }
+}
+
+#[test]
 fn queue_on_the_link_causes_a_bounded_share_of_repeats() {
     let (mut batcher, mut uploads, mut sent_count) =
         (create_batcher(INTERVAL, 0), VecDeque::new(), 0);

@@ -26,6 +26,7 @@ pub struct History {
     pub events: Vec<InjectedEvent>,
     pub kills: Vec<Downtime>,
     pub drains: Vec<Downtime>,
+    pub quorum_outages: Vec<Range<Duration>>,
 }
 
 struct PeriodAnalyzer<'a> {
@@ -213,6 +214,7 @@ mod tests {
             events: vec![InjectedEvent { name: "kill".to_owned(), times: kill_time..kill_time }],
             kills: vec![Downtime { node_index: 0, times: kill_time..Duration::MAX }],
             drains: Vec::new(),
+            ..History::default()
         };
         let samples = [
             create_commit(9_995, 9000, 0, Outcome::Unknown),

@@ -1,6 +1,7 @@
 //! Injects a sequence of faults into one continuing load. It sends no requests of its own.
 
 mod analysis;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use futures::future::try_join_all;
 use humantime::parse_duration;
 
 use self::analysis::{History, InjectedEvent};
+use self::zones::{ZoneEvent, check_quorum_outages};
 use super::Analysis;
 use super::downtime::{Downtime, kill_node, restart_node};
 use crate::data::dataset::BUSY_GROUP;
@@ -42,11 +44,26 @@ enum EventKind {
     Throttle,
     /// The store answers a random 30% of the requests with SlowDown for --throttle-duration
     RandomThrottle,
+    /// With --three-zones: the main store gives no response for 10 s
+    MainOutage,
+    /// With --three-zones: for 20 s, one zone's log store takes 200 ms longer, and its nodes' requests 20 ms longer
+    SlowZone,
+    /// With --three-zones: two log stores give no response for 5 s
+    QuorumOutage,
 }
 
 impl EventKind {
     fn get_name(self) -> String {
         self.to_possible_value().expect("no variant is hidden").get_name().to_owned()
+    }
+
+    fn get_zone_event(self) -> Option<ZoneEvent> {
+        match self {
+            Self::MainOutage => Some(ZoneEvent::MainOutage),
+            Self::SlowZone => Some(ZoneEvent::SlowZone),
+            Self::QuorumOutage => Some(ZoneEvent::QuorumOutage),
+            _ => None,
+        }
     }
 
     fn get_victim_count(self, node_count: usize) -> usize {
@@ -82,9 +99,14 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn validate_events(&self, node_count: usize) -> Result<()> {
+    pub fn validate_events(&self, node_count: usize, has_zones: bool) -> Result<()> {
         let mut running_count = node_count;
         for event in &self.events {
+            ensure!(
+                has_zones || event.get_zone_event().is_none(),
+                "{} in --events needs --three-zones",
+                event.get_name()
+            );
             let min_count = match event {
                 EventKind::RollingRestart => 2,
                 _ => event.get_victim_count(node_count) + 1,
@@ -134,6 +156,7 @@ impl Faults {
         }
         let (run, end) = (run.clone(), run.get_elapsed());
         Ok(Box::new(move |samples, report| {
+            check_quorum_outages(&history.quorum_outages, samples, report);
             history.analyze_run(samples, &run.recorder.failed_samples.lock(), end, report);
             if let Err(error) = result {
                 report.violations.add_violation(format!("the scenario failed: {error:#}"));
@@ -189,6 +212,11 @@ impl Faults {
             EventKind::RandomThrottle => {
                 let fault = Fault::new(FaultEffect::SlowDown).with_probability(0.3);
                 self.throttle_store(cluster, fault).await?;
+            }
+            EventKind::MainOutage | EventKind::SlowZone | EventKind::QuorumOutage => {
+                let zone_event = event.get_zone_event().expect("these are the events of zones");
+                let times = zone_event.inject_faults(run, cluster).await?;
+                history.quorum_outages.extend((event == EventKind::QuorumOutage).then_some(times));
             }
             EventKind::DoubleLoad => {
                 let import_worker = run.start_worker(0).await?;
