@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use flotilla_engine::SqlOptions;
+use flotilla_engine::{CursorPosition, SqlOptions};
 use flotilla_format::{DatabaseId, DatabaseMetadata, DatabaseName, Restrictions};
 use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -72,6 +72,11 @@ pub enum TokenScope {
 pub enum Operation {
     /// The body and the reply are those of the Hrana endpoint that the options name.
     Sql(SqlOptions),
+    /// Continues a `PartialBody`, and replies with another one, which may be empty, or with the last `Body`.
+    FetchChunk(CursorPosition),
+    CloseCursor(CursorPosition),
+    /// Succeeds if the credential may still read the rows of a cursor.
+    CheckCursorAccess,
     /// Replies with `Info`.
     Create {
         max_size_bytes: Option<u64>,
@@ -163,14 +168,38 @@ pub struct Request {
     pub body: Bytes,
 }
 
+impl Request {
+    /// Returns a request without a body or a key.
+    pub fn new(database: DatabaseName, credential: Credential, operation: Operation) -> Self {
+        Self { database, credential, idempotency_key: None, operation, body: Bytes::new() }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Done,
     Body(Bytes),
+    /// Whole lines of a cursor's response, and the position of the next.
+    PartialBody(Bytes, CursorPosition),
     Count(usize),
     Info(DatabaseInfo),
-    Export { transfer: TransferId, page_size: u32, page_count: u32 },
-    Import { transfer: TransferId },
+    Export {
+        transfer: TransferId,
+        page_size: u32,
+        page_count: u32,
+    },
+    Import {
+        transfer: TransferId,
+    },
+}
+
+impl Reply {
+    pub(crate) fn from_body(body: Bytes, next_position: Option<CursorPosition>) -> Self {
+        match next_position {
+            Some(position) => Self::PartialBody(body, position),
+            None => Self::Body(body),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use flotilla_cluster::{Received, Route, ShardRequest, encode_reply};
+use flotilla_engine::CursorPosition;
 use flotilla_format::{DatabaseName, IncarnationId, ShardId};
 use flotilla_peer::{Message, MessageHandler};
 use flotilla_runtime::Pool;
@@ -62,8 +63,8 @@ pub(crate) struct ForwardedRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ForwardReply {
-    /// The result is `Reply::Body` with the message's body, which saves two copies.
-    Body,
+    /// The result is `Reply::from_body` with the message's body, which saves two copies.
+    Body(Option<CursorPosition>),
     Finished(Result<Reply, NodeError>),
     /// The node does not serve the shard in the request's epoch. After an error, the shard cannot be
     /// loaded, so the outcome of earlier attempts is still unknown.
@@ -94,7 +95,10 @@ async fn dispatch_request(
         PeerRequest::Forward(request) => {
             match node.router.serve_request(node, sender, request, body).await {
                 ForwardReply::Finished(Ok(Reply::Body(body))) => {
-                    encode_reply(&ForwardReply::Body, body)
+                    encode_reply(&ForwardReply::Body(None), body)
+                }
+                ForwardReply::Finished(Ok(Reply::PartialBody(body, position))) => {
+                    encode_reply(&ForwardReply::Body(Some(position)), body)
                 }
                 reply => encode_reply(&reply, Bytes::new()),
             }

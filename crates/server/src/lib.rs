@@ -8,6 +8,7 @@ mod body;
 mod budget;
 mod clients;
 mod connection;
+mod cursor;
 mod error;
 mod exporter;
 #[cfg(fuzzing)]

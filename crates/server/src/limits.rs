@@ -18,8 +18,8 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The time that a client has for a TLS handshake, for a request's headers, or for a small body.
 pub const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Replaces `SOCKET_TIMEOUT` while an export is sent, whose reader may be a program that pauses.
-pub const EXPORT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Replaces `SOCKET_TIMEOUT` while an export or a large cursor is sent, whose reader may be a program that pauses.
+pub const STREAMING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Input after a refusal is discarded until it pauses for this long. Closing a socket that has unread
 /// input resets the connection, and a client that is still sending would never see the error.

@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_engine::CursorPosition;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, ErrorCode, Node, Operation, Reply, Request};
 use flotilla_runtime::{CancellationToken, Pool, Runtime};
@@ -82,10 +83,7 @@ impl ServerState {
         database: DatabaseName,
         operation: Operation,
     ) -> Result<Reply, ApiError> {
-        let credential = Credential::Admin;
-        let request =
-            Request { database, credential, idempotency_key: None, operation, body: Bytes::new() };
-        Ok(self.node.execute(request).await?)
+        Ok(self.node.execute(Request::new(database, Credential::Admin, operation)).await?)
     }
 
     /// Rolls back the transaction of a refused request, and returns whether the owner has confirmed that.
@@ -98,16 +96,27 @@ impl ServerState {
         })
     }
 
-    /// Executes a `Sql` request. The returned body counts against the database's
-    /// memory budget until it is dropped.
-    pub async fn execute_sql(&self, request: Request) -> Result<Bytes, ApiError> {
+    /// Executes `request`, and records if the owner reports its token as revoked.
+    pub async fn execute_as_client(&self, request: Request) -> Result<Reply, ApiError> {
         let (database, credential) = (request.database.clone(), request.credential.clone());
         let reply = self.node.execute(request).await.inspect_err(|error| {
             self.config.authenticator.revocations.record_error(&database, &credential, error);
         });
-        let Reply::Body(body) = reply? else {
-            return Err(ApiError::from_unexpected_reply());
+        Ok(reply?)
+    }
+
+    /// Executes a `Sql` or `FetchChunk` request. The returned body counts against the database's memory budget until
+    /// it is dropped. The position is that of the rest of a cursor's response.
+    pub async fn execute_sql(
+        &self,
+        request: Request,
+    ) -> Result<(Bytes, Option<CursorPosition>), ApiError> {
+        let database = request.database.clone();
+        let (body, position) = match self.execute_as_client(request).await? {
+            Reply::Body(body) => (body, None),
+            Reply::PartialBody(body, position) => (body, Some(position)),
+            _ => return Err(ApiError::from_unexpected_reply()),
         };
-        self.budget.hold_response(&database, body)
+        Ok((self.budget.hold_response(&database, body)?, position))
     }
 }

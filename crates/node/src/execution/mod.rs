@@ -2,6 +2,7 @@
 
 mod admin;
 mod attempts;
+mod cursors;
 mod deletions;
 mod duplicates;
 mod gate;
@@ -212,6 +213,9 @@ impl Execution {
             Operation::Create { max_size_bytes } => {
                 self.create_empty_database(max_size_bytes).await
             }
+            Operation::FetchChunk(position) => self.fetch_chunk(position).await,
+            Operation::CloseCursor(position) => self.close_cursor(position).await,
+            Operation::CheckCursorAccess => self.check_cursor_access().await.map(|_| Reply::Done),
             Operation::Delete => self.delete_database().await,
             Operation::Describe => self.describe().await,
             Operation::WriteSnapshot => self.write_snapshot().await,
@@ -243,10 +247,16 @@ impl Execution {
 }
 
 fn is_allowed(request: &Request) -> bool {
-    use Operation::{BeginExport, Describe, EndTransfer, ReadExport, Sql};
+    use Operation::*;
     matches!(request.credential, Credential::Admin)
         || matches!(
             request.operation,
-            Sql(_) | Describe | BeginExport | ReadExport { .. } | EndTransfer { .. }
+            Sql(_)
+                | FetchChunk(_)
+                | CheckCursorAccess
+                | Describe
+                | BeginExport
+                | ReadExport { .. }
+                | EndTransfer { .. }
         )
 }

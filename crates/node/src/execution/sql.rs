@@ -74,7 +74,9 @@ impl Execution {
         let Operation::Sql(options) = &mut self.request.operation else {
             unreachable!("`execute_operation` passes only SQL requests")
         };
-        let options = std::mem::take(options);
+        let mut options = std::mem::take(options);
+        // The response to a request with a key may have to be stored.
+        options.allows_streaming &= client_lock.is_none();
         let rate_charge = self.admit_sql_request(options.endpoint, &database.metadata)?;
         // A client that leaves will repeat its keyed request, and needs its transaction for that.
         let abandonment = match client_lock.is_some() && continues_transaction(&self.request.body) {
@@ -180,7 +182,7 @@ impl Execution {
 
     async fn create_reply(&mut self, outcome: SqlOutcome) -> Result<Reply, Failure> {
         match outcome.response {
-            Ok(body) => Ok(Reply::Body(body)),
+            Ok(body) => Ok(Reply::from_body(body, outcome.next_position)),
             Err(error) => Err(self.convert_error(error).await),
         }
     }
@@ -245,7 +247,7 @@ impl Execution {
         self.wait_unless_abandoned(wait).await?.map_err(|_| Failure::Moved)
     }
 
-    async fn convert_error(&mut self, error: SqlError) -> Failure {
+    pub(super) async fn convert_error(&mut self, error: SqlError) -> Failure {
         match error {
             SqlError::Refused { code, message } => NodeError::new(code, message).into(),
             SqlError::Volume(VolumeError::Closed) => match self.check_token_expiry() {

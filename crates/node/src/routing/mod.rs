@@ -169,14 +169,7 @@ impl Router {
         database: Option<DatabaseName>,
     ) -> Duration {
         let fetch_extension = async {
-            let (credential, operation) = (Credential::Admin, Operation::Describe);
-            let request = Request {
-                database: database?,
-                credential,
-                idempotency_key: None,
-                operation,
-                body: Bytes::new(),
-            };
+            let request = Request::new(database?, Credential::Admin, Operation::Describe);
             let Ok(Reply::Info(info)) =
                 self.run_attempts(claims, &mut self.create_delivery(request)).await
             else {
@@ -302,13 +295,15 @@ impl Router {
         let request_id = attempt.request_id;
         let mut pending = PendingCall { router: self, member: Some(member), shard, request_id };
         let result = self.cluster.call(member, &PeerRequest::Forward(forwarded), body).await;
-        if !matches!(&result, Ok((ForwardReply::Body, body))
+        if !matches!(&result, Ok((ForwardReply::Body(_), body))
             if body.len() > MAX_KEPT_RESPONSE_BYTES || self.open_requests.needs_own_report(request_id))
         {
             pending.member = None;
         }
         match result {
-            Ok((ForwardReply::Body, body)) => return Some(Ok(Reply::Body(body))),
+            Ok((ForwardReply::Body(position), body)) => {
+                return Some(Ok(Reply::from_body(body, position)));
+            }
             Ok((ForwardReply::Finished(result), _)) => return Some(result),
             Ok((ForwardReply::Redirect(result), _)) => {
                 delivery.policy.record_answer(member.incarnation);

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use flotilla_format::DatabaseName;
 use flotilla_node::{Credential, ErrorCode, Operation, Request};
 
@@ -54,16 +53,7 @@ impl ServerState {
         database: &DatabaseName,
         credential: &Credential,
     ) -> Result<(), ApiError> {
-        let request = Request {
-            database: database.clone(),
-            credential: credential.clone(),
-            idempotency_key: None,
-            operation: Operation::Describe,
-            body: Bytes::new(),
-        };
-        self.node.execute(request).await.inspect_err(|error| {
-            self.config.authenticator.revocations.record_error(database, credential, error);
-        })?;
-        Ok(())
+        let request = Request::new(database.clone(), credential.clone(), Operation::Describe);
+        self.execute_as_client(request).await.map(drop)
     }
 }

@@ -25,7 +25,7 @@ use crate::routes::route_request;
 use crate::state::ServerState;
 
 pub async fn serve_connection(
-    state: &ServerState,
+    state: &Arc<ServerState>,
     router: &Router,
     stream: TcpStream,
 ) -> io::Result<()> {
@@ -41,7 +41,7 @@ pub async fn serve_connection(
     .await
 }
 
-async fn serve_http<S>(state: &ServerState, router: &Router, stream: S) -> io::Result<()>
+async fn serve_http<S>(state: &Arc<ServerState>, router: &Router, stream: S) -> io::Result<()>
 where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
 {
@@ -63,9 +63,9 @@ where
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 // The next request cannot be found behind an unread body, so the connection must end.
                 let has_unread_body = has_unread_body.load(Relaxed);
-                *phase.lock() = match response.headers().contains_key(header::CONTENT_DISPOSITION) {
+                *phase.lock() = match response.body().size_hint().exact().is_none() {
                     _ if has_unread_body => Phase::Refused,
-                    true => Phase::Exporting,
+                    true => Phase::Streaming,
                     false => Phase::Idle,
                 };
                 if has_unread_body || state.stop_accepting.is_cancelled() {

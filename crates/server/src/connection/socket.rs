@@ -12,7 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::limits::{
-    CHUNK_BYTES, EXPORT_TIMEOUT, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, get_transfer_timeout,
+    CHUNK_BYTES, IDLE_TIMEOUT, LINGER_TIMEOUT, SOCKET_TIMEOUT, STREAMING_TIMEOUT,
+    get_transfer_timeout,
 };
 
 /// At the speed of the link, a few oversized requests would take the cores from other databases.
@@ -22,8 +23,8 @@ const MAX_DISCARDED_BYTES_PER_SECOND: f64 = 32e6;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Idle,
-    /// Is `Idle` after an export's response has been created.
-    Exporting,
+    /// Is `Idle` after a response has been created whose body is a stream: an export or a large cursor.
+    Streaming,
     /// The last response has been created, and its request's body is unread.
     Refused,
     ReadingHeaders(Instant),
@@ -82,8 +83,8 @@ impl<S> ClientSocket<S> {
             Instant::now()
         });
         let mut deadline = blocked_time + get_transfer_timeout(self.unflushed_bytes);
-        if *self.phase.lock() == Phase::Exporting {
-            deadline += EXPORT_TIMEOUT - SOCKET_TIMEOUT;
+        if *self.phase.lock() == Phase::Streaming {
+            deadline += STREAMING_TIMEOUT - SOCKET_TIMEOUT;
         }
         self.write_timer.poll_timeout(context, deadline)
     }
@@ -104,13 +105,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for ClientSocket<S> {
                 return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
             }
             this.last_transfer_time = Instant::now();
-            if matches!(*phase, Phase::Idle | Phase::Exporting) {
+            if matches!(*phase, Phase::Idle | Phase::Streaming) {
                 *phase = Phase::ReadingHeaders(this.last_transfer_time);
             }
             return result;
         }
         let deadline = match *phase {
-            Phase::Idle | Phase::Exporting => this.last_transfer_time + IDLE_TIMEOUT,
+            Phase::Idle | Phase::Streaming => this.last_transfer_time + IDLE_TIMEOUT,
             Phase::ReadingHeaders(start_time) => start_time + SOCKET_TIMEOUT,
             _ => return Poll::Pending,
         };
@@ -228,8 +229,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn reader_of_an_export_may_pause_for_longer() {
-        for (phase, expected) in [(Phase::Idle, SOCKET_TIMEOUT), (Phase::Exporting, EXPORT_TIMEOUT)]
+    async fn reader_of_a_streamed_body_may_pause_for_longer() {
+        for (phase, expected) in
+            [(Phase::Idle, SOCKET_TIMEOUT), (Phase::Streaming, STREAMING_TIMEOUT)]
         {
             let ((mut socket, _client), start_time) = (connect_socket(phase, 4096), Instant::now());
             socket.write_all(&[0; 8192]).await.unwrap_err();

@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::Router;
 use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderName, HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use bytes::Bytes;
@@ -24,6 +24,7 @@ use crate::auth::get_bearer_token;
 use crate::body::SqlBody;
 use crate::clients::public_url::infer_origin;
 use crate::clients::{Sender, browser, django, serverless};
+use crate::cursor::CursorReader;
 use crate::error::ApiError;
 use crate::exporter::Interface;
 use crate::limits::MAX_IDEMPOTENCY_KEY_BYTES;
@@ -81,7 +82,7 @@ pub fn is_pipeline_path(path: &str) -> bool {
 }
 
 pub fn handle_pipeline(
-    state: &ServerState,
+    state: &Arc<ServerState>,
     request: HttpRequest,
 ) -> impl Future<Output = Response> {
     handle_request(state, SqlRoute::Stream(Endpoint::Pipeline), request)
@@ -138,7 +139,11 @@ fn get_idempotency_key(parts: &Parts) -> Result<Option<&str>, ApiError> {
     }
 }
 
-async fn handle_request(state: &ServerState, route: SqlRoute, request: HttpRequest) -> Response {
+async fn handle_request(
+    state: &Arc<ServerState>,
+    route: SqlRoute,
+    request: HttpRequest,
+) -> Response {
     let start_time = Instant::now();
     let (parts, body) = request.into_parts();
     let has_origin = parts.headers.contains_key(header::ORIGIN);
@@ -195,7 +200,7 @@ fn get_owner_header(
 }
 
 async fn execute_request(
-    state: &ServerState,
+    state: &Arc<ServerState>,
     route: SqlRoute,
     database: &DatabaseName,
     parts: Parts,
@@ -234,15 +239,31 @@ async fn execute_request(
     let database_url = (client.baton_loss != BatonLoss::Never)
         .then(|| find_database_url(state, &parts, database))
         .flatten();
+    // Without chunks, a client could take the end of a broken connection for the end of the rows.
+    let allows_streaming = endpoint == Endpoint::Cursor && parts.version == Version::HTTP_11;
     // The headers share the connection's read buffer, which can be reused once they are dropped.
     drop(parts);
-    let options =
-        SqlOptions { endpoint, client, session: session.unwrap_or_default(), database_url };
+    let options = SqlOptions {
+        endpoint,
+        client,
+        session: session.unwrap_or_default(),
+        database_url,
+        allows_streaming,
+    };
     let operation = Operation::Sql(options);
-    let request =
-        Request { database: database.clone(), credential, idempotency_key, operation, body };
-    let mut response = state.execute_sql(request).await?;
+    let request = Request {
+        database: database.clone(),
+        credential: credential.clone(),
+        idempotency_key,
+        operation,
+        body,
+    };
+    let (mut response, next_position) = state.execute_sql(request).await?;
     let headers = (get_content_type(endpoint), get_owner_header(state, database));
+    if let Some(position) = next_position {
+        let reader = CursorReader::new(state.clone(), database.clone(), position);
+        return Ok((headers, reader.into_body(response, credential)).into_response());
+    }
     if let SqlRoute::Stream(_) = route {
         return Ok((headers, response).into_response());
     }

@@ -33,7 +33,11 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 }
 
 /// Pipelines bypass `router`, whose layers allocate about ten times for a request.
-pub async fn route_request(state: &ServerState, router: &Router, mut request: Request) -> Response {
+pub async fn route_request(
+    state: &Arc<ServerState>,
+    router: &Router,
+    mut request: Request,
+) -> Response {
     normalize_path(request.uri_mut());
     if let Some((uri, session)) = split_session_url(request.uri()) {
         *request.uri_mut() = uri;

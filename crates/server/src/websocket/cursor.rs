@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::messages::JsonText;
+use crate::cursor::CursorReader;
 use crate::limits::get_transfer_timeout;
 
 const MAX_FETCH_COUNT: u32 = 10_000;
@@ -17,6 +18,8 @@ pub struct Cursor {
     fetched_bytes: usize,
     /// `None` once `entries` no longer counts as an unread response.
     pub open_time: Option<Instant>,
+    /// Reads the entries after `entries`, which are still on the owner.
+    pub reader: Option<CursorReader>,
 }
 
 impl Cursor {
@@ -30,7 +33,7 @@ impl Cursor {
             start = index + 1;
         }
         let open_time = Some(Instant::now());
-        Self { entries: entries.into(), entry_lengths, fetched_bytes: 0, open_time }
+        Self { entries: entries.into(), entry_lengths, fetched_bytes: 0, open_time, reader: None }
     }
 
     /// Returns the time until which `entries` may count as an unread response.
@@ -48,7 +51,7 @@ impl Cursor {
         JsonText {
             prefix: r#"{"type":"fetch_cursor","entries":["#.to_owned(),
             middle: entries,
-            suffix: format!(r#"],"done":{}}}"#, self.entry_lengths.is_empty()),
+            suffix: format!(r#"],"done":{}}}"#, self.entries.is_empty() && self.reader.is_none()),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_engine::Endpoint;
+use flotilla_engine::{CursorPosition, Endpoint, SqlOptions};
 use flotilla_node::{Credential, ErrorCode, Operation, Request};
 use serde_json::value::RawValue;
 use tokio::sync::mpsc;
@@ -21,6 +21,7 @@ use super::pipeline::{
 };
 use crate::budget::{Reservation, attach_reservation};
 use crate::clients::SocketClient;
+use crate::cursor::CursorReader;
 use crate::error::ApiError;
 use crate::exporter::Interface;
 
@@ -103,6 +104,7 @@ impl Stream {
                     responder.confirm_request("close_cursor");
                 }
                 Action::Close => {
+                    self.cursor = None;
                     Box::pin(self.close_on_owner()).await;
                     return responder.confirm_request("close_stream");
                 }
@@ -111,6 +113,7 @@ impl Stream {
                 next_command = self.wait_for_command(&mut commands).await;
             }
         }
+        self.cursor = None;
         Box::pin(self.close_on_owner()).await;
     }
 
@@ -192,7 +195,7 @@ impl Stream {
         let outcome = self.send_pipeline(work, token, closes_stream).await;
         let metrics = &self.context.state.metrics;
         metrics.record_request(Interface::WebSocket, start_time.elapsed(), outcome.as_ref().err());
-        let result = match outcome {
+        let (result, reader) = match outcome {
             Ok(result) => result,
             Err(error) => {
                 self.record_failure(&error.0.message);
@@ -217,7 +220,7 @@ impl Stream {
         if !is_cursor {
             return Ok(result.into());
         }
-        self.cursor = Some(self.open_cursor(result).await?);
+        self.load_entries(result, reader).await?;
         Ok(JsonText::from_type("open_cursor"))
     }
 
@@ -235,7 +238,7 @@ impl Stream {
         work: Box<SqlWork>,
         token: &str,
         closes_stream: bool,
-    ) -> Result<Result<Bytes, ErrorJson>, ApiError> {
+    ) -> Result<(Result<Bytes, ErrorJson>, Option<CursorReader>), ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
         let credential = state.authenticate(token, database)?;
         let (result_index, stored_bytes) = (work.stored_sql.len(), work.get_stored_bytes());
@@ -252,7 +255,9 @@ impl Stream {
         };
         let body = state.process_bytes(byte_count, encode).await;
         let endpoint = if is_cursor { Endpoint::Cursor } else { Endpoint::Pipeline };
-        let body = self.execute_request(credential.clone(), endpoint, body).await?;
+        let (body, position) = self.execute_request(credential.clone(), endpoint, body).await?;
+        let reader =
+            position.map(|position| CursorReader::new(state.clone(), database.clone(), position));
         let byte_count = body.len();
         let decode = move || match is_cursor {
             true => (decode_cursor(&body), find_interruption(&body)),
@@ -263,7 +268,7 @@ impl Stream {
         let PipelineOutcome { baton, result } =
             outcome.ok_or_else(ApiError::from_unexpected_reply)?;
         self.baton = baton.map(|baton| (baton, credential));
-        Ok(result)
+        Ok((result, reader))
     }
 
     async fn execute_request(
@@ -271,18 +276,25 @@ impl Stream {
         credential: Credential,
         endpoint: Endpoint,
         body: Bytes,
-    ) -> Result<Bytes, ApiError> {
-        let (database, operation) =
-            (self.context.database.clone(), Operation::Sql(endpoint.into()));
-        let request = Request { database, credential, idempotency_key: None, operation, body };
-        self.context.state.execute_sql(request).await
+    ) -> Result<(Bytes, Option<CursorPosition>), ApiError> {
+        let options =
+            SqlOptions { allows_streaming: endpoint == Endpoint::Cursor, ..endpoint.into() };
+        let request =
+            Request::new(self.context.database.clone(), credential, Operation::Sql(options));
+        self.context.state.execute_sql(Request { body, ..request }).await
     }
 
-    async fn open_cursor(&self, lines: Bytes) -> Result<Cursor, ApiError> {
+    async fn load_entries(
+        &mut self,
+        lines: Bytes,
+        reader: Option<CursorReader>,
+    ) -> Result<(), ApiError> {
         let SocketContext { state, database, .. } = &*self.context;
         let mut cursor = state.process_bytes(lines.len(), move || Cursor::from_lines(&lines)).await;
         cursor.entries = state.budget.hold_response(database, cursor.entries)?;
-        Ok(cursor)
+        cursor.reader = reader;
+        self.cursor = Some(cursor);
+        Ok(())
     }
 
     /// The entries are on this node, and only the owner knows whether `token` is revoked.
@@ -290,7 +302,16 @@ impl Stream {
         let SocketContext { state, database, .. } = &*self.context;
         let credential = state.authenticate(token, database)?;
         if self.cursor.is_some() && !matches!(credential, Credential::Admin) {
-            state.query_owner(database, &credential).await?;
+            let request =
+                Request::new(database.clone(), credential.clone(), Operation::CheckCursorAccess);
+            state.execute_as_client(request).await?;
+        }
+        if let Some(cursor) =
+            self.cursor.take_if(|cursor| cursor.entries.is_empty() && cursor.reader.is_some())
+            && let Some(reader) = cursor.reader
+        {
+            let (lines, reader) = reader.read_lines(&credential).await;
+            self.load_entries(lines, reader).await?;
         }
         if self.has_cursor_timed_out {
             let message =

@@ -8,15 +8,17 @@ use bytes::Bytes;
 use flotilla_runtime::{Pool, Runtime};
 use flotilla_sqlite::{MemoryBudget, Reservation};
 use foldhash::fast::FixedState;
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::ErrorCode;
-use crate::admission::BacklogCounters;
+use crate::admission::{Admission, BacklogCounters};
 use crate::baton::{
     ABORT_PREFIX, Baton, ROLLBACK_PREFIX, decode_transaction_baton, generate_stream_id,
 };
 use crate::connection_pool::ConnectionPool;
+use crate::cursors::CursorTable;
 use crate::database::Database;
 use crate::expiry::{ExpiryGuard, run_expiry};
 use crate::interruption::{AdmittedJob, ThreadPermits};
@@ -38,6 +40,7 @@ pub struct Engine {
     pub(crate) config: EngineConfig,
     pub(crate) pool: ConnectionPool,
     budget: Arc<MemoryBudget>,
+    pub(crate) cursors: CursorTable,
     /// No tenant chooses a key, and the simulator needs a deterministic order.
     pub(crate) databases: RwLock<HashMap<VolumeId, Arc<Database>, FixedState>>,
     pub(crate) volumes_with_streams: Mutex<BTreeSet<VolumeId>>,
@@ -58,6 +61,7 @@ impl Engine {
             budget,
             thread_permits: ThreadPermits::new(&config),
             config,
+            cursors: CursorTable::default(),
             databases: RwLock::default(),
             volumes_with_streams: Mutex::default(),
             next_pool_key: AtomicU64::new(0),
@@ -93,6 +97,10 @@ impl Engine {
         if baton.is_some_and(|baton| baton.has_transaction) {
             on_continuation();
         }
+        if let Some(cursor) = baton.and_then(|baton| database.streams.lock().find_cursor(&baton)) {
+            let wait = Box::pin(abandonment.run_until_cancelled(cursor.wait_for_stream()));
+            wait.await.ok_or_else(SqlError::for_abandonment)?;
+        }
         let stream = match &baton {
             Some(baton) => database.streams.lock().take(baton, access, &database, arrival_time),
             None => Ok(Stream::new(&database, options.session.create_session())),
@@ -100,7 +108,9 @@ impl Engine {
         let has_lost_stream = !stream
             .as_ref()
             .is_ok_and(|stream| !matches!(stream.transaction, Transaction::Aborted(_)));
-        let job = Job { volume, plan, options, access, baton, has_lost_stream };
+        let first_outcome_sender = None.into();
+        let job =
+            Job { volume, plan, options, access, baton, has_lost_stream, first_outcome_sender };
         let mut stream = match stream {
             Ok(stream) => stream,
             Err(error) => return job.reject(self, &database, &error),
@@ -132,12 +142,28 @@ impl Engine {
             Ok(admission) => admission,
             Err(error) => return job.refuse(self, &database, Some(stream), error),
         };
+        if job.options.allows_streaming {
+            let (sender, first_outcome) = oneshot::channel();
+            *job.first_outcome_sender.lock() = Some(sender);
+            // `admission` ends with this call, so that a slow reader delays no other request of its database.
+            let request =
+                AdmittedJob { database, job, _guards: (Admission::default(), reservation) };
+            let run = Box::pin(self.run_job(request, stream, committer, &abandonment, deadline));
+            // A job that has streamed may end before this task runs.
+            let mut first_outcome = first_outcome.fuse();
+            return tokio::select! {
+                biased;
+                Ok(outcome) = &mut first_outcome => Ok(outcome),
+                result = run => first_outcome.now_or_never().and_then(Result::ok).map_or(result, Ok),
+            };
+        }
         let request = AdmittedJob { database, job, _guards: (admission, reservation) };
         self.run_job(request, stream, committer, &abandonment, deadline).await
     }
 
     /// Aborts the volume's statements and transactions and drops its connections, without blocking.
     pub fn close_volume(&self, id: VolumeId) {
+        self.cursors.close_volume(id);
         let Some(database) = self.databases.write().remove(&id) else { return };
         database.runtime.cancel();
         let streams = std::mem::take(&mut *database.streams.lock());

@@ -36,6 +36,7 @@ pub(crate) async fn run_expiry(runtime: Runtime, engine: Weak<Engine>) {
         let Some(engine) = engine.upgrade() else { return };
         let now = runtime.get_monotonic_time();
         engine.expire_streams_and_connections(now);
+        engine.cursors.close_idle_cursors(now);
         if now >= throttling_start_time + THROTTLING_PERIOD {
             throttling_start_time = now;
             engine.expire_databases();
@@ -81,6 +82,7 @@ impl Engine {
 
     fn export_gauges(&self) {
         self.export_admission_gauges();
+        metrics::gauge!("flotilla_sql_streaming_cursors").set(self.cursors.get_count() as f64);
         metrics::gauge!("flotilla_sql_memory_bytes").set(self.get_memory_bytes() as f64);
         let scratch_bytes =
             self.config.scratch_space.as_ref().map_or(0, |space| space.get_used_bytes());

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_hrana::{Error, StreamRequest};
 use flotilla_sqlite::Connection;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::baton::{Baton, generate_stream_id};
 use crate::database::Database;
@@ -25,6 +27,8 @@ pub(crate) struct Job {
     /// Whether the baton found no stream to continue, or an aborted transaction. The stream may be intact on a
     /// successor, so the node must confirm that it has none.
     pub has_lost_stream: bool,
+    /// Takes the outcome of a cursor that streams, whose job continues after it.
+    pub first_outcome_sender: Mutex<Option<oneshot::Sender<SqlOutcome>>>,
 }
 
 impl Job {
@@ -121,6 +125,7 @@ impl Job {
             if self.has_lost_stream { Confirmation::Fresh } else { Confirmation::None };
         SqlOutcome {
             response,
+            next_position: None,
             condition: ReleaseCondition { transaction_id: 0, confirmation },
             stream_effect: self.baton.map_or(StreamEffect::None, |_| StreamEffect::Continued),
             may_write: self.access == Access::ReadWrite && self.plan.may_write(),

@@ -8,6 +8,7 @@ mod admission;
 mod baton;
 mod config;
 mod connection_pool;
+mod cursors;
 mod database;
 mod engine;
 mod execution;
@@ -28,6 +29,7 @@ mod volume;
 pub use activity::{DatabaseActivity, MAX_REPORTED_DATABASE_COUNT, StatementActivity};
 pub use admission::PageWait;
 pub use config::EngineConfig;
+pub use cursors::{CursorChunk, CursorPosition};
 pub use engine::Engine;
 pub use flotilla_hrana::ErrorCode;
 pub use flotilla_sqlite::{

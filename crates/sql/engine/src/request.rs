@@ -4,7 +4,7 @@ use flotilla_runtime::CancellationToken;
 use flotilla_sqlite::MemoryLimitError;
 use serde::{Deserialize, Serialize};
 
-use crate::{ErrorCode, SessionState, VolumeError};
+use crate::{CursorPosition, ErrorCode, SessionState, VolumeError};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Endpoint {
@@ -64,6 +64,8 @@ pub struct SqlOptions {
     pub session: SessionState,
     /// The URL at which the client reaches the database, with a final slash, if it needs one and the node knows it.
     pub database_url: Option<String>,
+    /// Whether the caller of a cursor follows `SqlOutcome::next_position`.
+    pub allows_streaming: bool,
 }
 
 impl From<Endpoint> for SqlOptions {
@@ -124,6 +126,8 @@ pub enum StreamEffect {
 pub struct SqlOutcome {
     /// A body with status 200, or an error that can depend on what the statements have read.
     pub response: Result<Bytes, SqlError>,
+    /// Set if `response` is only the start of the body, whose rest `Engine::fetch_chunk` returns.
+    pub next_position: Option<CursorPosition>,
     pub condition: ReleaseCondition,
     pub stream_effect: StreamEffect,
     /// Whether another attempt at the request could commit, even if this one has not.

@@ -48,6 +48,31 @@ impl Transaction {
     }
 }
 
+/// When an open transaction began, and when it took the write lock.
+#[derive(Clone, Copy)]
+pub(crate) struct TransactionTimes {
+    start_time: Duration,
+    lock_time: Option<Duration>,
+}
+
+impl TransactionTimes {
+    /// Returns the reason if the transaction has passed a time limit.
+    pub fn find_timeout(
+        self,
+        database: &Database,
+        config: &EngineConfig,
+        now: Duration,
+    ) -> Option<String> {
+        if now >= self.start_time + config.transaction_timeout {
+            return Some(format!("it was open for {:?}", config.transaction_timeout));
+        }
+        let lock_timeout = config.contended_transaction_timeout;
+        (now >= self.lock_time? + lock_timeout && database.writer_queue.has_waiters()).then(|| {
+            format!("it held the write lock for {lock_timeout:?} and another writer was waiting")
+        })
+    }
+}
+
 pub(crate) struct Stream {
     pub session: Session,
     pub stored_sql: StoredSql,
@@ -125,6 +150,12 @@ impl Stream {
         self.transaction = Transaction::Aborted(Abort { error, accepts_begin: true });
     }
 
+    pub fn get_transaction_times(&self) -> Option<TransactionTimes> {
+        let Transaction::Open { start_time, .. } = self.transaction else { return None };
+        let lock_time = self.write_lock.as_ref().map(|lock| lock.acquisition_time);
+        Some(TransactionTimes { start_time, lock_time })
+    }
+
     /// Aborts a transaction that has passed a time limit. Returns its connection for the caller to drop.
     /// A connection with temporary objects stays, and the stream's next request rolls it back.
     pub fn enforce_timeouts(
@@ -133,17 +164,7 @@ impl Stream {
         config: &EngineConfig,
         now: Duration,
     ) -> Option<Connection> {
-        let Transaction::Open { start_time, .. } = self.transaction else { return None };
-        let lock_timeout = config.contended_transaction_timeout;
-        let reason = if now >= start_time + config.transaction_timeout {
-            format!("it was open for {:?}", config.transaction_timeout)
-        } else if now >= self.write_lock.as_ref()?.acquisition_time + lock_timeout
-            && database.writer_queue.has_waiters()
-        {
-            format!("it held the write lock for {lock_timeout:?} and another writer was waiting")
-        } else {
-            return None;
-        };
+        let reason = self.get_transaction_times()?.find_timeout(database, config, now)?;
         self.abort_transaction("TRANSACTION_TIMEOUT", &reason);
         database.account.record_violation();
         self.write_lock = None;

@@ -1,12 +1,14 @@
 //! A database's streams between their requests.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_hrana::Error;
 use flotilla_sqlite::Connection;
 
 use crate::baton::{Baton, StreamId};
+use crate::cursors::Cursor;
 use crate::database::Database;
 use crate::stream::{Stream, Transaction, create_temporary_objects_error};
 use crate::{Access, EngineConfig};
@@ -19,7 +21,17 @@ struct Entry {
     expected_baton: Option<([u8; 8], Access)>,
     /// `None` if the stream has no state beyond its baton. The entry then only detects consumed batons.
     stream: Option<Box<Stream>>,
+    /// The cursor whose job has the stream, and has already sent `expected_baton`.
+    cursor: Option<Arc<Cursor>>,
     last_use_time: Duration,
+}
+
+impl Entry {
+    /// The job of a cursor drops the stream itself.
+    fn take_state(&mut self) -> Option<Box<Stream>> {
+        self.cursor.take().inspect(|cursor| cursor.close());
+        self.stream.take()
+    }
 }
 
 #[derive(Default)]
@@ -74,7 +86,7 @@ impl StreamTable {
             None if baton.has_temporary_objects => return Err(create_temporary_objects_error()),
             None => Stream::new(database, baton.session),
         };
-        let entry = Entry { expected_baton: None, stream: None, last_use_time: now };
+        let entry = Entry { expected_baton: None, stream: None, cursor: None, last_use_time: now };
         self.entries.insert(baton.stream_id, entry);
         Ok(stream)
     }
@@ -83,14 +95,14 @@ impl StreamTable {
     pub fn close(&mut self, stream_id: &StreamId) -> Option<Box<Stream>> {
         let entry = self.entries.get_mut(stream_id)?;
         entry.expected_baton = None;
-        entry.stream.take()
+        entry.take_state()
     }
 
     /// Returns the state that `baton` would continue, for the caller to drop. `take` then treats it as expired.
     pub fn remove_state(&mut self, baton: &Baton) -> Option<Box<Stream>> {
         let entry = self.entries.get_mut(&baton.stream_id)?;
         entry.expected_baton.filter(|(nonce, _)| *nonce == baton.nonce)?;
-        entry.stream.take()
+        entry.take_state()
     }
 
     /// Makes `baton` the one that continues its stream.
@@ -99,9 +111,43 @@ impl StreamTable {
         // A new stream without state has no consumed baton to detect.
         if stream.is_some() || self.entries.contains_key(&baton.stream_id) {
             let expected_baton = Some((baton.nonce, access));
-            self.entries
-                .insert(baton.stream_id, Entry { expected_baton, stream, last_use_time: now });
+            let entry = Entry { expected_baton, stream, cursor: None, last_use_time: now };
+            self.entries.insert(baton.stream_id, entry);
         }
+    }
+
+    /// Makes `baton` the one that continues the stream of `cursor`, after `return_stream`.
+    pub fn lend_stream(
+        &mut self,
+        baton: &Baton,
+        access: Access,
+        cursor: Arc<Cursor>,
+        now: Duration,
+    ) {
+        let expected_baton = Some((baton.nonce, access));
+        let entry =
+            Entry { expected_baton, stream: None, cursor: Some(cursor), last_use_time: now };
+        self.entries.insert(baton.stream_id, entry);
+    }
+
+    /// Returns the cursor for which a request with `baton` must wait before `take`.
+    pub fn find_cursor(&self, baton: &Baton) -> Option<Arc<Cursor>> {
+        let entry = self.entries.get(&baton.stream_id)?;
+        entry.expected_baton.filter(|(nonce, _)| *nonce == baton.nonce)?;
+        entry.cursor.clone()
+    }
+
+    /// Ends `lend_stream`. Returns `stream` for the caller to drop, if its state was removed meanwhile.
+    pub fn return_stream(
+        &mut self,
+        baton: &Baton,
+        stream: Option<Stream>,
+        now: Duration,
+    ) -> Option<Stream> {
+        let entry = self.entries.get_mut(&baton.stream_id);
+        let Some(entry) = entry.filter(|entry| entry.cursor.is_some()) else { return stream };
+        (entry.stream, entry.cursor, entry.last_use_time) = (stream.map(Box::new), None, now);
+        None
     }
 
     /// Drops idle streams and aborts transactions that have passed a time limit.
@@ -114,6 +160,9 @@ impl StreamTable {
     ) {
         let eviction_time = self.get_eviction_time();
         self.entries.retain(|_, entry| {
+            if entry.cursor.is_some() {
+                return true;
+            }
             if now >= entry.last_use_time + config.idle_timeout {
                 garbage.streams.extend(entry.stream.take().map(|stream| *stream));
                 return false;

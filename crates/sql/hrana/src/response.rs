@@ -235,15 +235,28 @@ impl ResponseWriter {
         self.output.truncate(self.statement_start);
     }
 
+    /// Inserts the first line of a cursor's response.
+    pub fn insert_cursor_header(&mut self, baton: Option<&str>, base_url: Option<&str>) {
+        let mut header = br#"{"baton":"#.to_vec();
+        encode_json(&mut header, &baton);
+        header.extend_from_slice(br#","base_url":"#);
+        encode_json(&mut header, &base_url);
+        header.extend_from_slice(b"}\n");
+        self.output.splice(..0, header);
+    }
+
+    /// Removes the lines that a cursor has written. `discard_statement` then removes only later ones.
+    pub fn take_lines(&mut self, next_capacity: usize) -> Vec<u8> {
+        self.statement_start = 0;
+        let mut lines = std::mem::replace(&mut self.output, Vec::with_capacity(next_capacity));
+        lines.shrink_to_fit();
+        lines
+    }
+
     /// Returns the body. Without a `base_url`, the client keeps its present URL.
     pub fn finish(mut self, baton: Option<&str>, base_url: Option<&str>) -> Vec<u8> {
         if self.is_cursor {
-            let mut header = br#"{"baton":"#.to_vec();
-            encode_json(&mut header, &baton);
-            header.extend_from_slice(br#","base_url":"#);
-            encode_json(&mut header, &base_url);
-            header.extend_from_slice(b"}\n");
-            self.output.splice(..0, header);
+            self.insert_cursor_header(baton, base_url);
         } else {
             self.close_array();
             self.write_field(r#","baton":"#, &baton);

@@ -20,6 +20,7 @@ use crate::stream::{Stream, Transaction};
 use crate::{Access, Engine, ErrorCode, SqlError, VolumeId};
 
 /// What a request holds from its admission to its end.
+#[derive(Default)]
 pub(crate) struct Admission {
     _request_guard: Option<CounterGuard>,
     _thread_permit: Option<Permit>,
@@ -69,7 +70,7 @@ impl Engine {
             let message = "the token is read-only, and the request contains a write";
             return Err(SqlError::refuse(ErrorCode::Forbidden, message));
         }
-        let mut admission = Admission { _request_guard: None, _thread_permit: None };
+        let mut admission = Admission::default();
         if is_new_work {
             admission._request_guard = Some(database.request_count.increment());
             let max_count = self.config.max_requests_per_database;

@@ -58,7 +58,8 @@ impl Engine {
         let database = self.create_database(runtime.0.clone(), &self.dry_run_budget);
         if let Ok(plan) = Plan::decode(job.options.endpoint, &body) {
             let (volume, options) = (job.volume.clone(), job.options.clone());
-            let (engine, job) = (self.clone(), Job { volume, plan, options, ..*job });
+            let job = Job { volume, plan, options, first_outcome_sender: None.into(), ..*job };
+            let engine = self.clone();
             self.runtime.spawn_blocking(Box::new(move || {
                 if !database.runtime.is_cancelled() {
                     run_and_discard(&engine, &database, &job, session);

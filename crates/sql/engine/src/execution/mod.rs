@@ -11,6 +11,7 @@ mod replay;
 mod restart;
 mod schema_change;
 mod statement;
+mod streaming;
 mod transaction;
 
 use std::cell::LazyCell;
@@ -41,6 +42,7 @@ use crate::{
 struct Execution<'a> {
     engine: &'a Engine,
     database: &'a Database,
+    job: &'a Job,
     volume: &'a dyn Volume,
     requests: &'a [StreamRequest],
     access: Access,
@@ -61,7 +63,7 @@ struct Execution<'a> {
     aborts_on_step_error: bool,
     /// Whether a batch is running.
     is_in_batch: bool,
-    output: Output,
+    output: Output<'a>,
     deadline: Duration,
     statement_count: usize,
     /// Set once this request has given the connection a snapshot.
@@ -135,6 +137,9 @@ fn end_request(
     committer: Committer,
     replay_start: Option<ReplayStart>,
 ) -> Result<SqlOutcome, SqlError> {
+    if execution.output.get_streaming_deadline().is_some() {
+        return execution.finish_streaming(result);
+    }
     let (engine, database) = (execution.engine, execution.database);
     let shown_state = execution.shown_state;
     let error = match result.and_then(|()| execution.finish(job, committer, replay_start)) {
@@ -164,6 +169,7 @@ impl<'a> Execution<'a> {
         Self {
             engine,
             database,
+            job,
             volume: &**volume,
             requests: &job.plan.pipeline.requests,
             access,
@@ -272,7 +278,12 @@ impl<'a> Execution<'a> {
                 find_last_transaction_end(&steps[..steps.len() - 1], is_savepoint)
             })
         });
+        let streamable_index = self.find_streamable_step(steps);
         for (index, BatchStep { condition, statement }) in steps.iter().enumerate() {
+            if streamable_index == Some(index) {
+                self.prepare_streaming()?;
+            }
+            self.deadline = self.output.get_streaming_deadline().unwrap_or(self.deadline);
             let is_autocommit = self.stream.is_autocommit();
             if !has_aborted
                 && condition

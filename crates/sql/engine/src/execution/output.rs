@@ -7,6 +7,7 @@ use flotilla_runtime::Runtime;
 use flotilla_sqlite::{Reservation, Statement};
 
 use super::failure::Failure;
+use super::streaming::Streamer;
 use crate::database::Database;
 use crate::{Endpoint, ErrorCode, SqlError};
 
@@ -17,8 +18,9 @@ const ERROR_ALLOWANCE_BYTES: usize = 1 << 20;
 /// The longest JSON encoding of one byte of text, `\u0000`.
 const MAX_BYTES_PER_TEXT_BYTE: usize = 6;
 
-pub(super) struct Output {
+pub(super) struct Output<'a> {
     pub writer: ResponseWriter,
+    pub streamer: Option<Box<Streamer<'a>>>,
     runtime: Runtime,
     reservation: Reservation,
     max_bytes: usize,
@@ -32,10 +34,11 @@ pub(super) fn get_columns<'a>(statement: &'a Statement) -> Vec<Column<'a>> {
     (0..statement.get_column_count()).map(get_column).collect()
 }
 
-impl Output {
+impl Output<'_> {
     pub fn new(endpoint: Endpoint, database: &Database, max_bytes: usize) -> Self {
         Self {
             writer: endpoint.create_writer(),
+            streamer: None,
             runtime: database.runtime.clone(),
             reservation: database.account.create_reservation(),
             max_bytes,
@@ -102,6 +105,14 @@ impl Output {
         self.reservation.shrink(body.len());
         // It stays in the database's account until a slow client has read it.
         (attach_reservation(body, self.reservation), None)
+    }
+
+    /// Removes the lines of a cursor, with their reservation, and makes room for `next_bytes` and a last row.
+    pub fn take_lines(&mut self, next_bytes: usize) -> Bytes {
+        let body = self.writer.take_lines(next_bytes + CHUNK_BYTES);
+        let reservation = self.reservation.get_account().create_reservation();
+        let _reservation = std::mem::replace(&mut self.reservation, reservation);
+        Bytes::from_owner(ReservedBody { body, _reservation })
     }
 
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {

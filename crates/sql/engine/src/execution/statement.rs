@@ -265,6 +265,7 @@ pub(super) fn step_statement(
         while has_row {
             if request.is_some_and(|request| request.returns_rows) {
                 output.write_row(&statement)?;
+                output.send_full_chunk(connection)?;
             }
             has_row = statement.step()?;
         }

@@ -108,6 +108,11 @@ impl Execution<'_> {
     pub(super) fn check_write_access(&self) -> Result<(), Error> {
         let reason = match self.stream.transaction {
             _ if self.access == Access::ReadOnly => "the token is read-only",
+            _ if self.stream.write_lock.is_none()
+                && self.output.get_streaming_deadline().is_some() =>
+            {
+                "the cursor has begun to send its rows"
+            }
             Transaction::Open { is_read_only: true, .. } => "the transaction is read-only",
             _ => return Ok(()),
         };
@@ -124,6 +129,8 @@ impl Execution<'_> {
             return Err(SqlError::from(VolumeError::Closed).into());
         }
         if self.stream.write_lock.is_none() {
+            // The request may now commit.
+            self.output.streamer = None;
             let (database, volume, deadline) = (self.database, self.volume, self.deadline);
             let acquisition = database.acquire_write_lock(volume, false, deadline);
             let write_lock = self.database.runtime.block_on(acquisition);

@@ -26,6 +26,7 @@ mod schema_sharing;
 mod scratch_space;
 mod sql_features;
 mod sqlite_defects;
+mod streaming;
 mod streams;
 mod support;
 mod transaction_state;

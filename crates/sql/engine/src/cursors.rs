@@ -1,0 +1,199 @@
+//! The cursors whose results leave in chunks while their jobs still run (journal/streaming-cursors.md).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::database::{CounterGuard, Database};
+use crate::{Engine, ErrorCode, SqlError, VolumeId};
+
+/// Each has a thread, a connection and a few chunks.
+const MAX_CURSOR_COUNT: usize = 128;
+const MAX_CURSORS_PER_DATABASE: usize = 16;
+/// A cursor is closed if no chunk is requested for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A fetch returns an empty chunk after this time, so that a slow statement does not time out its request.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Names one chunk of a cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CursorPosition {
+    cursor_id: u64,
+    chunk_index: u64,
+}
+
+/// Whole lines of a cursor's response.
+pub struct CursorChunk {
+    pub lines: Bytes,
+    /// `None` after the last chunk.
+    pub next_position: Option<CursorPosition>,
+}
+
+#[derive(Default)]
+pub(crate) struct CursorState {
+    /// The first stays until the next is requested, so that a fetch can be repeated.
+    pub chunks: VecDeque<Bytes>,
+    first_chunk_index: u64,
+    /// Set when the job has ended.
+    pub result: Option<Result<(), SqlError>>,
+    /// Whether no further chunk will be fetched.
+    pub is_closed: bool,
+    /// Whether the next request of the cursor's stream waits for the job's end.
+    pub is_awaited: bool,
+    last_fetch_time: Duration,
+}
+
+pub(crate) struct Cursor {
+    id: u64,
+    volume_id: VolumeId,
+    pub state: watch::Sender<CursorState>,
+}
+
+impl Cursor {
+    pub fn get_first_position(&self) -> CursorPosition {
+        CursorPosition { cursor_id: self.id, chunk_index: 0 }
+    }
+
+    /// Frees the chunks. A running statement fails at its next chunk, and its transaction stays.
+    pub fn close(&self) {
+        self.state.send_modify(|state| (state.is_closed, state.chunks) = (true, VecDeque::new()));
+    }
+
+    /// Makes the job run ahead of its reader, and waits until it has returned its stream.
+    pub async fn wait_for_stream(&self) {
+        self.state.send_modify(|state| state.is_awaited = true);
+        drop(self.state.subscribe().wait_for(|state| state.result.is_some()).await);
+    }
+}
+
+struct Entry {
+    cursor: Arc<Cursor>,
+    /// A planned move of the database waits for a cursor as for a transaction.
+    _transaction_guard: CounterGuard,
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.cursor.close();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CursorTable(Mutex<BTreeMap<u64, Entry>>);
+
+impl CursorTable {
+    /// Returns `None` at the limits on cursors. A full node first closes the longest idle cursor of the database
+    /// that has the most, so that slow readers of some databases cannot keep others from streaming.
+    pub fn open_cursor(&self, volume_id: VolumeId, database: &Database) -> Option<Arc<Cursor>> {
+        let mut entries = self.0.lock();
+        let mut counts = BTreeMap::from([(volume_id, 0)]);
+        entries.values().for_each(|entry| *counts.entry(entry.cursor.volume_id).or_default() += 1);
+        if counts[&volume_id] >= MAX_CURSORS_PER_DATABASE {
+            return None;
+        }
+        if entries.len() >= MAX_CURSOR_COUNT {
+            let cursors = entries.values().map(|entry| &entry.cursor);
+            let evicted_cursor = cursors
+                .filter(|cursor| counts[&cursor.volume_id] > counts[&volume_id] + 1)
+                .max_by_key(|cursor| {
+                    let last_fetch_time = cursor.state.borrow().last_fetch_time;
+                    (counts[&cursor.volume_id], std::cmp::Reverse(last_fetch_time))
+                });
+            let evicted_id = evicted_cursor?.id;
+            entries.remove(&evicted_id);
+        }
+        // Random, so that the id of a cursor of an earlier owner matches nothing.
+        let id = database.runtime.generate_random_u64();
+        let last_fetch_time = database.runtime.get_monotonic_time();
+        let state = watch::Sender::new(CursorState { last_fetch_time, ..CursorState::default() });
+        let cursor = Arc::new(Cursor { id, volume_id, state });
+        let _transaction_guard = database.transaction_count.increment();
+        entries.insert(id, Entry { cursor: cursor.clone(), _transaction_guard });
+        Some(cursor)
+    }
+
+    pub fn close_volume(&self, volume_id: VolumeId) {
+        self.0.lock().retain(|_, entry| entry.cursor.volume_id != volume_id);
+    }
+
+    pub fn close_idle_cursors(&self, now: Duration) {
+        let is_active =
+            |cursor: &Cursor| now < cursor.state.borrow().last_fetch_time + IDLE_TIMEOUT;
+        self.0.lock().retain(|_, entry| is_active(&entry.cursor));
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    fn find_cursor(&self, volume_id: VolumeId, id: u64) -> Option<Arc<Cursor>> {
+        let cursor = self.0.lock().get(&id)?.cursor.clone();
+        (cursor.volume_id == volume_id).then_some(cursor)
+    }
+}
+
+impl Engine {
+    /// Returns the chunk at `position`, and frees the earlier ones. It shows nothing but the snapshot whose
+    /// `ReleaseCondition` the first part of the response has met.
+    pub async fn fetch_chunk(
+        &self,
+        volume_id: VolumeId,
+        position: CursorPosition,
+    ) -> Result<CursorChunk, SqlError> {
+        let cursor = self.cursors.find_cursor(volume_id, position.cursor_id);
+        let cursor = cursor.ok_or_else(create_lost_cursor_error)?;
+        cursor.state.send_modify(|state| {
+            state.last_fetch_time = self.runtime.get_monotonic_time();
+            while state.first_chunk_index < position.chunk_index && !state.chunks.is_empty() {
+                state.chunks.pop_front();
+                state.first_chunk_index += 1;
+            }
+        });
+        let mut receiver = cursor.state.subscribe();
+        let readiness = async {
+            let is_ready = |state: &CursorState| {
+                !state.chunks.is_empty() || state.result.is_some() || state.is_closed
+            };
+            drop(receiver.wait_for(is_ready).await);
+        };
+        self.runtime.run_with_timeout(FETCH_TIMEOUT, readiness).await;
+        let state = cursor.state.borrow();
+        if state.is_closed || state.first_chunk_index != position.chunk_index {
+            return Err(create_lost_cursor_error());
+        }
+        match (state.chunks.front(), &state.result) {
+            (Some(lines), result) => {
+                let is_last = state.chunks.len() == 1 && matches!(result, Some(Ok(())));
+                let next_position =
+                    CursorPosition { chunk_index: position.chunk_index + 1, ..position };
+                let next_position = (!is_last).then_some(next_position);
+                Ok(CursorChunk { lines: lines.clone(), next_position })
+            }
+            (None, None) => Ok(CursorChunk { lines: Bytes::new(), next_position: Some(position) }),
+            (None, Some(Err(error @ SqlError::Refused { .. }))) => Err(error.clone()),
+            (None, Some(Err(SqlError::Volume(error)))) => {
+                let message = format!("the cursor failed before its last row: {error}");
+                Err(SqlError::refuse(ErrorCode::StreamExpired, message))
+            }
+            (None, Some(Ok(()))) => Err(create_lost_cursor_error()),
+        }
+    }
+
+    /// Frees a cursor, whether or not its last chunk has been fetched.
+    pub fn close_cursor(&self, volume_id: VolumeId, position: CursorPosition) {
+        if self.cursors.find_cursor(volume_id, position.cursor_id).is_some() {
+            self.cursors.0.lock().remove(&position.cursor_id);
+        }
+    }
+}
+
+pub(crate) fn create_lost_cursor_error() -> SqlError {
+    let message = "the cursor was closed before its last row: it was not read in time, its transaction \
+                   was aborted, or its database has moved to another node";
+    SqlError::refuse(ErrorCode::StreamExpired, message)
+}
