@@ -21,6 +21,7 @@ mod rotation;
 mod socket;
 mod sql_routes;
 mod startup;
+mod streaming;
 mod transactions;
 mod unsafe_clients;
 mod websocket;

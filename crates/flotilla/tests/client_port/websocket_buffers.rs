@@ -16,7 +16,8 @@ const STATE_GAUGE: &str = "flotilla_websocket_state_bytes";
 async fn open_cursor(socket: &mut Socket, id: i32, row_count: usize) {
     socket.call(json!({"type": "open_stream", "stream_id": id})).await.unwrap();
     let sql = format!("SELECT value, zeroblob(1000000) FROM generate_series(1, {row_count})");
-    let batch = json!({"steps": [{"stmt": {"sql": sql}}]});
+    // A batch that does not end in queries is not streamed, so the entry node keeps its whole result.
+    let batch = json!({"steps": [{"stmt": {"sql": sql}}, {"stmt": {"sql": "PRAGMA page_size"}}]});
     let open = json!({"type": "open_cursor", "stream_id": id, "cursor_id": id, "batch": batch});
     socket.call(open).await.unwrap();
 }

@@ -1,0 +1,132 @@
+//! Cursors whose results are larger than a response.
+
+use anyhow::ensure;
+use flotilla_testkit::{ADMIN_TOKEN, Client, Cluster, WAIT_TIMEOUT, wait_until};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::socket::Socket;
+use crate::{configure_cluster, create_token, start_cluster};
+
+/// About 40 MB.
+const ROW_COUNT: u64 = 4000;
+const ENDLESS_ROW_COUNT: u64 = 1 << 40;
+
+fn build_batch(row_count: u64) -> Value {
+    let sql = format!("SELECT value, hex(zeroblob(5000)) FROM generate_series(1, {row_count})");
+    json!({"steps": [{"stmt": {"sql": sql}}]})
+}
+
+async fn open_cursor(client: &Client, token: &str, row_count: u64) -> reqwest::Response {
+    let request = reqwest::Client::new().post(format!("{}/db/app/v3/cursor", client.get_url()));
+    let body = json!({"batch": build_batch(row_count)}).to_string();
+    let response = request.bearer_auth(token).timeout(WAIT_TIMEOUT).body(body).send().await;
+    response.unwrap().error_for_status().unwrap()
+}
+
+fn parse_lines(lines: &[u8]) -> Vec<Value> {
+    serde_json::Deserializer::from_slice(lines).into_iter().map(Result::unwrap).collect()
+}
+
+/// Checks that the rows count from 1. Returns their number, and the error code or the type of the last entry.
+fn summarize_entries(entries: &[Value]) -> (u64, &str) {
+    let values = entries.iter().filter_map(|entry| entry["row"][0]["value"].as_str());
+    let values: Vec<u64> = values.map(|value| value.parse().unwrap()).collect();
+    assert!(values.iter().copied().eq(1..=values.len() as u64));
+    let last = entries.last().unwrap();
+    (values.len() as u64, last["error"]["code"].as_str().or(last["type"].as_str()).unwrap())
+}
+
+async fn wait_until_cursors_are_closed(cluster: &Cluster) {
+    let check_gauge = || async {
+        let count = cluster.sum_metric("flotilla_sql_streaming_cursors").await?;
+        ensure!(count == 0.0, "{count} cursors");
+        Ok(())
+    };
+    wait_until("no cursor is open", check_gauge).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_result_arrives_whole_through_each_node_and_interface() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    cluster.wait_until_settled().await.unwrap();
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    for client in [cluster.get_client(0), cluster.get_client(1)] {
+        let lines = open_cursor(&client, &token, ROW_COUNT).await.bytes().await.unwrap();
+        assert_eq!(summarize_entries(&parse_lines(&lines)), (ROW_COUNT, "step_end"));
+
+        let (mut socket, batch) = (Socket::open(&client, &token).await, build_batch(ROW_COUNT));
+        let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": batch});
+        socket.call(open).await.unwrap();
+        let mut entries = Vec::new();
+        loop {
+            let fetch = json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 300});
+            let mut response = socket.call(fetch).await.unwrap();
+            entries.append(response["entries"].as_array_mut().unwrap());
+            if response["done"] == true {
+                break;
+            }
+        }
+        assert_eq!(summarize_entries(&entries), (ROW_COUNT, "step_end"));
+    }
+    wait_until_cursors_are_closed(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_that_leaves_frees_its_cursor_and_keeps_its_transaction() {
+    let (cluster, client) = start_cluster(configure_cluster(1)).await;
+    let response = open_cursor(&client, ADMIN_TOKEN, ENDLESS_ROW_COUNT).await;
+    let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
+    socket.execute_sql(1, "BEGIN").await.unwrap();
+    socket.execute_sql(1, "INSERT INTO items VALUES (1)").await.unwrap();
+    let batch = build_batch(ENDLESS_ROW_COUNT);
+    let open = json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": batch});
+    socket.call(open).await.unwrap();
+    socket.call(json!({"type": "close_cursor", "cursor_id": 1})).await.unwrap();
+    socket.execute_sql(1, "COMMIT").await.unwrap();
+    assert_eq!(crate::count_items(&client).await, 1);
+    drop(response);
+    wait_until_cursors_are_closed(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_that_is_cut_ends_in_an_error() {
+    let (cluster, client) = start_cluster(configure_cluster(2)).await;
+    cluster.wait_until_settled().await.unwrap();
+    let token = create_token(&client, "app", json!({"access": "ro"})).await;
+    let owner = cluster.find_owner("app", 0).await.unwrap();
+    let client = cluster.get_client(1 - owner.index);
+
+    let response = open_cursor(&client, &token, ENDLESS_ROW_COUNT).await;
+    client.post_json("/v1/namespaces/app/tokens/revoke", &json!({})).await.unwrap();
+    assert_eq!(summarize_entries(&parse_lines(&response.bytes().await.unwrap())).1, "UNAUTHORIZED");
+
+    let forwarded_response = open_cursor(&client, ADMIN_TOKEN, ENDLESS_ROW_COUNT).await;
+    let direct_response =
+        open_cursor(&cluster.get_client(owner.index), ADMIN_TOKEN, ENDLESS_ROW_COUNT).await;
+    owner.kill();
+    direct_response.bytes().await.unwrap_err();
+    let entries = parse_lines(&forwarded_response.bytes().await.unwrap());
+    assert_eq!(summarize_entries(&entries).1, "STREAM_EXPIRED");
+}
+
+/// The end of its connection would look like the end of the rows.
+#[tokio::test(flavor = "multi_thread")]
+async fn result_is_not_streamed_over_http_1_0() {
+    let (_cluster, client) = start_cluster(configure_cluster(1)).await;
+    let address = client.get_url().trim_start_matches("http://");
+    let body = json!({"batch": build_batch(ROW_COUNT)}).to_string();
+    let request = format!(
+        "POST /db/app/v3/cursor HTTP/1.0\r\nauthorization: Bearer {ADMIN_TOKEN}\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let (mut stream, mut response) =
+        (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    tokio::time::timeout(WAIT_TIMEOUT, stream.read_to_string(&mut response))
+        .await
+        .unwrap()
+        .unwrap();
+    let entries = parse_lines(response.split_once("\r\n\r\n").unwrap().1.as_bytes());
+    assert_eq!(summarize_entries(&entries), (0, "RESPONSE_TOO_LARGE"));
+}
