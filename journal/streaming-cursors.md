@@ -1,0 +1,26 @@
+# Cursors that stream
+
+**Problem.** A cursor's batch ran to its end into one buffer, so a result over 32 MiB of JSON failed without a row. That is a table of about 6 MB with small values.
+The aim: any result in bounded memory through any node, a slow reader that holds nothing which others need, and no cut result that looks complete.
+
+**Design.** The job keeps its thread and hands chunks of 1 MiB to a queue of two. The entry node pulls them by index with `FetchChunk`, so a forwarded fetch can be repeated.
+The first part passes the output gate for its whole snapshot. Later ones need the token's check and a confirmation of the last 200 ms, as a transaction's later reads do.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What waits for the reader? | A suspended statement without a thread | Not built. Every layer from the batch to the statement would have to be resumable |
+| | A spool on the scratch disk | Not built. It holds disk that others need, and an endless query fills it |
+| | The job's thread | Chosen, with 128 for a node. The job gives up its database's reader permit, and is exempt from eviction because it cannot run again |
+| When does it begin? | At 64 KiB, or after 40 ms | No. A whole response is repeated unseen after a move, and a streamed one is cut. Small slow queries would have lost that |
+| | At 4 MiB | Chosen |
+| The baton precedes the rows, but describes the stream after them | Conservative flags in an early baton | No. They reach `base_url` and the report of a lost transaction |
+| | Stream only where all later steps are queries | Chosen. Every tested client sends its large reads so. A query that writes, such as FTS's `optimize`, ends the option before the first chunk and fails after it |
+| Rust's `libsql` runs statements while it iterates over rows | The next request waits for the reader | It would deadlock a program that worked up to 32 MiB |
+| | Outside a transaction the baton names a new stream. Inside one, the next request lets the job run 32 MiB ahead | Chosen |
+| The database moves | Run the query again, and skip a prefix with the same hash | Not built. The rest could show the client's own later writes, so a loop that copies rows would copy its copies. With an equal commit id it would help only idle databases |
+| | An `error` entry | Chosen. A cursor counts as an open transaction, so balancing waits for it |
+
+Rust's `libsql` takes a clean end of the body for the end of the rows. So HTTP/1.0, whose bodies end with their connection, gets no stream.
+
+**WebSocket.** Each `fetch_cursor` with a database's token asked the owner with `Describe`, which waits for a store request. A small cursor took 22.9 ms and 295 µs, where `execute` took 11.6 ms and 151 µs.
+It now uses the rule of the later chunks.
