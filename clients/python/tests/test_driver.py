@@ -200,3 +200,14 @@ def test_classification_ignores_comments_literals_and_letter_case():
         tokens = [generator.choice([token, token.lower()]) for token in statement.split()]
         sql = "".join(generator.choice(separators) + token for token in tokens)
         assert (classify_statement(sql), find_parameter_names(sql)) == (StatementKind[kind], ())
+
+
+def test_result_beyond_the_response_limit_is_read_or_abandoned(connection):
+    query = "SELECT value, hex(zeroblob(5000)) FROM generate_series(1, ?)"
+    assert [row[0] for row in connection.execute(query, [5000])] == list(range(1, 5001))
+    connection.execute(INSERT, ["kept"])
+    assert connection.execute(query, [5000]).fetchone()[0] == 1
+    connection.commit()
+    assert connection.execute(query, [2**40]).fetchone()[0] == 1
+    connection.rollback()
+    assert connection.execute("SELECT value FROM items").fetchall() == [("kept",)]

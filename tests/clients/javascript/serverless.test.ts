@@ -79,10 +79,7 @@ test("a refused request does not turn its transaction into autocommitted stateme
   const { connection, observer } = await createMigratedDatabase();
   await connection.exec("BEGIN");
   await connection.run("DELETE FROM authors");
-  await assert.rejects(
-    connection.all("SELECT zeroblob(1000000) FROM pragma_function_list"),
-    /limit|large/,
-  );
+  await assert.rejects(connection.all("SELECT zeroblob(30000000)"), /limit|large/);
   await Promise.allSettled([connection.run("INSERT INTO authors VALUES (2, 'b')")]);
   assert.deepEqual(await queryColumn(observer, SELECT_NAMES), ["a"]);
   await connection.exec("ROLLBACK");

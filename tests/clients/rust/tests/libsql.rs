@@ -120,3 +120,26 @@ async fn pragma_applies_to_the_later_statements_of_its_connection() {
     let query = "SELECT CAST(foreign_keys AS TEXT) FROM pragma_foreign_keys";
     assert_eq!(query_strings(&connection, query).await, ["0"]);
 }
+
+#[tokio::test]
+async fn streamed_rows_are_read_beside_other_statements_and_end_in_their_error() {
+    let connection = create_migrated_database().await.connect().await;
+    let query = "SELECT value, hex(zeroblob(5000)), iif(value < ?, 1, json('{')) FROM generate_series(1, ?)";
+    // In a transaction, a statement makes the node buffer the unread rows.
+    for (begin, row_count) in [("SELECT 1", 5000), ("BEGIN", 2000)] {
+        connection.execute_batch(begin).await.unwrap();
+        let mut rows = connection.query(query, [i64::MAX, row_count]).await.unwrap();
+        connection.execute("INSERT INTO authors (name) VALUES (?)", [begin]).await.unwrap();
+        for expected in 1..=row_count {
+            assert_eq!(rows.next().await.unwrap().unwrap().get::<i64>(0).unwrap(), expected);
+        }
+        assert!(rows.next().await.unwrap().is_none());
+    }
+    connection.execute("COMMIT", ()).await.unwrap();
+    assert_eq!(query_strings(&connection, SELECT_NAMES).await, ["a", "SELECT 1", "BEGIN"]);
+
+    let mut rows = connection.query(query, [1000, 2000]).await.unwrap();
+    while let Ok(row) = rows.next().await {
+        assert!(row.is_some(), "the rows ended without their error");
+    }
+}
