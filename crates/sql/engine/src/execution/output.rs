@@ -111,8 +111,7 @@ impl Output<'_> {
     pub fn take_lines(&mut self, next_bytes: usize) -> Bytes {
         let body = self.writer.take_lines(next_bytes + CHUNK_BYTES);
         let reservation = self.reservation.get_account().create_reservation();
-        let _reservation = std::mem::replace(&mut self.reservation, reservation);
-        Bytes::from_owner(ReservedBody { body, _reservation })
+        attach_reservation(body, std::mem::replace(&mut self.reservation, reservation))
     }
 
     fn reserve(&mut self, additional_bytes: usize) -> Result<(), Failure> {
