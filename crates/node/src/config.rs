@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub segment_period: Duration,
     /// The longest time until a commit is in a snapshot.
     pub snapshot_period: Duration,
+    /// How long the earlier states of a database can be restored. Zero keeps none.
+    pub history_retention: Duration,
     /// The limit on log records and changed pages that are not in snapshots.
     pub max_backlog_bytes: u64,
     /// The limit on the responses that one database keeps for `Idempotency-Key`.
@@ -55,6 +57,7 @@ impl NodeConfig {
             read_lease: Duration::ZERO,
             segment_period: Duration::from_secs(1),
             snapshot_period: Duration::from_secs(40),
+            history_retention: Duration::ZERO,
             max_backlog_bytes: 768 << 20,
             max_receipt_bytes: 4 << 30,
             catalog_block_bytes: 8 << 10,

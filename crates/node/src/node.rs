@@ -63,6 +63,7 @@ impl Node {
             eager_repeat_count: config.eager_repeat_count,
             read_lease: config.read_lease,
             segment_period: config.segment_period,
+            has_history: !config.history_retention.is_zero(),
             max_unsegmented_bytes: config.max_backlog_bytes / 6,
         };
         let log = Log::start(&store, log_config).await;
@@ -74,6 +75,7 @@ impl Node {
         let NodeConfig { snapshot_period, max_backlog_bytes, max_receipt_bytes, .. } = config;
         let shard_config = ShardConfig {
             snapshot_period,
+            history_retention: config.history_retention,
             max_backlog_bytes,
             max_receipt_bytes,
             catalog_block_bytes: config.catalog_block_bytes,
@@ -121,6 +123,7 @@ impl Node {
         runtime.spawn(Pool::Foreground, node.clone().watch_orphans());
         runtime.spawn(Pool::Foreground, node.balancer.clone().shed_shards(node.clone()));
         runtime.spawn(Pool::Background, node.clone().collect_sealed_logs());
+        runtime.spawn(Pool::Background, node.clone().expire_log_histories());
         runtime.spawn(Pool::Background, node.clone().run_periodic_cleanup());
         if node.config.has_standbys {
             runtime.spawn(Pool::Background, node.clone().update_standbys());

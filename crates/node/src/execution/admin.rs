@@ -91,10 +91,7 @@ impl Execution {
             settings.max_size_bytes = max_size_bytes.unwrap_or(settings.max_size_bytes);
             settings.restrictions = restrictions.apply_to(settings.restrictions);
             if revokes_tokens {
-                // A count would repeat after a restore of the bucket, and make revoked tokens valid.
-                settings.token_generation =
-                    (settings.token_generation + 1).max((now_ms / 1000) as u32);
-                settings.tokens_valid_from_ms = settings.tokens_valid_from_ms.max(now_ms);
+                settings.revoke_tokens(now_ms);
             }
         };
         let result = self.shard.configure_database(

@@ -70,6 +70,16 @@ pub enum Mutation {
     CollectIdlePacks,
     /// A stopped shard deletes the packs that only a manifest in flight needs.
     DeletePacksAfterStop,
+    /// With a history, a segment omits the records that are in snapshots.
+    OmitCheckpointedRecords,
+    /// The collection of a sealed log deletes its last segments instead of retiring them.
+    DeleteSealedHistory,
+    /// A pack is deleted when the last manifest drops it, although a step of the history needs it.
+    DeleteRetainedPacks,
+    /// A sweep takes the packs that only the history needs for orphans.
+    SweepRetainedPacks,
+    /// The expiry of a step also deletes the packs that the next step needs.
+    ExpireSharedPacks,
     /// A repair replaces the manifest of an owner that is not sealed.
     RepairLiveShard,
     /// A snapshot that began before a large commit replaces that commit's layers.

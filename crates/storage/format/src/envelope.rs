@@ -45,6 +45,11 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         decode_extensible(payload)
     }
 
+    /// The same for the present version. A kind with a required tagged field overrides it.
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        decode_extensible(payload)
+    }
+
     fn encode(&self) -> Bytes {
         encode_envelope_after(&[], self)
     }
@@ -79,15 +84,21 @@ pub fn decode_with_field<T: StoredFormat, F: DeserializeOwned>(
     tag: u32,
 ) -> Result<(T, Option<F>), FormatError> {
     decode_envelope::<T>(bytes)?;
+    decode_payload_with_field(&bytes[HEADER_LENGTH..bytes.len() - CHECKSUM_LENGTH], tag)
+}
+
+/// Like `decode_extensible`, and also returns the field `tag`, which may be even.
+pub(crate) fn decode_payload_with_field<T: DeserializeOwned, F: DeserializeOwned>(
+    payload: &[u8],
+    tag: u32,
+) -> Result<(T, Option<F>), FormatError> {
     let mut field = None;
-    let value = decode_fields(
-        &bytes[HEADER_LENGTH..bytes.len() - CHECKSUM_LENGTH],
-        |field_tag, content| {
-            if field_tag == tag {
-                field = Some(decode_extensible(content));
-            }
-        },
-    )?;
+    let value = decode_fields(payload, |field_tag, content| {
+        if field_tag == tag {
+            field = Some(decode_extensible(content));
+        }
+        field_tag == tag
+    })?;
     Ok((value, field.transpose()?))
 }
 
@@ -114,7 +125,7 @@ pub(crate) fn decode_envelope<T: StoredFormat>(bytes: &[u8]) -> Result<T, Format
     let decode_payload = match get_format_version(content).unwrap_or_default() {
         1 => T::decode_v1,
         2 | 3 => T::decode_v2,
-        FORMAT_VERSION => decode_extensible,
+        FORMAT_VERSION => T::decode_v4,
         version => return Err(FormatError::UnsupportedVersion(version)),
     };
     if !has_kind::<T>(content) {
@@ -134,21 +145,21 @@ pub fn get_format_version(bytes: &[u8]) -> Option<u16> {
 /// tag and a byte string. A field with an odd tag is optional and is skipped. One with an even tag
 /// changes the meaning of the value, and is an error.
 pub fn decode_extensible<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
-    decode_fields(bytes, |_, _| {})
+    decode_fields(bytes, |_, _| false)
 }
 
+/// `visit_field` returns whether it knows the field.
 fn decode_fields<T: DeserializeOwned>(
     bytes: &[u8],
-    mut visit_field: impl FnMut(u32, &[u8]),
+    mut visit_field: impl FnMut(u32, &[u8]) -> bool,
 ) -> Result<T, FormatError> {
     let (value, mut fields) = postcard::take_from_bytes(bytes).map_err(create_corruption_error)?;
     while !fields.is_empty() {
         let ((tag, content), remainder): ((u32, &[u8]), _) =
             postcard::take_from_bytes(fields).map_err(create_corruption_error)?;
-        if tag.is_multiple_of(2) {
+        if !visit_field(tag, content) && tag.is_multiple_of(2) {
             return Err(FormatError::UnsupportedField(tag));
         }
-        visit_field(tag, content);
         fields = remainder;
     }
     Ok(value)

@@ -7,6 +7,7 @@ pub const HEARTBEAT_PREFIX: &str = "heartbeats/";
 /// In each log bucket.
 pub const IDENTITY_KEY: &str = "identity";
 pub const LOG_BUCKETS_KEY: &str = "log-buckets";
+pub const LOG_HISTORY_PREFIX: &str = "log-histories/";
 pub const LOG_PREFIX: &str = "log/";
 pub const MANIFEST_PREFIX: &str = "shards/";
 pub const NODE_PREFIX: &str = "nodes/";
@@ -21,6 +22,10 @@ pub fn format_node_key(incarnation: IncarnationId) -> String {
 
 pub fn format_heartbeat_key(incarnation: IncarnationId) -> String {
     format!("{HEARTBEAT_PREFIX}{incarnation}")
+}
+
+pub fn format_log_history_key(incarnation: IncarnationId) -> String {
+    format!("{LOG_HISTORY_PREFIX}{incarnation}")
 }
 
 pub fn format_manifest_key(shard: ShardId) -> String {

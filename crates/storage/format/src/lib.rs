@@ -5,6 +5,7 @@ mod compression;
 mod counters;
 mod diff;
 mod envelope;
+mod history;
 mod ids;
 pub mod keys;
 mod layer;
@@ -26,6 +27,7 @@ pub use envelope::{
     FORMAT_VERSION, FormatError, StoredFormat, decode_extensible, decode_with_field,
     encode_with_field, get_format_version,
 };
+pub use history::*;
 pub use ids::*;
 pub use layer::{LayerBuilder, LayerIndex, LayerPage, LayerRef, PackId};
 pub use log::{BatchPart, BatchSummary, BlobPart, BlobRef, LogEntry, Payload, SlotContent};

@@ -3,13 +3,15 @@
 //! An object that is replaced by compare-and-swap has a `version` and a `writer`, because equal bytes
 //! may have equal ETags, and a writer must recognize its own write after a rejected retry.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::envelope::{decode_payload_with_field, encode_envelope_after};
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
     LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat,
-    decode_extensible, v1, v2,
+    ShardHistory, decode_extensible, encode_with_field, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.
@@ -90,6 +92,14 @@ pub struct DatabaseSettings {
     pub restrictions: Restrictions,
 }
 
+impl DatabaseSettings {
+    pub fn revoke_tokens(&mut self, now_ms: u64) {
+        // A count would repeat after a restore of the bucket, and make revoked tokens valid.
+        self.token_generation = (self.token_generation + 1).max((now_ms / 1000) as u32);
+        self.tokens_valid_from_ms = self.tokens_valid_from_ms.max(now_ms);
+    }
+}
+
 /// What an operator has forbidden. The names are those of the admin API.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restrictions {
@@ -117,6 +127,14 @@ pub struct DatabaseMetadata {
     pub created_at_ms: u64,
     pub last_commit_at_ms: u64,
     pub written_bytes: u64,
+}
+
+impl DatabaseMetadata {
+    /// A commit counts as no earlier than the one before it, whatever the clocks of their owners say.
+    pub fn record_commit(&mut self, unix_time_ms: u64, record_bytes: u64) {
+        self.last_commit_at_ms = self.last_commit_at_ms.max(unix_time_ms);
+        self.written_bytes += record_bytes;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,7 +198,13 @@ pub struct Manifest {
     pub receipts: Vec<Receipt>,
     pub receipt_files: Vec<ReceiptFileRef>,
     pub catalog: Catalog,
+    /// In the field `HISTORY_TAG`, unless it is the default.
+    #[serde(skip)]
+    pub history: ShardHistory,
 }
+
+/// Even, since a reader that skipped the field would delete the packs of the history.
+const HISTORY_TAG: u32 = 2;
 
 impl Manifest {
     /// Returns the last record before those of `owner`.
@@ -223,6 +247,18 @@ impl StoredFormat for Manifest {
 
     fn decode_v2(payload: &[u8]) -> Result<Self, FormatError> {
         decode_extensible::<v2::Manifest>(payload).map(Self::from)
+    }
+
+    fn decode_v4(payload: &[u8]) -> Result<Self, FormatError> {
+        let (manifest, history) = decode_payload_with_field(payload, HISTORY_TAG)?;
+        Ok(Self { history: history.unwrap_or_default(), ..manifest })
+    }
+
+    fn encode(&self) -> Bytes {
+        match self.history == ShardHistory::default() {
+            true => encode_envelope_after(&[], self),
+            false => encode_with_field(self, HISTORY_TAG, &self.history),
+        }
     }
 }
 

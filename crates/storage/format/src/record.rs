@@ -53,6 +53,15 @@ pub enum Change {
         layers: Vec<LayerRef>,
         pack_sizes: Vec<(PackId, u32)>,
     },
+    /// Creates a database from a deleted one of its lineage, whose creation time it keeps.
+    Undelete {
+        settings: DatabaseSettings,
+        created_at_ms: u64,
+        #[serde(deserialize_with = "decode_page_size")]
+        page_size: u32,
+        page_count: u32,
+        layers: Vec<LayerRef>,
+    },
 }
 
 /// The response to the request that made a change, which a repetition of that request gets.

@@ -110,6 +110,7 @@ fn create_manifest() -> Manifest {
         written_bytes: 3,
     };
     Manifest {
+        history: Default::default(),
         version: 5,
         writer: Some(INCARNATION),
         owner: None,

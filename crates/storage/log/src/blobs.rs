@@ -67,8 +67,11 @@ impl Log {
         oldest_upload.map_or(Duration::ZERO, |(time, _)| self.runtime.get_elapsed_time(time))
     }
 
-    /// Leaves `blob` to the sweep for orphans.
+    /// Leaves `blob` to the sweep for orphans, or with a history to the expiry of the next segments.
     pub fn discard_blob(&self, blob: BlobRef) {
+        if self.config.has_history {
+            self.retention.lock().discarded_blobs.push(blob);
+        }
         self.state.lock().live_blob_ids.remove(&blob.id);
     }
 }

@@ -26,6 +26,8 @@ pub struct LogConfig {
     pub segment_period: Duration,
     /// The limit on entries that are not in segments, all of which a sealer must read.
     pub max_unsegmented_bytes: u64,
+    /// Whether segments have every entry, and retire to the log's history instead of being deleted.
+    pub has_history: bool,
 }
 
 pub(crate) struct LogState {

@@ -11,6 +11,7 @@ use flotilla_store::{LogBucketState, ObjectError, Store};
 use futures::future::join_all;
 
 use crate::heartbeat::read_durable_lsn;
+use crate::history::read_log_history;
 use crate::quorum::{BucketSet, Member};
 use crate::recovery::{Recovery, SlotObject, recover_entries};
 use crate::slots::{is_batch_size, list_bucket_slots, list_slots, read_listed_slots};
@@ -74,7 +75,8 @@ pub async fn read_slots(
     read_listed_slots(&buckets, incarnation, listing.slots).await
 }
 
-/// Deletes the batches, segments and blobs of a sealed incarnation whose `record` lists no segment.
+/// Deletes the batches of a sealed incarnation whose `record` lists no segment, and also its segments and blobs unless
+/// it has a history.
 /// Seals and fences stay forever: without them, a paused owner could acknowledge commits again.
 ///
 /// Returns whether none was left. Otherwise their deletion is only queued, or a log bucket is down.
@@ -83,9 +85,19 @@ pub async fn delete_log_objects(
     incarnation: IncarnationId,
     record: &NodeRecord,
 ) -> bool {
+    let includes_segments = matches!(read_log_history(store, incarnation).await, Ok(None));
+    delete_bucket_contents(store, incarnation, record, includes_segments).await
+}
+
+pub(crate) async fn delete_bucket_contents(
+    store: &Store,
+    incarnation: IncarnationId,
+    record: &NodeRecord,
+    includes_segments: bool,
+) -> bool {
     let current_ids = BucketSet::from_current(store).ids;
     let delete_in_bucket = async |member: Member| {
-        let deletion = delete_bucket_objects(&member, incarnation);
+        let deletion = delete_bucket_objects(&member, incarnation, includes_segments);
         let Some(id) = member.get_id() else { return deletion.await };
         let is_deleted = match member.get_state() {
             LogBucketState::Up => {
@@ -103,6 +115,7 @@ pub async fn delete_log_objects(
 async fn delete_bucket_objects(
     Member { store, bucket }: &Member,
     incarnation: IncarnationId,
+    includes_segments: bool,
 ) -> bool {
     let slots = list_bucket_slots(store, incarnation, Slot::ZERO).await.into_values();
     let mut keys: Vec<_> = slots
@@ -110,7 +123,8 @@ async fn delete_bucket_objects(
         .map(|entry| entry.key)
         .collect();
     let segment_prefix = bucket.is_none().then(|| format_segment_prefix(incarnation));
-    for prefix in segment_prefix.into_iter().chain([format_blob_prefix(incarnation)]) {
+    let prefixes = segment_prefix.into_iter().chain([format_blob_prefix(incarnation)]);
+    for prefix in prefixes.filter(|_| includes_segments) {
         keys.extend(store.list(&prefix).await.into_iter().map(|entry| entry.key));
     }
     let is_deleted = keys.is_empty();

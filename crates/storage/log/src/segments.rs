@@ -1,22 +1,25 @@
-//! Moves durable entries from log slots into segments, and deletes what is no longer needed.
+//! Moves durable entries from log slots into segments, and deletes or retires what is no longer needed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use flotilla_format::keys::{
     format_blob_keys, format_node_key, format_segment_key, format_slot_key,
 };
 use flotilla_format::{
-    BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, Slot, encode_segments,
+    BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, Sequence, ShardId, Slot, encode_segments,
 };
 use flotilla_runtime::Pool;
+use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{Store, SwapOutcome, TrafficClass, Versioned};
-use futures::future::{join_all, select};
+use futures::future::{OptionFuture, join, join_all, select};
 
 use crate::Log;
+use crate::history::HistoryWriter;
 
 /// Segments of this size are uploaded and read in parallel.
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -24,12 +27,23 @@ const SEGMENT_BYTES: usize = 4 << 20;
 const MAX_DEFERRED_PERIOD_COUNT: u32 = 7;
 const MIN_SEGMENT_SLOT_COUNT: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 256 << 10;
+/// A retirement costs two writes, and a takeover reads the index of each segment that waits for one.
+const PERIODS_PER_RETIREMENT: u32 = 16;
 
 /// Segments that were published together.
 struct SegmentGroup {
     lsns: RangeInclusive<Lsn>,
     segments: Vec<SegmentRef>,
     blobs: Vec<BlobRef>,
+    last_sequences: BTreeMap<ShardId, Sequence>,
+}
+
+#[derive(Default)]
+struct PublishedSegments {
+    groups: Vec<SegmentGroup>,
+    history: HistoryWriter,
+    /// The monotonic time before which no group leaves the node record.
+    next_removal_time: Duration,
 }
 
 /// What must not be deleted.
@@ -39,6 +53,8 @@ pub(crate) struct Retention {
     pub first_slot: Slot,
     /// The segments that are being uploaded or are published.
     pub segment_ids: BTreeSet<u64>,
+    /// With a history, the blobs that no entry names, until the next retirement.
+    pub discarded_blobs: Vec<BlobRef>,
     /// The first and last LSN of each `RetentionGuard`. An LSN belongs to one shard, so they are unique.
     guarded_ranges: BTreeSet<(Lsn, Lsn)>,
 }
@@ -97,7 +113,7 @@ impl Log {
 
     pub(crate) async fn maintain_segments(self: Arc<Self>, mut record: Versioned<NodeRecord>) {
         let store = self.log_store.with_class(TrafficClass::Segment);
-        let (mut groups, mut deferred_count) = (Vec::new(), 0);
+        let (mut published, mut deferred_count) = (PublishedSegments::default(), 0);
         let mut timer = self.runtime.sleep(self.config.segment_period);
         loop {
             let is_behind = self.unsegmented_bytes.load(Ordering::Relaxed)
@@ -110,13 +126,13 @@ impl Log {
             timer = self.runtime.sleep(self.config.segment_period);
             self.delete_segmented_slots(&record.value);
             if deferred_count < MAX_DEFERRED_PERIOD_COUNT
-                && !self.is_publication_due(&record.value, &groups)
+                && !self.is_publication_due(&record.value, &published)
             {
                 deferred_count += 1;
                 continue;
             }
             deferred_count = 0;
-            if !self.publish_segments(&store, &mut record, &mut groups).await {
+            if !self.publish_segments(&store, &mut record, &mut published).await {
                 return self.stop_as_fenced("the node record was changed");
             }
         }
@@ -124,14 +140,19 @@ impl Log {
 
     /// A segment and the node record cost two writes, which a few small slots are not worth: a sealer reads
     /// those in one round trip.
-    fn is_publication_due(&self, record: &NodeRecord, groups: &[SegmentGroup]) -> bool {
+    fn is_publication_due(&self, record: &NodeRecord, published: &PublishedSegments) -> bool {
         let slot_count = self.state.lock().batcher.get_first_pending_slot() - record.first_slot;
         let unsegmented_lsns = record.segmented_lsn + 1..=self.get_durable_lsn();
         let min_bytes = MIN_SEGMENT_BYTES.min(self.get_early_segment_bytes());
         slot_count >= MIN_SEGMENT_SLOT_COUNT
             || self.unsegmented_bytes.load(Ordering::Relaxed) >= min_bytes
             || self.is_checkpointed(&unsegmented_lsns)
-            || groups.iter().any(|group| self.is_checkpointed(&group.lsns))
+            || self.is_removal_due(published)
+    }
+
+    fn is_removal_due(&self, published: &PublishedSegments) -> bool {
+        self.runtime.get_monotonic_time() >= published.next_removal_time
+            && published.groups.iter().any(|group| self.is_checkpointed(&group.lsns))
     }
 
     /// It runs a period after `record` was stored, so that a reader finds the slots of a recent record.
@@ -149,7 +170,7 @@ impl Log {
         self: &Arc<Self>,
         store: &Store,
         record: &mut Versioned<NodeRecord>,
-        groups: &mut Vec<SegmentGroup>,
+        published: &mut PublishedSegments,
     ) -> bool {
         let (entries, segmented_lsn, first_slot) = {
             let mut state = self.state.lock();
@@ -157,12 +178,14 @@ impl Log {
             (entries, state.batcher.get_durable_lsn(), state.batcher.get_first_pending_slot())
         };
         let size: usize = entries.iter().map(LogEntry::get_size).sum();
-        if !entries.is_empty() {
-            let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
-            groups.push(self.write_group(store, lsns, entries).await);
+        let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
+        let upload = OptionFuture::from((size > 0).then(|| self.write_group(store, lsns, entries)));
+        let (new_group, mut dropped_groups) = join(upload, self.retire_groups(store, published)).await;
+        let groups = &mut published.groups;
+        groups.extend(new_group);
+        if !self.config.has_history {
+            dropped_groups.extend(groups.extract_if(.., |group| self.is_checkpointed(&group.lsns)));
         }
-        let dropped_groups: Vec<_> =
-            groups.extract_if(.., |group| self.is_checkpointed(&group.lsns)).collect();
         if size == 0 && dropped_groups.is_empty() {
             return true;
         }
@@ -180,22 +203,45 @@ impl Log {
             Ok(SwapOutcome::Superseded(_)) | Err(_) => return false,
         }
         self.unsegmented_bytes.fetch_sub(size as u64, Ordering::Relaxed);
+        self.forget_groups(store, dropped_groups);
+        true
+    }
 
-        // Only now does no stored node record, and no write in flight, refer to these objects.
+    /// With a history, adds the checkpointed groups to it, and returns them.
+    async fn retire_groups(&self, store: &Store, published: &mut PublishedSegments) -> Vec<SegmentGroup> {
+        if !self.config.has_history || !self.is_removal_due(published) {
+            return Vec::new();
+        }
+        published.next_removal_time =
+            self.runtime.get_monotonic_time() + self.config.segment_period * PERIODS_PER_RETIREMENT;
+        let groups: Vec<_> =
+            published.groups.extract_if(.., |group| self.is_checkpointed(&group.lsns)).collect();
+        let segments = groups.iter().flat_map(|group| &group.segments).copied().collect();
+        let mut blobs = std::mem::take(&mut self.retention.lock().discarded_blobs);
+        blobs.extend(groups.iter().flat_map(|group| &group.blobs));
+        let last_sequences = Vec::from_iter(groups.iter().flat_map(|group| group.last_sequences.clone()));
+        let history = &mut published.history;
+        history.retire_segments(store, self.incarnation, segments, blobs, last_sequences.into_iter()).await;
+        groups
+    }
+
+    /// Call it once no stored node record, and no write in flight, refers to `groups`.
+    fn forget_groups(&self, store: &Store, groups: Vec<SegmentGroup>) {
         let (mut keys, mut blob_keys) = (Vec::new(), Vec::new());
-        for SegmentGroup { segments, blobs, .. } in dropped_groups {
+        for SegmentGroup { segments, blobs, .. } in groups {
             for segment in segments {
                 keys.push(format_segment_key(self.incarnation, segment.id));
                 self.retention.lock().segment_ids.remove(&segment.id);
             }
             for blob in blobs {
                 blob_keys.extend(format_blob_keys(blob));
-                self.discard_blob(blob);
+                self.state.lock().live_blob_ids.remove(&blob.id);
             }
         }
-        store.enqueue_deletion(keys);
-        self.buckets.clone().into_blob_buckets().enqueue_deletion(blob_keys);
-        true
+        if !self.config.has_history {
+            store.enqueue_deletion(keys);
+            self.buckets.clone().into_blob_buckets().enqueue_deletion(blob_keys);
+        }
     }
 
     async fn write_group(
@@ -209,7 +255,10 @@ impl Log {
             Payload::Inline(_) | Payload::Lost { .. } => None,
         };
         let blobs = entries.iter().filter_map(get_blob).collect();
-        if self.is_checkpointed(&lsns) {
+        let last_sequences = entries.iter().map(|entry| (entry.shard, entry.sequence)).collect();
+        if self.is_checkpointed(&lsns)
+            && (!self.config.has_history || is_mutated(Mutation::OmitCheckpointedRecords))
+        {
             entries.clear();
         }
         let register_segment = |id| {
@@ -217,6 +266,6 @@ impl Log {
         };
         let segments =
             write_segments(store, self.incarnation, entries, SEGMENT_BYTES, register_segment).await;
-        SegmentGroup { lsns, segments, blobs }
+        SegmentGroup { lsns, segments, blobs, last_sequences }
     }
 }

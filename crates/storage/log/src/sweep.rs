@@ -36,11 +36,14 @@ impl Log {
                 return;
             }
             let mut slots = list_bucket_slots(store, self.incarnation, start_slot).await;
-            let segments = match bucket {
-                None => store.list(&format_segment_prefix(self.incarnation)).await,
-                Some(_) => Vec::new(),
-            };
-            let blobs = store.list(&format_blob_prefix(self.incarnation)).await;
+            // With a history, these listings would grow with it, and no upload outlasts the retention.
+            let (mut segments, mut blobs) = (Vec::new(), Vec::new());
+            if !self.config.has_history {
+                if bucket.is_none() {
+                    segments = store.list(&format_segment_prefix(self.incarnation)).await;
+                }
+                blobs = store.list(&format_blob_prefix(self.incarnation)).await;
+            }
             // A sealer adds segments only after the freeze, so a record that is still live after the
             // listing shows that all listed segments are this incarnation's own.
             let record =

@@ -201,6 +201,10 @@ impl PackSet {
         entry.pack.size.load(Ordering::Acquire)
     }
 
+    pub fn open_all_packs(&self) -> BTreeMap<PackId, PackReference> {
+        self.entries.lock().iter().map(|(id, entry)| (*id, PackReference::new(&entry.pack))).collect()
+    }
+
     pub fn contains(&self, id: PackId) -> bool {
         self.entries.lock().contains_key(&id)
     }

@@ -6,7 +6,7 @@ use flotilla_format::keys::{CLUSTER_KEY, format_manifest_key, format_node_key};
 use flotilla_format::{
     ClusterRecord, FormatError, IncarnationId, Manifest, NodeRecord, NodeStatus, Sequence, ShardId,
 };
-use flotilla_log::{LogReaders, delete_log_objects};
+use flotilla_log::{LogReaders, delete_log_objects, retire_sealed_segments};
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{ObjectError, Store};
 use futures::future::{join_all, ready, try_join_all};
@@ -14,11 +14,13 @@ use futures::{StreamExt, stream};
 
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// Returns whether the log of `target` is deleted, or else is still needed or queued for deletion.
+/// Returns whether the log of `target` is deleted, or else is still needed or queued for deletion. With
+/// `has_history`, its segments retire instead.
 pub async fn collect_sealed_log(
     store: &Store,
     writer: IncarnationId,
     target: IncarnationId,
+    has_history: bool,
 ) -> Result<bool, ObjectError> {
     let key = format_node_key(target);
     let mut record = store.read_value::<NodeRecord>(&key).await?;
@@ -39,6 +41,9 @@ pub async fn collect_sealed_log(
     };
     if has_manifest(store, shards, needs_log).await? {
         return Ok(false);
+    }
+    if has_history && !record.value.segments.is_empty() && !is_mutated(Mutation::DeleteSealedHistory) {
+        retire_sealed_segments(store, target, record.value.segments.clone(), last_sequences).await;
     }
     // A late claim can make `target` an owner again, but only of a shard for which it has no new record.
     while !record.value.segments.is_empty() || record.value.damaged_slot.is_some() {

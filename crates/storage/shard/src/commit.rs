@@ -178,8 +178,7 @@ impl Shard {
                 commit.charge,
             );
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
-            database.metadata.last_commit_at_ms = commit.unix_time_ms;
-            database.metadata.written_bytes += commit.record_bytes;
+            database.metadata.record_commit(commit.unix_time_ms, commit.record_bytes);
             database.add_logged_version(lsn, commit.version);
             let page_bytes = contents.backlog.count_pages(database);
             self.context.new_page_bytes.fetch_add(page_bytes, Ordering::Relaxed);

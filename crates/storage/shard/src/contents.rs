@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use flotilla_budget::{Account, Charge, Kind, WriteBudget};
 use flotilla_format::{
-    Change, DatabaseMetadata, DatabaseName, FormatError, Manifest, Record, Sequence,
+    Change, DatabaseMetadata, DatabaseName, DeletionEvent, FormatError, Manifest, Record, Sequence,
 };
 use flotilla_pages::{PackSet, Version};
 
 use crate::backlog::Backlog;
 use crate::catalog::LoadedCatalog;
 use crate::database::Database;
+use crate::history::describe_event;
 use crate::receipts::Receipts;
 
 pub(crate) struct ShardContents {
@@ -21,6 +22,8 @@ pub(crate) struct ShardContents {
     pub databases: BTreeMap<DatabaseName, Database>,
     pub catalog: LoadedCatalog,
     pub receipts: Receipts,
+    /// Those after the checkpoint.
+    pub deletions: Vec<DeletionEvent>,
     /// Includes the records of deleted databases.
     pub backlog: Backlog,
     /// Is charged for replayed records, and for changes of metadata.
@@ -42,6 +45,7 @@ impl ShardContents {
             databases,
             catalog: LoadedCatalog::new(packs, &manifest.catalog),
             receipts,
+            deletions: Vec::new(),
             backlog: Backlog::default(),
             account: budget.create_account(),
         }
@@ -50,7 +54,7 @@ impl ShardContents {
     /// Returns why `record` cannot be the next one of its database, which is loaded if it exists.
     pub fn find_conflict(&self, record: &Record) -> Option<&'static str> {
         match (&record.change, self.databases.get(&record.name)) {
-            (Change::Create { .. }, database) => database.map(|_| "it already exists"),
+            (Change::Create { .. } | Change::Undelete { .. }, database) => database.map(|_| "it already exists"),
             (_, None) => Some("it does not exist"),
             (_, Some(database)) if database.metadata.id != record.database_id => {
                 Some("it has another id")
@@ -105,23 +109,31 @@ impl ShardContents {
             self.receipts.insert(receipt);
         }
         let sequence = self.sequence;
+        let first_creation_ms = match change {
+            Change::Undelete { created_at_ms, .. } => Some(created_at_ms),
+            _ => None,
+        };
         match (change, self.databases.get_mut(&name)) {
-            (Change::Create { settings, page_size, page_count, layers }, None) => {
+            (Change::Create { settings, page_size, page_count, layers } | Change::Undelete { settings, page_size, page_count, layers, .. }, None) => {
                 let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
                 packs.retain_until_checkpoint(&layers, sequence);
                 let metadata = DatabaseMetadata {
                     id: database_id,
                     settings,
-                    created_at_ms: unix_time_ms,
+                    created_at_ms: first_creation_ms.unwrap_or(unix_time_ms),
                     last_commit_at_ms: unix_time_ms,
                     written_bytes: 0,
                 };
                 let version = Version::new(database_id, 0, page_size, page_count, opened_layers);
                 let account = self.account.get_budget().create_account();
                 self.catalog.deleted.remove(&name);
-                self.databases.insert(name, Database::new(metadata, version, account));
+                let database = Database::new(metadata, version, account);
+                if first_creation_ms.is_some() {
+                    self.deletions.push(describe_event(&name, &database, sequence, unix_time_ms, true));
+                }
+                self.databases.insert(name, database);
             }
-            (Change::Create { .. }, Some(_)) | (_, None) => {
+            (Change::Create { .. } | Change::Undelete { .. }, Some(_)) | (_, None) => {
                 unreachable!("`find_conflict` found none")
             }
             (Change::Configure { settings }, Some(database)) => {
@@ -129,6 +141,7 @@ impl ShardContents {
             }
             (Change::Unchanged, Some(_)) => {}
             (Change::Delete, Some(database)) => {
+                self.deletions.push(describe_event(&name, database, sequence, unix_time_ms, false));
                 self.backlog.remove_database(database);
                 self.databases.remove(&name);
                 self.catalog.deleted.insert(name);
@@ -137,8 +150,7 @@ impl ShardContents {
                 let reservation = reservation.expect("only a replay applies a commit");
                 database.get_version_for_replay().apply_diffs(page_count, diffs, reservation)?;
                 self.backlog.count_pages(database);
-                database.metadata.last_commit_at_ms = unix_time_ms;
-                database.metadata.written_bytes += record_bytes as u64;
+                database.metadata.record_commit(unix_time_ms, record_bytes as u64);
             }
             (
                 Change::Replace { transaction_id, page_count, layers, pack_sizes },
@@ -152,8 +164,7 @@ impl ShardContents {
                     Version::new(database_id, transaction_id, page_size, page_count, opened_layers);
                 *database.get_version_for_replay() = database.stored.clone();
                 self.backlog.count_pages(database);
-                database.metadata.last_commit_at_ms = unix_time_ms;
-                database.metadata.written_bytes += record_bytes as u64;
+                database.metadata.record_commit(unix_time_ms, record_bytes as u64);
             }
         }
         self.backlog.add_record(sequence, backlog_bytes, charge);

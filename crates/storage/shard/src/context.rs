@@ -22,6 +22,8 @@ const MAX_CONCURRENT_SWEEPS: usize = 4;
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
     pub snapshot_period: Duration,
+    /// Zero keeps no history.
+    pub history_retention: Duration,
     pub max_backlog_bytes: u64,
     pub max_receipt_bytes: u64,
     pub catalog_block_bytes: usize,
@@ -46,7 +48,7 @@ pub struct ShardContext {
     pub senders: SenderProgress,
     pub(crate) retention_clock: Arc<RetentionClock>,
     pub(crate) receipt_limits: ReceiptLimits,
-    pub(crate) config: ShardConfig,
+    pub config: ShardConfig,
     pub(crate) budget: Arc<WriteBudget>,
     /// The size of the records that were logged since the scheduler's last tick.
     pub(crate) new_record_bytes: AtomicU64,
@@ -93,8 +95,10 @@ impl ShardContext {
         })
     }
 
+    /// It rounds up, so that the state at a time lacks every commit that began after it.
     pub fn get_unix_time_ms(&self) -> u64 {
-        self.runtime.get_unix_time().as_millis() as u64
+        let time = self.runtime.get_unix_time();
+        time.as_secs() * 1000 + u64::from(time.subsec_nanos().div_ceil(1_000_000))
     }
 
     pub fn is_write_budget_short(&self) -> bool {

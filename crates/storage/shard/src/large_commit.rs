@@ -10,7 +10,7 @@ use flotilla_format::{
     Change, DatabaseId, DatabaseMetadata, DatabaseName, LayerBuilder, Lsn, Payload, REGION_BYTES,
     Record,
 };
-use flotilla_pages::{Layer, Layers, Page, PageError, ReadHistory, Version};
+use flotilla_pages::{Layer, Layers, Page, PageError, ReadHistory, Version, VersionSummary};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use futures::FutureExt;
@@ -62,6 +62,23 @@ impl Shard {
             range_pages.extend(pages.extract_if(range, |_, _| true));
             Ok(range_pages)
         })?;
+        let combine = |base: &VersionSummary| combine_layers(new_layers, &base.layers, base.page_size, page_count);
+        let commit = Commit { base_transaction_id, page_count, pages, receipt };
+        let ticket = self.commit_layer_list(name, database_id, commit, combine, is_authorized)?;
+        metrics::counter!("flotilla_large_commits_total").increment(1);
+        Ok(ticket)
+    }
+
+    /// Commits the stored layers that `list_layers` returns for the latest version, in place of `Commit::pages`. It
+    /// blocks until they are durable.
+    pub(crate) fn commit_layer_list(
+        self: &Arc<Self>,
+        name: &DatabaseName,
+        database_id: DatabaseId,
+        Commit { base_transaction_id, page_count, receipt, .. }: Commit,
+        list_layers: impl FnOnce(&VersionSummary) -> Layers,
+        is_authorized: impl FnOnce(&DatabaseMetadata) -> bool,
+    ) -> Result<CommitTicket, ShardError> {
         // No earlier commit is then unlogged, so a snapshot that rebases the latest version never finds this one.
         self.block_while_serving(self.wait_for_transaction(
             name,
@@ -71,7 +88,7 @@ impl Shard {
         let base = self.get_latest_version(name, database_id)?.get_summary();
         assert_eq!(base.transaction_id, base_transaction_id, "{name} had two writers");
         let transaction_id = base_transaction_id + 1;
-        let layers = combine_layers(new_layers, &base.layers, base.page_size, page_count);
+        let layers = list_layers(&base);
         let pack_sizes = BTreeMap::from_iter(
             layers.iter().map(|layer| (layer.reference.pack, layer.get_pack_size())),
         );
@@ -85,7 +102,6 @@ impl Shard {
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let version = Version::new(database_id, transaction_id, base.page_size, page_count, layers);
         let ticket = self.log_replacement(record, version, is_authorized)?;
-        metrics::counter!("flotilla_large_commits_total").increment(1);
         if !is_mutated(Mutation::ShowUndurableLayers) {
             // The commit has had its effect. This wait ends early only if the node stops.
             self.context.runtime.block_on(self.wait_until_durable());

@@ -15,17 +15,19 @@ impl Shard {
         if self.stopped.is_cancelled() && !is_mutated(Mutation::DeletePacksAfterStop) {
             return;
         }
+        let Some(retained_packs) = self.get_retained_packs(manifest) else { return };
         let packs: BTreeSet<_> = manifest.pack_sizes.iter().map(|(id, _)| *id).collect();
-        let keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
+        let mut keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
+        keys.retain(|key| parse_pack_key(key).is_some_and(|id| !retained_packs.contains(&id)));
         self.context.store.enqueue_deletion(keys);
     }
 
-    /// This owner knows every pack of its own or an earlier epoch that any later owner can need.
+    /// This owner knows every pack of its own or an earlier epoch that any later owner can need, but for
+    /// those of the history.
     pub(crate) async fn delete_orphans(&self) {
         let entries = self.context.checkpoint_store.list(&format_pack_prefix(self.id)).await;
-        let is_orphan = |id: PackId| id.epoch <= self.epoch && !self.packs.contains(id);
-        let keys = entries.into_iter().map(|entry| entry.key);
-        let orphans = keys.filter(|key| parse_pack_key(key).is_some_and(is_orphan));
-        self.context.store.enqueue_deletion(orphans.collect());
+        let is_orphan = |id: &PackId| id.epoch <= self.epoch && !self.packs.contains(*id);
+        let packs = entries.iter().filter_map(|entry| parse_pack_key(&entry.key));
+        self.delete_after_history(packs.filter(is_orphan).collect());
     }
 }

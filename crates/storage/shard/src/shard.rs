@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::compaction::Compaction;
 use crate::contents::ShardContents;
 use crate::database::Database;
+use crate::history::HistoryState;
 use crate::pins::Pins;
 use crate::snapshot::StoredSnapshot;
 use crate::{Activity, DatabaseView, ShardContext};
@@ -92,6 +93,7 @@ pub struct Shard {
     /// Cancelled when the shard stops serving.
     pub(crate) stopped: CancellationToken,
     pub(crate) compaction: Compaction,
+    pub(crate) history: Mutex<HistoryState>,
     pub(crate) snapshot_count: AtomicU64,
     request_count: AtomicU64,
 }
@@ -139,6 +141,7 @@ impl Shard {
             unlogged_signal: Notify::new(),
             stopped: CancellationToken::new(),
             compaction: Compaction::default(),
+            history: Mutex::default(),
             snapshot_count: AtomicU64::new(0),
             request_count: AtomicU64::new(0),
         })
@@ -295,7 +298,7 @@ impl Shard {
         Ok(())
     }
 
-    fn log_change(
+    pub(crate) fn log_change(
         &self,
         state: &mut ShardState,
         name: &DatabaseName,

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
-    Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, Epoch, FormatError, Lsn, Manifest,
+    Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn, Manifest,
     PackId, Sequence, StoredFormat,
 };
 use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use flotilla_store::{PutCondition, PutOutcome, StoredObject, Versioned};
-use futures::future::join;
+use futures::future::join3;
 
 use crate::backlog::RecordCharges;
 use crate::receipts::ReceiptCut;
@@ -60,6 +60,7 @@ struct Cut {
     /// Those whose state is not in the catalog.
     databases: Vec<DatabaseCut>,
     deleted: Vec<DatabaseName>,
+    deletions: Vec<DeletionEvent>,
     receipts: ReceiptCut,
 }
 
@@ -116,9 +117,10 @@ impl Shard {
         for sender in stale_senders {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
-        self.write_snapshot(stored, is_forced).await;
+        self.write_snapshot(stored, is_forced || self.has_expiring_step(&stored.manifest)).await;
         drop(self.run_in_foreground(|shard| shard.state.lock().contents.evict_databases()).await);
         self.delete_unused_packs(stored);
+        self.start_history_collection(&stored.manifest);
         self.start_compaction().await;
         // A paced upload of the previous owner can end after the claim's sweep, and the shard may stay idle.
         stored.maintenance_count = stored.maintenance_count.saturating_add(1);
@@ -127,6 +129,7 @@ impl Shard {
         }
         // A slow listing must not delay snapshots, so the sweep has its own task.
         if stored.snapshots_until_sweep == 0
+            && self.may_sweep(&stored.manifest)
             && let Ok(permit) = self.context.sweep_permits.clone().try_acquire_owned()
         {
             stored.snapshots_until_sweep = SNAPSHOTS_PER_SWEEP;
@@ -182,12 +185,15 @@ impl Shard {
         let Some(mut cut) = cut.await else { return self.publish_results(stored).await };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
-        let (flushed_bytes, _) =
-            join(writer.finish(), self.write_receipts(&mut cut.receipts)).await;
+        let last_commit_ms = cut.databases.iter().map(|database| database.metadata.last_commit_at_ms).max();
+        let deletions = std::mem::take(&mut cut.deletions);
+        let step = self.write_history_step(&stored.manifest, cut.sequence, last_commit_ms.unwrap_or(0), deletions);
+        let (history, flushed_bytes, _) =
+            join3(step, writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
         context.compactor.record_flush(flushed_bytes);
-        let mut manifest = describe_cut(&cut, &layers, &stored.manifest.catalog);
+        let mut manifest = Manifest { history, ..describe_cut(&cut, &layers, &stored.manifest.catalog) };
         self.describe_receipts(&cut.receipts, &mut manifest);
         let apply_cut = move |shard: &Self| (shard.apply_snapshot(&cut, layers), cut);
         self.store_manifest(stored, manifest, apply_cut).await;
@@ -220,6 +226,7 @@ impl Shard {
         let (mut manifest, results) = self.run_in_foreground(supersede_entries).await;
         results.apply_to_manifest(&mut manifest);
         manifest.pack_sizes = self.list_pack_sizes(&manifest);
+        self.advance_history(&stored.manifest, &mut manifest.history);
         (manifest.version, manifest.epoch) = (stored.manifest.version + 1, self.epoch);
         manifest.owner = Some(self.context.incarnation);
         manifest.writer = manifest.owner;
@@ -318,6 +325,7 @@ impl Shard {
         Some(Cut {
             databases: databases.collect(),
             deleted: contents.catalog.deleted.iter().cloned().collect(),
+            deletions: contents.deletions.clone(),
             sequence: contents.sequence,
             receipts: contents.receipts.take_cut(&self.context),
             last_lsn: state.positions.last_lsn,
@@ -350,6 +358,7 @@ impl Shard {
         }
         let mut state = self.state.lock();
         state.positions.first_unsnapshotted_lsn = state.positions.first_lsn_after_cut;
+        state.contents.deletions.retain(|event| event.sequence > cut.sequence);
         state.contents.receipts.apply_cut(&cut.receipts);
         (previous_versions, state.contents.backlog.remove_records(cut.sequence))
     }

@@ -149,7 +149,7 @@ pub async fn run_undone_move(restart: Restart) -> Result<(), Failure> {
     let record = cluster.read_node_record(receiver).ok_or("no node record".to_owned())?;
     let tool = async move |store: flotilla_store::Store| {
         let errors = find_outdated_manifests(&store, receiver, &record).await;
-        (errors.len(), collect_sealed_log(&store, receiver, receiver).await)
+        (errors.len(), collect_sealed_log(&store, receiver, receiver, false).await)
     };
     let (error_count, collection) = cluster.run_store_tool(tool).await;
     require(error_count == 1, || format!("{error_count} manifests are outdated, expected 1"))?;

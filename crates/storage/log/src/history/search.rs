@@ -1,0 +1,123 @@
+//! Finds the objects of a `HistoryIndex`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use flotilla_format::{FormatError, HistoryIndex, HistoryObject, HistoryRef};
+use flotilla_store::{ObjectError, Store};
+use parking_lot::Mutex;
+
+type Reference<O> = HistoryRef<<O as HistoryObject>::Target>;
+
+/// The objects between it and the previous reference of its index are out of reach too.
+pub struct UnreadableObject<T> {
+    pub reference: HistoryRef<T>,
+    pub error: ObjectError,
+}
+
+impl<T> From<UnreadableObject<T>> for ObjectError {
+    fn from(object: UnreadableObject<T>) -> Self {
+        object.error
+    }
+}
+
+/// It keeps the objects that it has read, so consecutive searches read each once.
+pub struct HistorySearch<O: HistoryObject> {
+    store: Store,
+    format_key: Box<dyn Fn(O::Target) -> String + Send + Sync>,
+    objects: Mutex<BTreeMap<u64, Arc<O>>>,
+}
+
+impl<O: HistoryObject> HistorySearch<O> {
+    pub fn new(store: Store, format_key: impl Fn(O::Target) -> String + Send + Sync + 'static) -> Self {
+        Self { store, format_key: Box::new(format_key), objects: Mutex::default() }
+    }
+
+    pub async fn read_object(&self, reference: Reference<O>) -> Result<Arc<O>, ObjectError> {
+        if let Some(object) = self.objects.lock().get(&reference.number) {
+            return Ok(object.clone());
+        }
+        let key = (self.format_key)(reference.target);
+        let object = Arc::new(self.store.read_value::<O>(&key).await?.value);
+        // It also ends every search, since each read then leads to lower numbers.
+        let previous = object.get_previous_index().get_references();
+        let last_number = previous.last().map_or(0, |last| last.number);
+        if Some(last_number) != reference.number.checked_sub(1)
+            || !previous.is_sorted_by(|left, right| left.number < right.number)
+        {
+            let cause = format!("it is not object {} of its history", reference.number);
+            return Err(ObjectError::Unreadable(key, FormatError::Corrupt(cause)));
+        }
+        self.objects.lock().insert(reference.number, object.clone());
+        Ok(object)
+    }
+
+    /// Returns the first object whose reference `is_match`, which must hold for all later ones too.
+    pub async fn find_first(
+        &self,
+        index: &HistoryIndex<O::Target>,
+        is_match: impl Fn(&Reference<O>) -> bool,
+    ) -> Result<Option<(Reference<O>, Arc<O>)>, UnreadableObject<O::Target>> {
+        let find_match = |index: &HistoryIndex<_>| index.get_references().iter().copied().find(&is_match);
+        let (mut found, mut candidate) = (None, find_match(index));
+        while let Some(reference) = candidate {
+            let object = self.read_object(reference).await;
+            let object = object.map_err(|error| UnreadableObject { reference, error })?;
+            candidate = find_match(object.get_previous_index());
+            found = Some((reference, object));
+        }
+        Ok(found)
+    }
+
+    /// Frees the objects before `number`.
+    fn forget_objects(&self, number: u64) {
+        self.objects.lock().retain(|kept, _| *kept >= number);
+    }
+}
+
+/// Visits each object once after it has expired, from the oldest on. It needs no stored position: a new cursor skips
+/// the deleted objects with a few reads.
+#[derive(Clone, Copy, Default)]
+pub struct HistoryCursor {
+    last_number: u64,
+    /// That of the next object, or earlier.
+    next_end_time_ms: u64,
+}
+
+impl HistoryCursor {
+    /// Returns whether an object that has not been visited may end by `start_time_ms`. It reads nothing.
+    pub fn may_have_expired<T: Copy>(&self, index: &HistoryIndex<T>, start_time_ms: u64) -> bool {
+        index.get_references().last().is_some_and(|last| last.number > self.last_number)
+            && self.next_end_time_ms <= start_time_ms
+    }
+
+    /// Returns the next object if it ends by `start_time_ms`. It skips unreadable ones once they have expired.
+    pub async fn take_expired<O: HistoryObject>(
+        &mut self,
+        search: &HistorySearch<O>,
+        index: &HistoryIndex<O::Target>,
+        start_time_ms: u64,
+    ) -> Option<(Reference<O>, Arc<O>)> {
+        while self.may_have_expired(index, start_time_ms) {
+            let last_number = self.last_number;
+            search.forget_objects(last_number);
+            let (reference, object) = match search.find_first(index, |next| next.number > last_number).await {
+                Ok(found) => found.map(|(reference, object)| (reference, Some(object)))?,
+                Err(UnreadableObject { reference, error }) => {
+                    if reference.end_time_ms > start_time_ms {
+                        tracing::warn!(%error, "a part of the history cannot be read");
+                    }
+                    (reference, None)
+                }
+            };
+            self.next_end_time_ms = reference.end_time_ms;
+            if reference.end_time_ms <= start_time_ms {
+                self.last_number = reference.number;
+                if let Some(object) = object {
+                    return Some((reference, object));
+                }
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,90 @@
+//! Keeps the earlier states of a shard's databases. `journal/history.md` has the reasons.
+//!
+//! Each snapshot also stores a `HistoryStep`: the manifest that it replaces, and the logs with the records between the
+//! two. The packs of a step stay until it has expired, and the logs keep their segments as long.
+
+mod deletions;
+mod expiry;
+mod rebuild;
+mod restore;
+mod steps;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use flotilla_format::keys::format_pack_key;
+use flotilla_format::{HistoryStep, Manifest, PackId, StepLocation};
+use flotilla_log::{HistoryCursor, HistorySearch};
+use flotilla_pages::PageError;
+use flotilla_store::{ObjectError, Store};
+
+pub use self::deletions::DeletedDatabase;
+pub(crate) use self::deletions::describe_event;
+pub use self::rebuild::{EarlierVersion, HistoryPoint};
+use crate::{Shard, ShardConfig, ShardError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum HistoryError {
+    #[error(transparent)]
+    Shard(#[from] ShardError),
+    #[error(transparent)]
+    Page(#[from] PageError),
+    /// It was deleted then, and has been undeleted since.
+    #[error("the database did not exist at that time")]
+    Absent,
+    #[error("{0}")]
+    Incomplete(String),
+}
+
+impl From<ObjectError> for HistoryError {
+    fn from(error: ObjectError) -> Self {
+        Self::Page(error.into())
+    }
+}
+
+/// What an owner keeps in memory for the collection of its shard's history.
+#[derive(Default)]
+pub(crate) struct HistoryState {
+    /// The number of a step, and its packs.
+    last_step: Option<(u64, Arc<BTreeSet<PackId>>)>,
+    /// The result of a sweep, which the next step takes.
+    swept_packs: Option<Vec<PackId>>,
+    cursor: HistoryCursor,
+    is_collecting: bool,
+}
+
+impl ShardConfig {
+    pub fn has_history(&self) -> bool {
+        !self.history_retention.is_zero()
+    }
+
+    /// Returns the Unix time up to which history may be deleted. The further snapshot period is for the restores in
+    /// progress, and for the differences between clocks.
+    pub fn compute_expiry_time_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub((self.history_retention + self.snapshot_period).as_millis() as u64)
+    }
+}
+
+impl Shard {
+    /// Returns the earliest Unix time whose state can be rebuilt, or `None` if the node keeps no history.
+    pub fn get_history_start_ms(&self) -> Option<u64> {
+        let config = &self.context.config;
+        let retention_ms = config.history_retention.as_millis() as u64;
+        let start_time_ms = self.context.get_unix_time_ms().saturating_sub(retention_ms);
+        config.has_history().then(|| start_time_ms.max(self.get_stored_start_ms(&self.get_manifest())))
+    }
+
+    /// A shard whose snapshots have no history begins one with this owner's claim.
+    fn get_stored_start_ms(&self, manifest: &Manifest) -> u64 {
+        if manifest.history.start_time_ms > 0 || manifest.checkpoint.0 == 0 {
+            return manifest.history.start_time_ms;
+        }
+        let claim_age = self.context.runtime.get_elapsed_time(self.claim_time);
+        self.context.get_unix_time_ms().saturating_sub(claim_age.as_millis() as u64)
+    }
+
+    fn create_step_search(&self, store: &Store) -> HistorySearch<HistoryStep> {
+        let id = self.id;
+        HistorySearch::new(store.clone(), move |step: StepLocation| format_pack_key(id, step.pack))
+    }
+}

@@ -1,0 +1,76 @@
+//! Replaces all pages of a database in one commit.
+
+use std::sync::Arc;
+
+use flotilla_format::{DatabaseId, DatabaseName, LayerBuilder, Receipt};
+use flotilla_pages::{Layer, Layers, PageError, ReadHistory, Version};
+
+use super::HistoryError;
+use crate::{Commit, Shard, ShardError};
+
+/// Fields of SQLite's file header, each with four big-endian bytes.
+const CHANGE_COUNTER_OFFSET: usize = 24;
+const PAGE_COUNT_OFFSET: usize = 28;
+const SCHEMA_COOKIE_OFFSET: usize = 40;
+const VERSION_VALID_FOR_OFFSET: usize = 92;
+
+fn read_field(page: &[u8], offset: usize) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| page[offset + index]))
+}
+
+impl Shard {
+    /// Commits `layers`, which hold a whole SQLite file of `page_count` pages in the database's page size. The caller
+    /// holds the database's write lock until it returns, which is once the commit is durable. Call it on
+    /// `Pool::Background`.
+    pub async fn restore_pages(
+        self: Arc<Self>,
+        name: DatabaseName,
+        id: DatabaseId,
+        page_count: u32,
+        layers: Vec<Arc<Layer>>,
+        receipt: Option<Receipt>,
+    ) -> Result<(), HistoryError> {
+        let current = self.get_latest_version(&name, id)?;
+        let restored = Version::new(id, 0, current.page_size, page_count, layers.into());
+        let first_layer = self.stopped.run_until_cancelled(self.write_first_page(&current, &restored)).await;
+        let first_layer = first_layer.ok_or(ShardError::Stopped)??;
+        let layers: Layers = [first_layer].into_iter().chain(restored.layers.iter().cloned()).collect();
+        let base_transaction_id = current.transaction_id;
+        // It would keep its pages charged while the commit waits for the write budget.
+        drop(current);
+        let runtime = self.context.runtime.clone();
+        let commit = Commit { base_transaction_id, page_count, pages: Default::default(), receipt };
+        let commit = move || self.commit_layer_list(&name, id, commit, |_| layers, |_| true);
+        Ok(runtime.run_blocking(commit).await.map(drop)?)
+    }
+
+    /// Stores the first page of `restored` with counters that no version up to `current` has had, as SQLite's backup
+    /// does. Connections compare those to decide whether their cached pages and their schema are valid.
+    async fn write_first_page(&self, current: &Version, restored: &Version) -> Result<Arc<Layer>, PageError> {
+        let (page_store, history) = (&self.context.page_store, ReadHistory::default());
+        let mut page = Vec::clone(&*page_store.read_page(restored, 1, &history).await?);
+        let current_page = match current.page_count {
+            0 => Ok(vec![0; page.len()].into()),
+            _ => page_store.read_page(current, 1, &history).await,
+        };
+        // A restore is the remedy for a database with a damaged page.
+        let compute_counter = |offset: usize| match &current_page {
+            Ok(current_page) => read_field(current_page, offset).wrapping_add(1),
+            Err(_) => self.context.runtime.generate_random_u64() as u32 >> 1,
+        };
+        let change_counter = compute_counter(CHANGE_COUNTER_OFFSET);
+        for (offset, value) in [
+            (CHANGE_COUNTER_OFFSET, change_counter),
+            (PAGE_COUNT_OFFSET, restored.page_count),
+            (SCHEMA_COOKIE_OFFSET, compute_counter(SCHEMA_COOKIE_OFFSET)),
+            (VERSION_VALID_FOR_OFFSET, change_counter),
+        ] {
+            page[offset..offset + 4].copy_from_slice(&value.to_be_bytes());
+        }
+        let (mut builder, mut writer) = (LayerBuilder::default(), self.create_pack_writer());
+        builder.add_page(1, &page);
+        let layer = writer.add_layer(0, builder).await;
+        writer.finish().await;
+        Ok(layer)
+    }
+}
