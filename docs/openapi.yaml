@@ -34,6 +34,10 @@ paths:
           in: query
           description: Return only databases whose names start with this text
           schema: { type: string }
+        - name: deleted
+          in: query
+          description: Return the deleted databases that can be undeleted, of which several may have one name
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The databases
@@ -135,6 +139,10 @@ paths:
           in: query
           description: Confirms that a file in WAL mode has no commits in a -wal file.
           schema: { type: boolean, default: false }
+        - name: replace
+          in: query
+          description: Restores the existing database from the body, in one commit, and keeps its size limit.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content: &database_content
@@ -159,6 +167,10 @@ paths:
       security: [{ adminToken: [] }, { databaseToken: [] }]
       parameters:
         - { name: format, in: query, schema: { enum: [sqlite, sql], default: sqlite } }
+        - name: timestamp
+          in: query
+          description: Export the state at this time. It needs the admin token.
+          schema: &timestamp { type: string, format: date-time }
       responses:
         "200":
           description: The database. A later failure closes the connection before the body's end.
@@ -183,7 +195,41 @@ paths:
       operationId: forkDatabase
       tags: [Admin]
       summary: Create the database target as an independent copy, by default with the same size limit
-      requestBody: { $ref: "#/components/requestBodies/Settings" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                max_size_bytes: { type: [integer, string], minimum: 65536, maximum: 107374182400 }
+                timestamp: *timestamp
+      responses: *namespace
+  /v1/namespaces/{name}/restore:
+    parameters: *name
+    post:
+      operationId: restoreDatabase
+      tags: [Admin]
+      summary: Replace the content, in one commit, with that at a time, that of another database, or both
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                timestamp: *timestamp
+                source: { $ref: "#/components/schemas/Name" }
+      responses: *namespace
+  /v1/namespaces/{name}/undelete:
+    parameters: *name
+    post:
+      operationId: undeleteDatabase
+      tags: [Admin]
+      summary: Bring back the last deleted database of the name, or the one with the id
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, properties: { id: { type: string } } }
       responses: *namespace
   /v1/status:
     get:
@@ -470,6 +516,8 @@ components:
         statement_timeout_ms: { type: integer, description: 0 for the node's default }
         commit_count: { type: integer, description: Requests that have committed changes }
         written_bytes: { type: integer, description: The log bytes of those commits }
+        earliest_restorable_at_ms: { type: [integer, "null"], description: "Unix time, or null without a history" }
+        deleted_at_ms: { type: [integer, "null"], description: "Unix time, or null unless it is deleted" }
     Activity:
       type: object
       required: [databases, unreachable_member_count]

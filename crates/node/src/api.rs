@@ -9,7 +9,7 @@ use flotilla_runtime::Runtime;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
 use serde::{Deserialize, Serialize};
 
-use crate::ErrorCode;
+use crate::{ErrorCode, Timestamp};
 
 pub const DEFAULT_MAX_SIZE_BYTES: u64 = 10 << 30;
 pub const MAX_SIZE_BYTES_RANGE: RangeInclusive<u64> = 64 << 10..=100 << 30;
@@ -33,7 +33,8 @@ impl Credential {
         let Self::Token { scope, .. } = self else { return true };
         match *scope {
             TokenScope::Exact { database_id, token_generation } => {
-                database_id == database.id && token_generation == database.settings.token_generation
+                database_id.get_lineage() == database.id.get_lineage()
+                    && token_generation == database.settings.token_generation
             }
             TokenScope::IssuedAt { unix_time_ms } => {
                 unix_time_ms >= database.settings.tokens_valid_from_ms
@@ -44,7 +45,7 @@ impl Credential {
     /// Returns whether the credential follows a revocation that `database` lacks, as after a restore of the bucket.
     pub(crate) fn is_newer_than(&self, database: &DatabaseMetadata) -> bool {
         matches!(*self, Self::Token { scope: TokenScope::Exact { database_id, token_generation }, .. }
-            if database_id == database.id && token_generation > database.settings.token_generation)
+            if database_id.get_lineage() == database.id.get_lineage() && token_generation > database.settings.token_generation)
     }
 
     /// Repeats the check of `is_valid_for` after a wait.
@@ -61,7 +62,7 @@ impl Credential {
 /// Ties a token to one database, so that it opens no later database of the same name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum TokenScope {
-    /// Issued by the cluster. Valid while both values equal those of the database.
+    /// Issued by the cluster. Valid while the lineage and the generation equal those of the database.
     Exact { database_id: DatabaseId, token_generation: u32 },
     /// Issued elsewhere. Valid if the database was created, and its tokens were last revoked, before
     /// this time.
@@ -127,6 +128,35 @@ pub enum Operation {
     AbortTransaction {
         baton: String,
     },
+    History(HistoryOperation),
+}
+
+/// The steps of a restore, with those of an export and an import between them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum HistoryOperation {
+    /// Like `Operation::BeginExport`.
+    BeginExport(EarlierState),
+    /// Replies with the `Info` of the last deleted database of the name, or of the one with `id`.
+    DescribeDeleted { id: Option<DatabaseId> },
+    /// Like `Operation::BeginImport`, for a database that exists.
+    BeginRestore { page_size: u32 },
+    /// Replaces the pages of database `id` with those of the import, in one commit, and replies with `Info`.
+    FinishRestore { transfer: TransferId, page_count: u32, id: DatabaseId },
+    /// Like `Operation::FinishImport`, with the settings and tokens of the deleted database `id`.
+    FinishUndelete { transfer: TransferId, page_count: u32, id: DatabaseId },
+}
+
+impl From<HistoryOperation> for Operation {
+    fn from(operation: HistoryOperation) -> Self {
+        Self::History(operation)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum EarlierState {
+    Time(Timestamp),
+    /// The last state of this deleted database.
+    Deletion(DatabaseId),
 }
 
 /// New values for some fields of `Restrictions`.
@@ -218,6 +248,9 @@ pub struct DatabaseInfo {
     pub commit_count: u64,
     /// The log bytes of those commits.
     pub written_bytes: u64,
+    /// `None` if the owner keeps no history.
+    pub earliest_restorable_at_ms: Option<u64>,
+    pub deleted_at_ms: Option<u64>,
 }
 
 /// A failed request. Unless `code` is `OutcomeUnknown`, it has had no effect.

@@ -57,7 +57,7 @@ impl NodeConfig {
             read_lease: Duration::ZERO,
             segment_period: Duration::from_secs(1),
             snapshot_period: Duration::from_secs(40),
-            history_retention: Duration::ZERO,
+            history_retention: Duration::from_secs(24 * 3600),
             max_backlog_bytes: 768 << 20,
             max_receipt_bytes: 4 << 30,
             catalog_block_bytes: 8 << 10,

@@ -16,6 +16,7 @@ mod protocol;
 mod routing;
 mod statement_timeout;
 mod status;
+mod timestamp;
 mod token_keys;
 mod warnings;
 
@@ -29,4 +30,5 @@ pub use listing::{DatabasePage, ListQuery};
 pub use log_buckets::{abandon_log_buckets, open_log_buckets};
 pub use node::{Node, NodeServices};
 pub use status::{ClusterStatus, MemberHealth, MemberStatus};
+pub use timestamp::Timestamp;
 pub use token_keys::KeyFingerprint;

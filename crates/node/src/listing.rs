@@ -11,10 +11,11 @@ use flotilla_format::{DatabaseName, ShardId};
 use flotilla_runtime::Pool;
 use flotilla_shard::DatabaseCursor;
 use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::errors::{report_storage_failure, report_unavailability};
-use crate::execution::describe_database;
+use crate::execution::{describe_database, describe_deletion};
 use crate::protocol::PeerRequest;
 use crate::{DatabaseInfo, Node, NodeError};
 
@@ -22,6 +23,7 @@ const MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// What a member lists beyond twice its share of a page, so that short pages are rare.
 const SURPLUS_DATABASE_COUNT: usize = 32;
+const MAX_CONCURRENT_SHARDS: usize = 16;
 
 /// Selects databases in the order of their names.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,6 +32,9 @@ pub struct ListQuery {
     pub after: Option<DatabaseName>,
     pub prefix: Option<String>,
     pub limit: Option<NonZeroU32>,
+    /// Selects the deleted databases that can be undeleted. Several may have one name.
+    #[serde(default)]
+    pub deleted: bool,
 }
 
 pub struct DatabasePage {
@@ -120,7 +125,7 @@ impl Node {
             else {
                 listing.truncate_databases(query.get_max_count());
                 let mut databases: Vec<_> = listing.shards.into_values().flatten().collect();
-                databases.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+                databases.sort_by(|left, right| left.name.cmp(&right.name));
                 return Ok(DatabasePage { databases, next: listing.last_name });
             };
             let has_claimant =
@@ -146,7 +151,39 @@ impl Node {
         self.runtime.run_until_dropped(Pool::Background, encoding).await.into()
     }
 
+    async fn list_own_deletions(&self, query: &ListQuery) -> Listing {
+        let (log, owner) = (&self.context.log, &self.config.peer_address);
+        let ticket = log.begin_read();
+        let is_selected = |name: &DatabaseName| {
+            name.as_str().starts_with(query.get_prefix())
+                && query.after.as_ref().is_none_or(|after| name > after)
+        };
+        let reads = stream::iter(self.shards.get_all())
+            .map(|shard| async move { (shard.list_deleted_databases(is_selected).await, shard) });
+        let (mut reads, mut listing) =
+            (reads.buffer_unordered(MAX_CONCURRENT_SHARDS), Listing::default());
+        while let Some((result, shard)) = reads.next().await {
+            match result {
+                _ if !shard.is_serving() => {}
+                Err(error) => listing.error = Some(error.to_string()),
+                Ok(databases) => {
+                    let start_ms = shard.get_history_start_ms();
+                    let infos = databases
+                        .iter()
+                        .map(|database| describe_deletion(&database.event, owner, start_ms));
+                    listing.shards.insert(shard.id, infos.collect());
+                }
+            }
+        }
+        listing.truncate_databases(query.get_max_count());
+        join(log.wait_until_durable(log.get_last_lsn()), log.confirm_read(ticket)).await;
+        listing
+    }
+
     async fn list_own_shards(&self, query: &ListQuery) -> Listing {
+        if query.deleted {
+            return self.list_own_deletions(query).await;
+        }
         let (log, owner) = (&self.context.log, &self.config.peer_address);
         let mut ticket = log.begin_read();
         let shards = self.shards.get_all();
@@ -183,7 +220,12 @@ impl Node {
             };
             reads.push(read_next(index, cursor).await);
             last_name = Some(name.clone());
-            databases[index].push(describe_database(name, owner, &view));
+            databases[index].push(describe_database(
+                name,
+                owner,
+                &view,
+                shards[index].get_history_start_ms(),
+            ));
         }
         // A block may be missing only because a successor has replaced it.
         if !errors.is_empty() {

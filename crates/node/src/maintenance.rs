@@ -30,7 +30,14 @@ impl Node {
                 if first_time.is_some_and(|time| self.runtime.get_elapsed_time(time) < period) {
                     continue;
                 }
-                match collect_sealed_log(store, self.incarnation, target, self.context.config.has_history()).await {
+                match collect_sealed_log(
+                    store,
+                    self.incarnation,
+                    target,
+                    self.context.config.has_history(),
+                )
+                .await
+                {
                     Ok(false) => {}
                     Ok(true) if first_time.is_some() => {
                         store.enqueue_deletion(vec![format_heartbeat_key(target)])
@@ -52,13 +59,19 @@ impl Node {
         loop {
             let entries = store.list(LOG_HISTORY_PREFIX).await;
             let mut previous_expiries = std::mem::take(&mut expiries);
-            for target in entries.iter().filter_map(|entry| parse_key_id(&entry.key)).map(IncarnationId) {
+            for target in
+                entries.iter().filter_map(|entry| parse_key_id(&entry.key)).map(IncarnationId)
+            {
                 if !self.cluster.get_view().is_within_rank(self.incarnation, target.0, 0) {
                     continue;
                 }
-                let expiry = expiries.entry(target).or_insert(previous_expiries.remove(&target).unwrap_or_default());
+                let expiry = expiries
+                    .entry(target)
+                    .or_insert(previous_expiries.remove(&target).unwrap_or_default());
                 let expiry_time_ms = config.compute_expiry_time_ms(self.context.get_unix_time_ms());
-                if let Err(error) = expiry.delete_expired_objects(store, target, expiry_time_ms).await {
+                if let Err(error) =
+                    expiry.delete_expired_objects(store, target, expiry_time_ms).await
+                {
                     tracing::error!(%target, %error, "cannot delete the expired segments of a log");
                 }
             }

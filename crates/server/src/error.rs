@@ -22,8 +22,8 @@ impl ApiError {
         use ErrorCode::*;
         match self.0.code {
             BadRequest | BatonInvalid | CursorNotOpen | DatabaseExists | DatabaseNotSelected
-            | NameInvalid | SqliteConstraint | StreamExpired | TransferInvalid | UnsafeRequest
-            | Unsupported => StatusCode::BAD_REQUEST,
+            | NameInvalid | SqliteConstraint | StreamExpired | TimestampOutOfRange
+            | TransferInvalid | UnsafeRequest | Unsupported => StatusCode::BAD_REQUEST,
             AuthExpired | AuthInvalid | AuthMissing | Unauthorized => StatusCode::UNAUTHORIZED,
             Blocked | Forbidden => StatusCode::FORBIDDEN,
             DatabaseNotFound | RouteNotFound => StatusCode::NOT_FOUND,

@@ -17,6 +17,9 @@ pub struct Namespace {
     pub restrictions: Restrictions,
     pub commit_count: u64,
     pub written_bytes: u64,
+    /// `null` if the owner keeps no history.
+    pub earliest_restorable_at_ms: Option<u64>,
+    pub deleted_at_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +43,8 @@ impl From<DatabaseInfo> for Namespace {
             restrictions: info.restrictions,
             commit_count: info.commit_count,
             written_bytes: info.written_bytes,
+            earliest_restorable_at_ms: info.earliest_restorable_at_ms,
+            deleted_at_ms: info.deleted_at_ms,
         }
     }
 }

@@ -43,14 +43,15 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Has the default node settings, and payloads that are small enough for cheap runs.
+    /// Has the default node settings but no history, which would hide an early deletion, and payloads that are small enough for cheap runs.
     pub fn new(machine_count: usize, shard_count: u32, database_count: usize) -> Self {
         let workload = WorkloadConfig {
             payload_bytes: 16..1500,
             large_payload_bytes: 70_000..400_000,
             ..WorkloadConfig::new(random::generate_u64(), database_count)
         };
-        let node = NodeConfig::new(String::new());
+        let node =
+            NodeConfig { history_retention: Duration::ZERO, ..NodeConfig::new(String::new()) };
         Self { machine_count, shard_count, node, workload, log_bucket_numbers: None }
     }
 

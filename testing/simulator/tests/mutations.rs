@@ -94,6 +94,16 @@ define_mutation_tests! {
         CollectIdlePacks in CatalogUnderFaults violates P1Durability,
     deleting_packs_after_a_stop_is_caught:
         DeletePacksAfterStop in StopDuringManifestWrite violates P1Durability,
+    omitting_checkpointed_records_is_caught:
+        OmitCheckpointedRecords in RestoresUnderFaults violates P1Durability,
+    deleting_the_history_of_a_sealed_log_is_caught:
+        DeleteSealedHistory in RestoresUnderFaults violates P1Durability,
+    deleting_retained_packs_is_caught:
+        DeleteRetainedPacks in RestoresUnderFaults violates P1Durability,
+    sweeping_retained_packs_is_caught:
+        SweepRetainedPacks in RestoresUnderFaults violates P1Durability,
+    expiring_shared_packs_is_caught:
+        ExpireSharedPacks in RestoresUnderFaults violates P1Durability,
     repairing_a_live_shard_is_caught:
         RepairLiveShard in RepairedObjects violates P1Durability,
     applying_a_snapshot_over_a_large_commit_is_caught:

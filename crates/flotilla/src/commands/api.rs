@@ -6,12 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use flotilla_server::responses::Namespace;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use super::exit::Failure;
+use super::output::start_spinner;
 use crate::node::ADMIN_TOKEN_VARIABLE;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,6 +94,17 @@ impl ApiClient {
 
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.build_transfer_request(method, path).timeout(REQUEST_TIMEOUT)
+    }
+
+    /// Sends a request for a copy inside the cluster, and shows `activity` until its result arrives.
+    pub async fn post_transfer(
+        &self,
+        path: &str,
+        body: &Value,
+        activity: &'static str,
+    ) -> Result<Namespace> {
+        let _spinner = start_spinner(activity);
+        self.fetch_transfer_result(self.build_transfer_request(Method::POST, path).json(body)).await
     }
 
     pub fn build_transfer_request(&self, method: Method, path: &str) -> RequestBuilder {

@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use flotilla_format::{DatabaseName, Restrictions};
+use flotilla_node::Timestamp;
 use flotilla_server::responses::{Namespace, NamespaceList};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -15,9 +16,8 @@ use super::export::{ExportArguments, export_from_cluster};
 use super::fleet::FleetArguments;
 use super::import::{ImportArguments, import_database};
 use super::migrate::{MigrateArguments, migrate_databases};
-use super::output::{
-    format_columns, format_size, format_time, print_change, print_result, start_spinner,
-};
+use super::output::{format_columns, format_size, format_time, print_change, print_result};
+use super::restore::{RestoreArguments, UndeleteArguments, restore_database, undelete_database};
 use super::run_until_signal;
 
 const LIST_PAGE_SIZE: u32 = 10_000;
@@ -33,7 +33,11 @@ pub enum DatabaseCommand {
         max_size: Option<ByteSize>,
     },
     /// List all databases
-    List,
+    List {
+        /// List the deleted databases that can be undeleted
+        #[arg(long)]
+        deleted: bool,
+    },
     /// Show a database's URL, size and usage
     Show { name: DatabaseName },
     /// Change the given settings of a database
@@ -49,17 +53,27 @@ pub enum DatabaseCommand {
         #[arg(long, value_name = "ID")]
         statement: Option<u64>,
     },
-    /// Delete a database permanently
+    /// Delete a database, which `undelete` brings back within the history's retention
     Delete {
         name: DatabaseName,
         /// Do not ask for confirmation, which is required without a terminal
         #[arg(long, short)]
         yes: bool,
     },
+    /// Bring back a deleted database, with its tokens and settings
+    Undelete(UndeleteArguments),
+    /// Replace the content of a database with an earlier state, a file or another database
+    Restore(RestoreArguments),
     /// Create a database from a SQLite file or a SQL dump
     Import(ImportArguments),
     /// Save a consistent state of a database as a SQLite file or a SQL dump
-    Export(ExportArguments),
+    Export {
+        #[command(flatten)]
+        arguments: ExportArguments,
+        /// Export the state at this RFC 3339 time [default: now]
+        #[arg(long, value_name = "TIME")]
+        timestamp: Option<Timestamp>,
+    },
     /// Create an independent copy of a database
     Fork {
         source: DatabaseName,
@@ -67,6 +81,9 @@ pub enum DatabaseCommand {
         /// Size limit of the copy, such as 500MiB [default: that of SOURCE]
         #[arg(long, value_name = "SIZE")]
         max_size: Option<ByteSize>,
+        /// Copy the state at this RFC 3339 time [default: now]
+        #[arg(long, value_name = "TIME")]
+        timestamp: Option<Timestamp>,
     },
     /// Apply versioned SQL files to all databases, once to each
     Migrate(MigrateArguments),
@@ -118,9 +135,14 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
                 client.post_json(&format!("v1/namespaces/{name}/create"), &settings).await?,
             )
         }
-        DatabaseCommand::List => {
-            print_result(api.json, &list_databases(client).await?, format_list)
+        DatabaseCommand::List { deleted } => {
+            let format_text = if deleted { format_deleted_list } else { format_list };
+            print_result(api.json, &list_databases(client, deleted).await?, format_text)
         }
+        DatabaseCommand::Undelete(arguments) => {
+            undelete_database(client, arguments, api.json).await
+        }
+        DatabaseCommand::Restore(arguments) => restore_database(client, arguments, api.json).await,
         DatabaseCommand::Show { name } => {
             let database = client.get_json(&format!("v1/namespaces/{name}")).await?;
             print_result(api.json, &database, |database| format_details(client, database))
@@ -148,29 +170,27 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
         DatabaseCommand::Import(arguments) => {
             print_created(run_until_signal(import_database(client, arguments)).await?)
         }
-        DatabaseCommand::Export(arguments) => {
-            run_until_signal(export_from_cluster(client, &arguments, api.json)).await
+        DatabaseCommand::Export { arguments, timestamp } => {
+            run_until_signal(export_from_cluster(client, &arguments, timestamp, api.json)).await
         }
         DatabaseCommand::Migrate(arguments) => {
             run_until_signal(migrate_databases(client, arguments, api.json)).await
         }
         DatabaseCommand::Check(arguments) => check_databases(client, arguments, api.json).await,
-        DatabaseCommand::Fork { source, target, max_size } => {
-            let spinner = start_spinner("forking");
+        DatabaseCommand::Fork { source, target, max_size, timestamp } => {
             let path = format!("v1/namespaces/{source}/fork/{target}");
-            let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()) });
-            let request = client.build_transfer_request(Method::POST, &path).json(&settings);
-            let database = client.fetch_transfer_result(request).await?;
-            drop(spinner);
-            print_created(database)
+            let settings = json!({ "max_size_bytes": max_size.map(|size| size.as_u64()), "timestamp": timestamp });
+            print_created(client.post_transfer(&path, &settings, "forking").await?)
         }
     }
 }
 
-pub async fn list_databases(client: &ApiClient) -> Result<NamespaceList> {
+pub async fn list_databases(client: &ApiClient, is_deleted: bool) -> Result<NamespaceList> {
     let mut list = NamespaceList::default();
     loop {
-        let request = client.build_request(Method::GET, "v1/namespaces");
+        let request = client
+            .build_request(Method::GET, "v1/namespaces")
+            .query(&[("deleted", is_deleted.then_some(true))]);
         let request = request.query(&[("limit", LIST_PAGE_SIZE)]).query(&[("after", &list.next)]);
         let page: NamespaceList = client.fetch_json(request).await?;
         list.namespaces.extend(page.namespaces);
@@ -184,7 +204,8 @@ pub async fn list_databases(client: &ApiClient) -> Result<NamespaceList> {
 async fn confirm_deletion(client: &ApiClient, name: &DatabaseName) -> Result<()> {
     ensure!(io::stdin().is_terminal(), "pass --yes to delete {name} without a confirmation");
     let database: Namespace = client.get_json(&format!("v1/namespaces/{name}")).await?;
-    eprint!("Delete {name} ({}) permanently? [y/N] ", format_size(database.size_bytes));
+    let permanence = if database.earliest_restorable_at_ms.is_some() { "" } else { " permanently" };
+    eprint!("Delete {name} ({}){permanence}? [y/N] ", format_size(database.size_bytes));
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "{name} was not deleted");
@@ -205,7 +226,18 @@ fn format_list(list: &NamespaceList) -> String {
     format_columns(std::iter::once(header).chain(rows))
 }
 
+fn format_deleted_list(list: &NamespaceList) -> String {
+    let header = ["NAME", "SIZE", "DELETED", "ID"].map(String::from);
+    let rows = list.namespaces.iter().map(|database| {
+        let time = format_time(database.deleted_at_ms.unwrap_or_default());
+        [database.name.to_string(), format_size(database.size_bytes), time, database.id.clone()]
+    });
+    format_columns(std::iter::once(header).chain(rows))
+}
+
 fn format_details(client: &ApiClient, database: &Namespace) -> String {
+    let history_start =
+        database.earliest_restorable_at_ms.map(|time_ms| Timestamp(time_ms).to_string());
     format_columns([
         ["Name", database.name.as_str()],
         ["URL", &client.get_url(&format!("db/{}/", database.name))],
@@ -213,6 +245,7 @@ fn format_details(client: &ApiClient, database: &Namespace) -> String {
         ["Owner", &database.owner],
         ["Created", &format_time(database.created_at_ms)],
         ["Last commit", &format_time(database.last_commit_at_ms)],
+        ["Restorable from", history_start.as_deref().unwrap_or("no history")],
         ["Size", &format_size(database.size_bytes)],
         ["Size limit", &format_size(database.max_size_bytes)],
         ["Restrictions", &format_restrictions(database.restrictions)],

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::DatabaseName;
+use flotilla_node::Timestamp;
 use flotilla_transfer::{DumpCheck, FileCheck};
 use indicatif::ProgressBar;
 use reqwest::Method;
@@ -190,12 +191,13 @@ impl Output<'_> {
 pub async fn export_from_cluster(
     client: &ApiClient,
     arguments: &ExportArguments,
+    time: Option<Timestamp>,
     is_json: bool,
 ) -> Result<()> {
     let mut attempt_count = 1;
     loop {
         let mut output = arguments.create_output()?;
-        let result = download_export(client, &mut output).await;
+        let result = download_export(client, &mut output, time).await;
         let Err(error) = result.and_then(|()| output.commit_output(is_json)) else { break };
         // If the first chunk fails, the node closes the connection before it has sent the headers.
         if !(error.is::<IncompleteExport>() || error.is::<BrokenConnection>())
@@ -208,7 +210,9 @@ pub async fn export_from_cluster(
         attempt_count += 1;
     }
     // The export is complete, so a failure of this check is no error.
-    if let Ok(Some(problem)) = find_inconsistent_index(client, &arguments.name).await {
+    if time.is_none()
+        && let Ok(Some(problem)) = find_inconsistent_index(client, &arguments.name).await
+    {
         let text = format!(
             "an import may refuse this export ({problem}); run REINDEX on that index, or drop it, and export again"
         );
@@ -217,9 +221,13 @@ pub async fn export_from_cluster(
     Ok(())
 }
 
-async fn download_export(client: &ApiClient, output: &mut Output<'_>) -> Result<()> {
+async fn download_export(
+    client: &ApiClient,
+    output: &mut Output<'_>,
+    time: Option<Timestamp>,
+) -> Result<()> {
     let path = format!("v1/namespaces/{}/export", output.arguments.name);
-    let request = client.build_transfer_request(Method::GET, &path);
+    let request = client.build_transfer_request(Method::GET, &path).query(&[("timestamp", time)]);
     let request = request.query(&[("format", output.arguments.get_format())]).build()?;
     let spinner = start_spinner("preparing");
     let mut response = client.run_while_responsive(client.execute_request(request)).await??;

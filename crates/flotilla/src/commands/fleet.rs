@@ -64,7 +64,8 @@ impl FleetArguments {
         let is_retryable = |error: &anyhow::Error| {
             error.is::<BrokenConnection>() || error.is::<ApiError>() && is_transient(error)
         };
-        let list = run_with_retries(async || list_databases(client).await, is_retryable).await?;
+        let list =
+            run_with_retries(async || list_databases(client, false).await, is_retryable).await?;
         let databases = list.namespaces.into_iter();
         let names: Vec<_> = databases
             .map(|database| database.name)

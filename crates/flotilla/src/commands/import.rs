@@ -46,6 +46,15 @@ pub struct ImportArguments {
     /// Accept a piped SQLite file in WAL mode; commits in its -wal file are then missing
     #[arg(long)]
     checkpointed: bool,
+
+    #[arg(skip)]
+    replace: bool,
+}
+
+impl ImportArguments {
+    pub fn for_restore(name: DatabaseName, file: PathBuf) -> Self {
+        Self { name, file, max_size: None, checkpointed: false, replace: true }
+    }
 }
 
 /// Returns the reader of `path`, and its length if it is a regular file.
@@ -63,7 +72,7 @@ fn open_input(path: &Path) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
 }
 
 pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> Result<Namespace> {
-    let ImportArguments { name, file, max_size, checkpointed } = arguments;
+    let ImportArguments { name, file, max_size, checkpointed, replace } = arguments;
     let input_context = format!("cannot read {}", file.display());
     let (input, length) =
         spawn_blocking(move || open_input(&file)).await?.context(input_context.clone())?;
@@ -86,6 +95,7 @@ pub async fn import_database(client: &ApiClient, arguments: ImportArguments) -> 
     let request = client
         .build_transfer_request(Method::POST, &format!("v1/namespaces/{name}/import"))
         .query(&[("checkpointed", checkpointed || length.is_some())])
+        .query(&[("replace", replace.then_some(true))])
         .query(&[("max_size_bytes", max_size.map(|size| size.as_u64()))]);
     let import = async {
         // The producer may be an export that waits for the transfer slot which this import would take.

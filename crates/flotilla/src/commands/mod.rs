@@ -11,6 +11,7 @@ mod fleet;
 mod import;
 mod migrate;
 mod output;
+mod restore;
 mod shell;
 mod token;
 mod top;
@@ -26,7 +27,7 @@ pub use exit::{EXIT_CODE_HELP, report_error};
 
 #[derive(clap::Subcommand)]
 pub enum ClientCommand {
-    /// Create, list, delete, import, export and fork databases
+    /// Create, list, delete, import, export, fork and restore databases
     Db {
         #[command(subcommand)]
         command: database::DatabaseCommand,

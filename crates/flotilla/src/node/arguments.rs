@@ -170,6 +170,12 @@ pub struct TuningArguments {
     #[arg(default_value_t = get_defaults().engine.idle_timeout.into())]
     stream_idle_timeout: DurationText,
 
+    /// How long the earlier states of a database, and deleted databases, can be restored; 0s keeps none.
+    /// Give all nodes the same value
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention, help_heading = "History")]
+    #[arg(default_value_t = get_defaults().history_retention.into())]
+    history_retention: DurationText,
+
     /// Limit on the resident size, from which the sizes of all memory pools follow; at least 2GB [default: 4GB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -221,6 +227,7 @@ impl TuningArguments {
             read_lease: self.read_lease.into(),
             segment_period: self.segment_period.into(),
             snapshot_period: self.snapshot_period.into(),
+            history_retention: self.history_retention.into(),
             request_timeout: self.request_timeout.into(),
             max_backlog_bytes: get_memory_plan().backlog_bytes,
             memory_cache_bytes: get_memory_plan().page_cache_bytes,
@@ -237,6 +244,12 @@ fn get_defaults() -> NodeConfig {
 fn parse_duration(text: &str) -> Result<DurationText> {
     let duration: DurationText = text.parse()?;
     ensure!(*duration <= Duration::from_secs(86_400), "expected a duration of at most 24h");
+    Ok(duration)
+}
+
+fn parse_retention(text: &str) -> Result<DurationText> {
+    let duration: DurationText = text.parse()?;
+    ensure!(*duration <= Duration::from_secs(90 * 86_400), "expected a duration of at most 90d");
     Ok(duration)
 }
 

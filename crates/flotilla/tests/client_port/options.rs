@@ -47,7 +47,6 @@ async fn options_of_sqld_are_accepted_only_if_they_are_off() {
         client.send_request(method, &path, &[], body.to_string()).await.unwrap()
     };
     for (method, path, field, value) in [
-        ("POST", "app/fork/copy", "timestamp", json!("2024-01-01T00:00:00")),
         ("DELETE", "app", "keep_backup", json!(true)),
         ("POST", "app/config", "allow_attach", json!(true)),
         ("POST", "new/create", "shared_schema", json!(true)),

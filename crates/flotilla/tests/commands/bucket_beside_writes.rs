@@ -12,7 +12,9 @@ use crate::harness::{BINARY, Harness, Outcome, STORE_CALLER, format_items_sql, q
 const CONSISTENCY_SQL: &str = "SELECT (SELECT sum(label) FROM items) - sum(value) FROM total";
 
 async fn start_harness(row_count: u32) -> Harness {
-    let config = ClusterConfig::new_small(BINARY, 1).with_node_flag("--snapshot-period", "400ms");
+    let config = ClusterConfig::new_small(BINARY, 1)
+        .with_node_flag("--snapshot-period", "400ms")
+        .with_node_flag("--history-retention", "0s");
     let harness = Harness::new(Cluster::start(config).await.unwrap());
     let sql = format_items_sql(row_count)
         + "DROP INDEX items_by_label; UPDATE items SET label = 0; CREATE TABLE total AS SELECT 0 AS value; VACUUM";

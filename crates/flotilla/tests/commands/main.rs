@@ -8,6 +8,7 @@ mod damage_fixture;
 mod fixture;
 mod foreign_files;
 mod harness;
+mod history;
 mod migrate;
 mod migration_baseline;
 mod migration_formats;

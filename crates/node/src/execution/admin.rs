@@ -14,6 +14,7 @@ pub(crate) fn describe_database(
     name: DatabaseName,
     owner: &str,
     database: &DatabaseView,
+    history_start_ms: Option<u64>,
 ) -> DatabaseInfo {
     let DatabaseView { metadata, version } = database;
     DatabaseInfo {
@@ -28,6 +29,9 @@ pub(crate) fn describe_database(
         restrictions: metadata.settings.restrictions,
         commit_count: version.transaction_id,
         written_bytes: metadata.written_bytes,
+        earliest_restorable_at_ms: history_start_ms
+            .map(|time_ms| time_ms.max(metadata.created_at_ms)),
+        deleted_at_ms: None,
     }
 }
 
@@ -157,7 +161,7 @@ impl Execution {
         })
     }
 
-    async fn finish_change(
+    pub(super) async fn finish_change(
         &self,
         result: Result<DatabaseView, ShardError>,
     ) -> Result<Reply, Failure> {
@@ -166,11 +170,12 @@ impl Execution {
         Ok(self.create_info_reply(&database))
     }
 
-    fn create_info_reply(&self, database: &DatabaseView) -> Reply {
+    pub(super) fn create_info_reply(&self, database: &DatabaseView) -> Reply {
         Reply::Info(describe_database(
             self.request.database.clone(),
             &self.executor.peer_address,
             database,
+            self.shard.get_history_start_ms(),
         ))
     }
 }

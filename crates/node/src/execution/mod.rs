@@ -6,6 +6,7 @@ mod cursors;
 mod deletions;
 mod duplicates;
 mod gate;
+mod history;
 mod keyed_outcomes;
 mod rate_limiter;
 mod restrictions;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 pub(crate) use self::admin::describe_database;
 use self::attempts::Attempts;
 use self::deletions::RecentDeletions;
+pub(crate) use self::history::describe_deletion;
 use self::keyed_outcomes::KeyedOutcomes;
 use self::rate_limiter::RateLimiter;
 use self::transfers::Transfers;
@@ -242,6 +244,7 @@ impl Execution {
             }
             Operation::EndTransfer { transfer } => self.end_transfer(transfer),
             Operation::AbortTransaction { ref baton } => self.abort_transaction(baton).await,
+            Operation::History(operation) => self.execute_history_operation(operation).await,
         }
     }
 }

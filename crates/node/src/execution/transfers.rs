@@ -5,24 +5,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_format::{DatabaseName, Epoch, LayerBuilder, REGION_BYTES, is_valid_page_size};
-use flotilla_pages::{Layer, PageError};
+use flotilla_pages::{Layer, PageError, Version};
 use flotilla_runtime::Pool;
-use flotilla_shard::{NewDatabase, ShardError, VersionChoice, VersionPin};
+use flotilla_shard::{EarlierVersion, NewDatabase, ShardError, VersionChoice, VersionPin};
 use parking_lot::Mutex;
 
 use super::Execution;
 use super::admin::validate_size_limit;
 use crate::errors::{Failure, report_bad_request};
-use crate::{Credential, ErrorCode, MAX_SIZE_BYTES_RANGE, NodeError, Reply, TransferId};
+use crate::{Credential, ErrorCode, MAX_SIZE_BYTES_RANGE, NodeError, Reply, Timestamp, TransferId};
 
 const MAX_TRANSFER_COUNT: usize = 256;
 const MAX_TOKEN_TRANSFERS_PER_DATABASE: usize = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Holding a version or a layer keeps its packs from being deleted.
-enum Content {
+pub(super) enum Content {
     Export(Arc<VersionPin>),
+    EarlierExport(EarlierVersion, Timestamp),
     Import { page_size: u32, layers: BTreeMap<u32, Arc<Layer>> },
+}
+
+impl Content {
+    fn get_version(&self) -> Option<Arc<Version>> {
+        match self {
+            Self::Export(pin) => pin.get_version(),
+            Self::EarlierExport(earlier, _) => Some(earlier.version.clone()),
+            Self::Import { .. } => None,
+        }
+    }
 }
 
 struct Transfer {
@@ -59,14 +70,15 @@ impl Execution {
             return Err(Failure::Moved);
         }
         self.admit_export(&metadata)?;
+        self.add_export(Content::Export(pin)).await
+    }
+
+    pub(super) async fn add_export(&self, content: Content) -> Result<Reply, Failure> {
         // A transfer whose id nobody gets would keep its slot until it expires.
         self.confirm_ownership().await?;
-        let VersionPin { page_size, page_count, .. } = *pin;
-        Ok(Reply::Export {
-            transfer: self.add_transfer(Content::Export(pin))?,
-            page_size,
-            page_count,
-        })
+        let Version { page_size, page_count, .. } =
+            *content.get_version().ok_or_else(report_lost_transfer)?;
+        Ok(Reply::Export { transfer: self.add_transfer(content)?, page_size, page_count })
     }
 
     pub(super) async fn read_export(
@@ -77,9 +89,9 @@ impl Execution {
         if !matches!(self.request.credential, Credential::Admin) {
             self.open_database().await?;
         }
-        let version = self.access_transfer(id, |content| match content {
-            Content::Export(pin) => pin.get_version(),
-            Content::Import { .. } => None,
+        let (version, time) = self.access_transfer(id, |content| match *content {
+            Content::EarlierExport(_, time) => Some((content.get_version()?, Some(time))),
+            _ => Some((content.get_version()?, None)),
         })?;
         if region >= version.get_region_count() {
             return Err(report_bad_request(format!("the database has no region {region}")).into());
@@ -90,7 +102,10 @@ impl Execution {
             Ok(bytes) => Ok(Reply::Body(bytes.into())),
             Err(_) if !self.shard.is_serving() => Err(report_lost_transfer()),
             Err(PageError::Timeout(_)) => Err(Failure::Moved),
-            Err(error) => Err(self.report_page_failure(error.to_string()).await),
+            Err(error) => {
+                time.map_or(Ok(()), |time| self.check_expiry(time))?;
+                Err(self.report_page_failure(error.to_string()).await)
+            }
         }
     }
 
@@ -104,6 +119,10 @@ impl Execution {
             Err(error) => Err(error),
         };
         self.check(name_check).await?;
+        self.add_import(page_size)
+    }
+
+    pub(super) fn add_import(&self, page_size: u32) -> Result<Reply, Failure> {
         let transfer = self.add_transfer(Content::Import { page_size, layers: BTreeMap::new() })?;
         Ok(Reply::Import { transfer })
     }
@@ -132,7 +151,7 @@ impl Execution {
         let layer = self.executor.runtime.run_on(Pool::Background, write).await;
         self.access_transfer(id, |content| match content {
             Content::Import { layers, .. } => Some(layers.insert(region, layer)),
-            Content::Export(_) => None,
+            _ => None,
         })?;
         Ok(Reply::Done)
     }
@@ -144,28 +163,44 @@ impl Execution {
         max_size_bytes: Option<u64>,
     ) -> Result<Reply, Failure> {
         let max_size_bytes = validate_size_limit(max_size_bytes)?;
-        let (page_size, pinned_layers) = self.get_import(id)?;
+        let (page_size, pinned_layers) =
+            self.get_complete_import(id, page_count, max_size_bytes)?;
+        let layers = pinned_layers.iter().map(|layer| layer.reference).collect();
+        let result = self
+            .create_database(NewDatabase { max_size_bytes, page_size, page_count, layers })
+            .await;
+        self.end_transfer(id)?;
+        result
+    }
+
+    /// Returns the page size and the layers of an import that has all of its `page_count` pages.
+    pub(super) fn get_complete_import(
+        &self,
+        id: TransferId,
+        page_count: u32,
+        max_size_bytes: u64,
+    ) -> Result<(u32, Vec<Arc<Layer>>), Failure> {
+        let (page_size, layers) = self.get_import(id)?;
         let size = u64::from(page_count) * u64::from(page_size);
         if size > max_size_bytes {
             let message =
                 format!("the database has {size} bytes, above the limit of {max_size_bytes}");
             return Err(NodeError::new(ErrorCode::DatabaseTooLarge, message).into());
         }
-        let layers: Vec<_> = pinned_layers.iter().map(|layer| layer.reference).collect();
         let region_page_count = REGION_BYTES / page_size;
         let expected = (0..page_count.div_ceil(region_page_count))
             .map(|region| (region, region_page_count.min(page_count - region * region_page_count)));
-        if !layers.iter().map(|layer| (layer.region, layer.page_count)).eq(expected) {
+        if !layers
+            .iter()
+            .map(|layer| (layer.reference.region, layer.reference.page_count))
+            .eq(expected)
+        {
             return Err(report_bad_request(format!(
                 "the regions do not add up to {page_count} pages"
             ))
             .into());
         }
-        let result = self
-            .create_database(NewDatabase { max_size_bytes, page_size, page_count, layers })
-            .await;
-        self.end_transfer(id)?;
-        result
+        Ok((page_size, layers))
     }
 
     pub(super) fn end_transfer(&self, id: TransferId) -> Result<Reply, Failure> {
@@ -180,7 +215,7 @@ impl Execution {
             Content::Import { page_size, layers } => {
                 Some((*page_size, layers.values().cloned().collect()))
             }
-            Content::Export(_) => None,
+            _ => None,
         })
     }
 
@@ -213,7 +248,9 @@ impl Execution {
     ) -> Result<T, Failure> {
         let mut transfers = self.executor.transfers.0.lock();
         let transfer = transfers.get_mut(&id).filter(|transfer| {
-            transfer.database == self.request.database && transfer.epoch == self.shard.epoch
+            transfer.database == self.request.database
+                && transfer.epoch == self.shard.epoch
+                && (!transfer.is_admin || matches!(self.request.credential, Credential::Admin))
         });
         let transfer = transfer.ok_or_else(report_lost_transfer)?;
         transfer.last_use_time = self.executor.runtime.get_monotonic_time();

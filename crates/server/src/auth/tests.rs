@@ -38,6 +38,8 @@ fn issue_token(authenticator: &Authenticator, access: Access) -> String {
         restrictions: Default::default(),
         commit_count: 0,
         written_bytes: 0,
+        earliest_restorable_at_ms: None,
+        deleted_at_ms: None,
     };
     authenticator.issue_token(&info, access, NOW, Some(Duration::from_secs(60)))
 }

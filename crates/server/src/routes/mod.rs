@@ -4,6 +4,7 @@ mod admin;
 mod audit;
 mod cors;
 mod extract;
+mod history;
 mod hrana;
 mod monitoring;
 mod stateless;
@@ -26,6 +27,7 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
     Router::new()
         .merge(hrana::build_routes())
         .merge(admin::build_routes())
+        .merge(history::build_routes())
         .merge(monitoring::build_routes())
         .merge(transfer::build_routes())
         .fallback(refuse_path)

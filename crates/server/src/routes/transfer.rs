@@ -11,12 +11,12 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytesize::ByteSize;
 use flotilla_format::DatabaseName;
-use flotilla_node::Credential;
+use flotilla_node::{Credential, Timestamp};
 use flotilla_transfer::{ExportFormat, ImportOptions, ImportResult};
 use futures::{StreamExt, TryStreamExt};
 use serde::Deserialize;
 
-use super::extract::{Admin, Disabled, NamePath, NoOptions, Options, QueryOptions};
+use super::extract::{Admin, NamePath, NoOptions, Options, QueryOptions};
 use crate::auth::get_bearer_token;
 use crate::error::ApiError;
 use crate::responses::{ImportedNamespace, Namespace};
@@ -37,6 +37,7 @@ pub fn build_routes() -> Router<Arc<ServerState>> {
 struct ExportOptions {
     #[serde(default)]
     format: ExportFormat,
+    timestamp: Option<Timestamp>,
 }
 
 #[derive(Default, Deserialize)]
@@ -44,6 +45,7 @@ struct ExportOptions {
 struct ImportQuery {
     max_size_bytes: Option<ByteSize>,
     checkpointed: bool,
+    replace: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -51,7 +53,7 @@ struct ImportQuery {
 struct ForkOptions {
     #[serde(alias = "max_db_size")]
     max_size_bytes: Option<ByteSize>,
-    timestamp: Disabled,
+    timestamp: Option<Timestamp>,
 }
 
 async fn import_database(
@@ -62,7 +64,13 @@ async fn import_database(
     body: Body,
 ) -> Result<Json<ImportedNamespace>, ApiError> {
     let max_size_bytes = query.max_size_bytes.map(|size| size.as_u64());
-    let options = ImportOptions { max_size_bytes, checkpointed: query.checkpointed };
+    if query.replace && max_size_bytes.is_some() {
+        return Err(ApiError::from_invalid_request(
+            "with replace=true the database keeps its size limit, so omit max_size_bytes",
+        ));
+    }
+    let options =
+        ImportOptions { max_size_bytes, checkpointed: query.checkpointed, replace: query.replace };
     let input = body.into_data_stream().map_err(io::Error::other).boxed();
     let import =
         state.config.transfers.import_database(state.node.clone(), database, options, input);
@@ -77,7 +85,7 @@ async fn export_database(
 ) -> Result<Response, ApiError> {
     let credential = state.authenticate(get_bearer_token(request.headers()), &database)?;
     let options = Options::<NoOptions, ExportOptions>::from_request(request, &()).await?;
-    send_export(&state, credential, database, options.query.format).await
+    send_export(&state, credential, database, options.query).await
 }
 
 /// sqld's route, which selects its database as the SQL routes do.
@@ -88,22 +96,29 @@ async fn dump_database(
 ) -> Result<Response, ApiError> {
     let database = select_database(&uri, &headers, state.config.domain.as_deref())?;
     let credential = state.authenticate(get_bearer_token(&headers), &database)?;
-    send_export(&state, credential, database, ExportFormat::Sql).await
+    send_export(
+        &state,
+        credential,
+        database,
+        ExportOptions { format: ExportFormat::Sql, timestamp: None },
+    )
+    .await
 }
 
 async fn send_export(
     state: &ServerState,
     credential: Credential,
     database: DatabaseName,
-    format: ExportFormat,
+    ExportOptions { format, timestamp }: ExportOptions,
 ) -> Result<Response, ApiError> {
     let (content_type, file_name) = match format {
         ExportFormat::Sqlite => ("application/vnd.sqlite3", format!("{database}.db")),
         ExportFormat::Sql => ("application/sql", format!("{database}.sql")),
     };
     let transfers = &state.config.transfers;
-    let export =
-        transfers.export_database(state.node.clone(), credential, database, format).await?;
+    let export = transfers
+        .export_database(state.node.clone(), credential, database, format, timestamp)
+        .await?;
     let headers = [
         (header::CONTENT_TYPE, content_type.to_owned()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{file_name}\"")),
@@ -120,7 +135,12 @@ async fn fork_database(
     Options { body, .. }: Options<ForkOptions>,
 ) -> Result<Json<Namespace>, ApiError> {
     let max_size_bytes = body.max_size_bytes.map(|size| size.as_u64());
-    let fork =
-        state.config.transfers.fork_database(state.node.clone(), source, target, max_size_bytes);
+    let fork = state.config.transfers.fork_database(
+        state.node.clone(),
+        source,
+        target,
+        max_size_bytes,
+        body.timestamp,
+    );
     Ok(Json(fork.await?.into()))
 }

@@ -171,6 +171,21 @@ impl Engine {
         self.runtime.spawn(Pool::Background, async move { drop((streams, connections)) });
     }
 
+    /// Returns a guard that excludes the volume's writers, or `None` after `timeout` or once the volume is closed. It is
+    /// for a commit that no connection makes, which must change the file's change counter and its schema cookie.
+    pub async fn lock_writes(
+        &self,
+        id: VolumeId,
+        timeout: Duration,
+    ) -> Option<impl Send + Sync + use<>> {
+        let (database, deadline) =
+            (self.get_database(id), self.runtime.get_monotonic_time() + timeout);
+        let permit = database
+            .acquire_permit(&database.writer_queue, false, deadline, "the write lock")
+            .await;
+        Some((permit.ok()?, database))
+    }
+
     /// Rolls back the transaction that `baton` would continue, if any.
     pub fn abort_transaction(&self, id: VolumeId, baton: &str) {
         let database = self.databases.read().get(&id).cloned();

@@ -51,6 +51,7 @@ pub enum ErrorCode {
     RateLimited,
     SqliteConstraint,
     UnsafeRequest,
+    TimestampOutOfRange,
 }
 
 impl ErrorCode {

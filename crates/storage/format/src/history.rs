@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobRef, Catalog, DatabaseEntry, DatabaseId, DatabaseName, DatabaseMetadata, IncarnationId, LostRecords,
-    PackId, SegmentRef, Sequence, ShardId, StoredFormat,
+    BlobRef, Catalog, DatabaseEntry, DatabaseId, DatabaseMetadata, DatabaseName, IncarnationId,
+    LostRecords, PackId, SegmentRef, Sequence, ShardId, StoredFormat,
 };
 
 /// Each level of a `HistoryIndex` has fewer than two to this power references.
@@ -208,6 +208,9 @@ mod tests {
     #[test]
     fn end_times_never_decrease() {
         let mut index = HistoryIndex::default();
-        assert_eq!([5, 3, 9].map(|time_ms| index.push_reference(time_ms, ()).end_time_ms), [5, 5, 9]);
+        assert_eq!(
+            [5, 3, 9].map(|time_ms| index.push_reference(time_ms, ()).end_time_ms),
+            [5, 5, 9]
+        );
     }
 }

@@ -10,8 +10,8 @@ use crate::envelope::{decode_payload_with_field, encode_envelope_after};
 use crate::validation::{decode_page_size, decode_shard_count};
 use crate::{
     BatchPart, Catalog, DatabaseId, DatabaseName, Epoch, FormatError, IncarnationId, LayerRef,
-    LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, Slot, StoredFormat,
-    ShardHistory, decode_extensible, encode_with_field, v1, v2,
+    LogBucketId, Lsn, PackId, Receipt, ReceiptFileRef, SegmentRef, Sequence, ShardHistory, Slot,
+    StoredFormat, decode_extensible, encode_with_field, v1, v2,
 };
 
 /// The `cluster` object. A tagged field has the encrypted secret and the fingerprints of its keys.

@@ -25,7 +25,10 @@ mod uploads;
 
 pub use blobs::{get_max_record_bytes, read_record_bytes};
 pub use confirmation::ConfirmationTicket;
-pub use history::{HistoryCursor, HistorySearch, LogExpiry, UnreadableObject, read_retained_entries, retire_sealed_segments};
+pub use history::{
+    HistoryCursor, HistorySearch, LogExpiry, UnreadableObject, read_retained_entries,
+    retire_sealed_segments,
+};
 pub use incarnations::{list_incarnations, seal_all_logs};
 pub use log::{Log, LogConfig};
 pub use reader::{LogReader, LogReaders};

@@ -11,7 +11,8 @@ use flotilla_format::keys::{
     format_blob_keys, format_node_key, format_segment_key, format_slot_key,
 };
 use flotilla_format::{
-    BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, Sequence, ShardId, Slot, encode_segments,
+    BlobRef, IncarnationId, LogEntry, Lsn, NodeRecord, Payload, SegmentRef, Sequence, ShardId,
+    Slot, encode_segments,
 };
 use flotilla_runtime::Pool;
 use flotilla_runtime::mutation::{Mutation, is_mutated};
@@ -180,7 +181,8 @@ impl Log {
         let size: usize = entries.iter().map(LogEntry::get_size).sum();
         let lsns = record.value.segmented_lsn + 1..=segmented_lsn;
         let upload = OptionFuture::from((size > 0).then(|| self.write_group(store, lsns, entries)));
-        let (new_group, mut dropped_groups) = join(upload, self.retire_groups(store, published)).await;
+        let (new_group, mut dropped_groups) =
+            join(upload, self.retire_groups(store, published)).await;
         let groups = &mut published.groups;
         groups.extend(new_group);
         if !self.config.has_history {
@@ -208,7 +210,11 @@ impl Log {
     }
 
     /// With a history, adds the checkpointed groups to it, and returns them.
-    async fn retire_groups(&self, store: &Store, published: &mut PublishedSegments) -> Vec<SegmentGroup> {
+    async fn retire_groups(
+        &self,
+        store: &Store,
+        published: &mut PublishedSegments,
+    ) -> Vec<SegmentGroup> {
         if !self.config.has_history || !self.is_removal_due(published) {
             return Vec::new();
         }
@@ -219,9 +225,12 @@ impl Log {
         let segments = groups.iter().flat_map(|group| &group.segments).copied().collect();
         let mut blobs = std::mem::take(&mut self.retention.lock().discarded_blobs);
         blobs.extend(groups.iter().flat_map(|group| &group.blobs));
-        let last_sequences = Vec::from_iter(groups.iter().flat_map(|group| group.last_sequences.clone()));
+        let last_sequences =
+            Vec::from_iter(groups.iter().flat_map(|group| group.last_sequences.clone()));
         let history = &mut published.history;
-        history.retire_segments(store, self.incarnation, segments, blobs, last_sequences.into_iter()).await;
+        history
+            .retire_segments(store, self.incarnation, segments, blobs, last_sequences.into_iter())
+            .await;
         groups
     }
 

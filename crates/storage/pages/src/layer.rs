@@ -202,7 +202,11 @@ impl PackSet {
     }
 
     pub fn open_all_packs(&self) -> BTreeMap<PackId, PackReference> {
-        self.entries.lock().iter().map(|(id, entry)| (*id, PackReference::new(&entry.pack))).collect()
+        self.entries
+            .lock()
+            .iter()
+            .map(|(id, entry)| (*id, PackReference::new(&entry.pack)))
+            .collect()
     }
 
     pub fn contains(&self, id: PackId) -> bool {

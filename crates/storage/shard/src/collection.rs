@@ -42,7 +42,10 @@ pub async fn collect_sealed_log(
     if has_manifest(store, shards, needs_log).await? {
         return Ok(false);
     }
-    if has_history && !record.value.segments.is_empty() && !is_mutated(Mutation::DeleteSealedHistory) {
+    if has_history
+        && !record.value.segments.is_empty()
+        && !is_mutated(Mutation::DeleteSealedHistory)
+    {
         retire_sealed_segments(store, target, record.value.segments.clone(), last_sequences).await;
     }
     // A late claim can make `target` an owner again, but only of a shard for which it has no new record.

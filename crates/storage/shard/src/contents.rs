@@ -54,7 +54,9 @@ impl ShardContents {
     /// Returns why `record` cannot be the next one of its database, which is loaded if it exists.
     pub fn find_conflict(&self, record: &Record) -> Option<&'static str> {
         match (&record.change, self.databases.get(&record.name)) {
-            (Change::Create { .. } | Change::Undelete { .. }, database) => database.map(|_| "it already exists"),
+            (Change::Create { .. } | Change::Undelete { .. }, database) => {
+                database.map(|_| "it already exists")
+            }
             (_, None) => Some("it does not exist"),
             (_, Some(database)) if database.metadata.id != record.database_id => {
                 Some("it has another id")
@@ -114,7 +116,11 @@ impl ShardContents {
             _ => None,
         };
         match (change, self.databases.get_mut(&name)) {
-            (Change::Create { settings, page_size, page_count, layers } | Change::Undelete { settings, page_size, page_count, layers, .. }, None) => {
+            (
+                Change::Create { settings, page_size, page_count, layers }
+                | Change::Undelete { settings, page_size, page_count, layers, .. },
+                None,
+            ) => {
                 let opened_layers = layers.iter().map(|layer| packs.open_layer(*layer)).collect();
                 packs.retain_until_checkpoint(&layers, sequence);
                 let metadata = DatabaseMetadata {
@@ -129,7 +135,13 @@ impl ShardContents {
                 self.catalog.deleted.remove(&name);
                 let database = Database::new(metadata, version, account);
                 if first_creation_ms.is_some() {
-                    self.deletions.push(describe_event(&name, &database, sequence, unix_time_ms, true));
+                    self.deletions.push(describe_event(
+                        &name,
+                        &database,
+                        sequence,
+                        unix_time_ms,
+                        true,
+                    ));
                 }
                 self.databases.insert(name, database);
             }

@@ -17,7 +17,7 @@ use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::database::UnloggedCommit;
-use crate::{Commit, CommitTicket, Shard, ShardError};
+use crate::{Commit, CommitTicket, DatabaseView, Shard, ShardError};
 
 /// The packs that all large commits of a node prepare at once. Each takes up to 24 MiB.
 pub(crate) const MAX_CONCURRENT_PACKS: usize = 6;
@@ -62,15 +62,18 @@ impl Shard {
             range_pages.extend(pages.extract_if(range, |_, _| true));
             Ok(range_pages)
         })?;
-        let combine = |base: &VersionSummary| combine_layers(new_layers, &base.layers, base.page_size, page_count);
+        let combine = |base: &VersionSummary| {
+            combine_layers(new_layers, &base.layers, base.page_size, page_count)
+        };
         let commit = Commit { base_transaction_id, page_count, pages, receipt };
-        let ticket = self.commit_layer_list(name, database_id, commit, combine, is_authorized)?;
+        let (ticket, _) =
+            self.commit_layer_list(name, database_id, commit, combine, is_authorized)?;
         metrics::counter!("flotilla_large_commits_total").increment(1);
         Ok(ticket)
     }
 
     /// Commits the stored layers that `list_layers` returns for the latest version, in place of `Commit::pages`. It
-    /// blocks until they are durable.
+    /// blocks until they are durable, and also returns the database after them.
     pub(crate) fn commit_layer_list(
         self: &Arc<Self>,
         name: &DatabaseName,
@@ -78,7 +81,7 @@ impl Shard {
         Commit { base_transaction_id, page_count, receipt, .. }: Commit,
         list_layers: impl FnOnce(&VersionSummary) -> Layers,
         is_authorized: impl FnOnce(&DatabaseMetadata) -> bool,
-    ) -> Result<CommitTicket, ShardError> {
+    ) -> Result<(CommitTicket, DatabaseView), ShardError> {
         // No earlier commit is then unlogged, so a snapshot that rebases the latest version never finds this one.
         self.block_while_serving(self.wait_for_transaction(
             name,
@@ -98,15 +101,17 @@ impl Shard {
             layers: layers.iter().map(|layer| layer.reference).collect(),
             pack_sizes: pack_sizes.into_iter().collect(),
         };
-        let unix_time_ms = self.context.get_unix_time_ms();
+        // The state before it has a time of its own, so that a restore can be undone.
+        let metadata = self.find_database(name)?.0.metadata;
+        let unix_time_ms = self.context.get_unix_time_ms().max(metadata.last_commit_at_ms + 1);
         let record = Record { name: name.clone(), database_id, unix_time_ms, change, receipt };
         let version = Version::new(database_id, transaction_id, base.page_size, page_count, layers);
-        let ticket = self.log_replacement(record, version, is_authorized)?;
+        let result = self.log_replacement(record, version, is_authorized)?;
         if !is_mutated(Mutation::ShowUndurableLayers) {
             // The commit has had its effect. This wait ends early only if the node stops.
             self.context.runtime.block_on(self.wait_until_durable());
         }
-        Ok(ticket)
+        Ok(result)
     }
 
     /// Stores a layer for each region with pages of `read_pages`, or with pages of the latest version that are in none.
@@ -208,7 +213,7 @@ impl Shard {
         record: Record,
         version: Version,
         is_authorized: impl FnOnce(&DatabaseMetadata) -> bool,
-    ) -> Result<CommitTicket, ShardError> {
+    ) -> Result<(CommitTicket, DatabaseView), ShardError> {
         let (log, bytes) = (&self.context.log, record.encode());
         let Record { name, database_id, unix_time_ms, change, receipt } = record;
         let Change::Replace { layers, .. } = change else {
@@ -251,7 +256,9 @@ impl Shard {
             database.unlogged.push_back(commit);
             self.log_ready_commits(&mut state, &name);
             self.packs.retain_until_checkpoint(&layers, state.contents.sequence);
-            Ok(CommitTicket(lsn_receiver))
+            let database =
+                state.get_database(&name, database_id).expect("it was found under this lock");
+            Ok((CommitTicket(lsn_receiver), database.get_view()))
         };
         append_record().inspect_err(|_| blob.into_iter().for_each(|blob| log.discard_blob(blob)))
     }

@@ -17,7 +17,8 @@ impl Shard {
         }
         let Some(retained_packs) = self.get_retained_packs(manifest) else { return };
         let packs: BTreeSet<_> = manifest.pack_sizes.iter().map(|(id, _)| *id).collect();
-        let mut keys = self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
+        let mut keys =
+            self.packs.remove_unused_packs(manifest.checkpoint, |id| packs.contains(&id));
         keys.retain(|key| parse_pack_key(key).is_some_and(|id| !retained_packs.contains(&id)));
         self.context.store.enqueue_deletion(keys);
     }

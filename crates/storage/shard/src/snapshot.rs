@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flotilla_format::keys::format_manifest_key;
 use flotilla_format::{
-    Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn, Manifest,
-    PackId, Sequence, StoredFormat,
+    Catalog, DatabaseEntry, DatabaseMetadata, DatabaseName, DeletionEvent, Epoch, FormatError, Lsn,
+    Manifest, PackId, Sequence, StoredFormat,
 };
 use flotilla_pages::{Layers, PackWriter, Version};
 use flotilla_runtime::Pool;
@@ -185,15 +185,22 @@ impl Shard {
         let Some(mut cut) = cut.await else { return self.publish_results(stored).await };
         let mut writer = PackWriter::new(&self.packs, self.epoch, &context.checkpoint_store);
         let layers = write_layers(&cut, &mut writer).await;
-        let last_commit_ms = cut.databases.iter().map(|database| database.metadata.last_commit_at_ms).max();
+        let last_commit_ms =
+            cut.databases.iter().map(|database| database.metadata.last_commit_at_ms).max();
         let deletions = std::mem::take(&mut cut.deletions);
-        let step = self.write_history_step(&stored.manifest, cut.sequence, last_commit_ms.unwrap_or(0), deletions);
+        let step = self.write_history_step(
+            &stored.manifest,
+            cut.sequence,
+            last_commit_ms.unwrap_or(0),
+            deletions,
+        );
         let (history, flushed_bytes, _) =
             join3(step, writer.finish(), self.write_receipts(&mut cut.receipts)).await;
         context.log.wait_until_durable(cut.last_lsn).await;
 
         context.compactor.record_flush(flushed_bytes);
-        let mut manifest = Manifest { history, ..describe_cut(&cut, &layers, &stored.manifest.catalog) };
+        let mut manifest =
+            Manifest { history, ..describe_cut(&cut, &layers, &stored.manifest.catalog) };
         self.describe_receipts(&cut.receipts, &mut manifest);
         let apply_cut = move |shard: &Self| (shard.apply_snapshot(&cut, layers), cut);
         self.store_manifest(stored, manifest, apply_cut).await;

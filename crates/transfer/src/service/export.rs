@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, NodeError};
+use flotilla_node::{Credential, EarlierState, NodeError, Timestamp};
 use flotilla_runtime::Pool;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -45,22 +45,29 @@ impl Transfers {
         credential: Credential,
         database: DatabaseName,
         format: ExportFormat,
+        time: Option<Timestamp>,
     ) -> Result<Export, NodeError> {
         let kind = match credential {
             Credential::Admin => TransferKind::AdminExport,
             Credential::Token { .. } => TransferKind::TokenStream,
         };
         let guard = self.start_job(executor, credential, kind).await?;
+        let state = time.map(EarlierState::Time);
         match format {
-            ExportFormat::Sqlite => export_file(guard, database).await,
-            ExportFormat::Sql => export_dump(guard, database).await,
+            ExportFormat::Sqlite => export_file(guard, database, state).await,
+            ExportFormat::Sql => export_dump(guard, database, state).await,
         }
     }
 }
 
-async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
-    let open =
-        |job: Arc<Job>| async move { job.retry_lost_transfer(|| open_file(&job, &database)).await };
+async fn export_file(
+    guard: JobGuard,
+    database: DatabaseName,
+    state: Option<EarlierState>,
+) -> Result<Export, NodeError> {
+    let open = |job: Arc<Job>| async move {
+        job.retry_lost_transfer(|| open_file(&job, &database, state)).await
+    };
     let source = guard.run_in_background(open).await?;
     Ok(stream_regions(guard, source))
 }
@@ -68,8 +75,9 @@ async fn export_file(guard: JobGuard, database: DatabaseName) -> Result<Export, 
 async fn open_file(
     job: &Arc<Job>,
     database: &DatabaseName,
+    state: Option<EarlierState>,
 ) -> Result<Box<dyn RegionSource + Send>, NodeError> {
-    let source = ExportSource::begin_export(job, database).await?;
+    let source = ExportSource::begin_export(job, database, state).await?;
     let dimensions = source.get_dimensions();
     let scan = VectorScan::new(dimensions.page_size, dimensions.page_count);
     if !scan.find_vector_index(|region| source.read_region(region)).await? {
@@ -107,10 +115,14 @@ fn stream_regions(guard: JobGuard, source: Box<dyn RegionSource + Send>) -> Expo
     Export { size_bytes: Some(dimensions.get_size_bytes()), chunks }
 }
 
-async fn export_dump(guard: JobGuard, database: DatabaseName) -> Result<Export, NodeError> {
+async fn export_dump(
+    guard: JobGuard,
+    database: DatabaseName,
+    state: Option<EarlierState>,
+) -> Result<Export, NodeError> {
     let download = |job: Arc<Job>| async move {
         job.retry_lost_transfer(|| async {
-            download_file(&job, ExportSource::begin_export(&job, &database).await?).await
+            download_file(&job, ExportSource::begin_export(&job, &database, state).await?).await
         })
         .await
     };

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use flotilla_format::DatabaseName;
-use flotilla_node::{Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, NodeError, Operation};
+use flotilla_node::{
+    Credential, DEFAULT_MAX_SIZE_BYTES, DatabaseInfo, EarlierState, ErrorCode, HistoryOperation,
+    NodeError, Operation, Timestamp,
+};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, future};
 
@@ -13,7 +16,7 @@ use super::admission::TransferKind;
 use super::directory::{TemporaryFile, create_temporary_file};
 use super::job::{Job, check_size};
 use super::regions::{
-    Dimensions, ExportSource, FileSource, RegionSource, extract_info, import_regions, probe_import,
+    Dimensions, ExportSource, FileSource, ImportTarget, RegionSource, import_regions, probe_import,
 };
 use super::{RequestExecutor, Transfers};
 use crate::header::{
@@ -33,6 +36,8 @@ pub struct ImportOptions {
     pub max_size_bytes: Option<u64>,
     /// The caller's assurance that a file in WAL mode has no commits in a `-wal` file.
     pub checkpointed: bool,
+    /// Restores an existing database, whose size limit applies, instead of creating one.
+    pub replace: bool,
 }
 
 #[derive(Debug)]
@@ -62,7 +67,7 @@ impl Transfers {
         guard.run_in_background(|job| run_import(job, database, options, input)).await
     }
 
-    /// Creates `target` as an independent copy of the current state of `source`. Its size limit is
+    /// Creates `target` as an independent copy of `source` at `time`, or now. Its size limit is
     /// `max_size_bytes`, or else that of `source`.
     pub async fn fork_database(
         &self,
@@ -70,10 +75,12 @@ impl Transfers {
         source: DatabaseName,
         target: DatabaseName,
         max_size_bytes: Option<u64>,
+        time: Option<Timestamp>,
     ) -> Result<DatabaseInfo, NodeError> {
         let guard = self.start_job(executor, Credential::Admin, TransferKind::Fork).await?;
         let run_fork = |job: Arc<Job>| async move {
-            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target, max_size_bytes)).await
+            job.retry_lost_transfer(|| attempt_fork(&job, &source, &target, max_size_bytes, time))
+                .await
         };
         guard.run_in_background(run_fork).await
     }
@@ -84,17 +91,28 @@ async fn attempt_fork(
     source: &DatabaseName,
     target: &DatabaseName,
     max_size_bytes: Option<u64>,
+    time: Option<Timestamp>,
 ) -> Result<DatabaseInfo, NodeError> {
+    let description = async {
+        match job.describe_database(source, Operation::Describe).await {
+            Err(error) if error.code == ErrorCode::DatabaseNotFound && time.is_some() => {
+                job.describe_database(source, HistoryOperation::DescribeDeleted { id: None }.into())
+                    .await
+            }
+            result => result,
+        }
+    };
     let (export, description) = futures::join!(
-        ExportSource::begin_export(job, source),
-        job.send_repeatable_request(source, Operation::Describe, Bytes::new())
+        ExportSource::begin_export(job, source, time.map(EarlierState::Time)),
+        description
     );
-    let (source_info, export) = (extract_info(description?)?, export?);
+    let (source_info, export) = (description?, export?);
     if let Some(max_bytes) = max_size_bytes {
         check_size(export.get_dimensions().get_size_bytes(), max_bytes)?;
     }
-    let max_size_bytes = max_size_bytes.unwrap_or(source_info.max_size_bytes);
-    import_regions(job, target, &export, Some(max_size_bytes), async { Ok(()) }).await
+    let max_size_bytes = Some(max_size_bytes.unwrap_or(source_info.max_size_bytes));
+    import_regions(job, target, &export, ImportTarget::New { max_size_bytes }, async { Ok(()) })
+        .await
 }
 
 async fn run_import(
@@ -103,7 +121,13 @@ async fn run_import(
     options: ImportOptions,
     input: BoxStream<'static, io::Result<Bytes>>,
 ) -> Result<ImportResult, NodeError> {
-    let max_bytes = options.max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES);
+    let ImportOptions { max_size_bytes, .. } = options;
+    let (target, max_bytes) = if options.replace {
+        let existing = job.describe_database(&database, Operation::Describe).await?;
+        (ImportTarget::Existing(existing.id), existing.max_size_bytes)
+    } else {
+        (ImportTarget::New { max_size_bytes }, max_size_bytes.unwrap_or(DEFAULT_MAX_SIZE_BYTES))
+    };
     let file = create_temporary_file(&job.config.directory)?;
     let supervisor = job.create_supervisor(file.get_path().to_owned(), max_bytes);
     let reception = job.runtime.run_blocking({
@@ -112,7 +136,9 @@ async fn run_import(
         let supervisor = supervisor.clone();
         move || Ok(receive_input(reader, file, options.checkpointed, max_bytes, &supervisor)?)
     });
-    let ((), received) = futures::try_join!(probe_import(&job, &database), reception)?;
+    let probe =
+        async { if options.replace { Ok(()) } else { probe_import(&job, &database).await } };
+    let ((), received) = futures::try_join!(probe, reception)?;
 
     let ReceivedFile { file, dimensions, needs_integrity_check } = received;
     let file = Arc::new(file);
@@ -123,9 +149,9 @@ async fn run_import(
             false => Ok(()),
         }
     });
-    let (validation, size_limit) = (validation.shared(), options.max_size_bytes);
+    let validation = validation.shared();
     let source = FileSource { file: file.clone(), dimensions };
-    let attempt = || import_regions(&job, &database, &source, size_limit, validation.clone());
+    let attempt = || import_regions(&job, &database, &source, target, validation.clone());
     let create_result = |database| ImportResult { database, warnings: supervisor.take_warnings() };
     let result = job.retry_lost_transfer(attempt).await.map(create_result);
     if !matches!(validation.peek(), Some(Err(_))) {
@@ -140,7 +166,7 @@ async fn run_import(
         Err(TransferError::Invalid(_)) => return result,
         Err(error) => return Err(error.into()),
     };
-    let attempt = || import_regions(&job, &database, &source, size_limit, future::ok(()));
+    let attempt = || import_regions(&job, &database, &source, target, future::ok(()));
     job.retry_lost_transfer(attempt).await.map(create_result)
 }
 

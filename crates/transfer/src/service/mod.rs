@@ -6,6 +6,7 @@ mod export;
 mod import;
 mod job;
 mod regions;
+mod restore;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use flotilla_format::{DatabaseName, REGION_BYTES};
-use flotilla_node::{DatabaseInfo, ErrorCode, NodeError, Operation, Reply, TransferId};
+use flotilla_format::{DatabaseId, DatabaseName, REGION_BYTES};
+use flotilla_node::{
+    DatabaseInfo, EarlierState, ErrorCode, HistoryOperation, NodeError, Operation, Reply,
+    TransferId,
+};
 use flotilla_runtime::Pool;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -111,9 +114,14 @@ pub(super) struct ExportSource {
 }
 
 impl ExportSource {
-    pub async fn begin_export(job: &Arc<Job>, database: &DatabaseName) -> Result<Self, NodeError> {
-        let (transfer, reply) =
-            OwnerTransfer::begin_transfer(job, database, Operation::BeginExport).await?;
+    pub async fn begin_export(
+        job: &Arc<Job>,
+        database: &DatabaseName,
+        state: Option<EarlierState>,
+    ) -> Result<Self, NodeError> {
+        let operation = state
+            .map_or(Operation::BeginExport, |state| HistoryOperation::BeginExport(state).into());
+        let (transfer, reply) = OwnerTransfer::begin_transfer(job, database, operation).await?;
         let Reply::Export { page_size, page_count, .. } = reply else {
             return Err(create_reply_error("BeginExport"));
         };
@@ -146,16 +154,29 @@ impl RegionSource for ExportSource {
     }
 }
 
-/// Creates `database` from `source`, provided that `validation`, which runs meanwhile, succeeds.
+/// What the pages of an import become.
+#[derive(Clone, Copy)]
+pub(super) enum ImportTarget {
+    New { max_size_bytes: Option<u64> },
+    Existing(DatabaseId),
+    Deleted(DatabaseId),
+}
+
+/// Creates or restores `database` from `source`, provided that `validation`, which runs meanwhile, succeeds.
 pub(super) async fn import_regions(
     job: &Arc<Job>,
     database: &DatabaseName,
     source: &dyn RegionSource,
-    max_size_bytes: Option<u64>,
+    target: ImportTarget,
     validation: impl Future<Output = Result<(), NodeError>>,
 ) -> Result<DatabaseInfo, NodeError> {
     let dimensions = source.get_dimensions();
-    let owner_transfer = begin_import(job, database, dimensions.page_size).await?;
+    let Dimensions { page_size, page_count } = dimensions;
+    let operation = match target {
+        ImportTarget::Existing(_) => HistoryOperation::BeginRestore { page_size }.into(),
+        ImportTarget::New { .. } | ImportTarget::Deleted(_) => Operation::BeginImport { page_size },
+    };
+    let (owner_transfer, _) = OwnerTransfer::begin_transfer(job, database, operation).await?;
     let transfer = owner_transfer.id;
     let upload = stream::iter(0..dimensions.get_region_count())
         .map(|region| async move {
@@ -166,23 +187,25 @@ pub(super) async fn import_regions(
         .buffer_unordered(CONCURRENT_REGION_COUNT)
         .try_for_each(|_| async { Ok(()) });
     futures::try_join!(validation, upload)?;
-    let operation =
-        Operation::FinishImport { transfer, page_count: dimensions.page_count, max_size_bytes };
+    let operation = match target {
+        ImportTarget::New { max_size_bytes } => {
+            Operation::FinishImport { transfer, page_count, max_size_bytes }
+        }
+        ImportTarget::Existing(id) => {
+            HistoryOperation::FinishRestore { transfer, page_count, id }.into()
+        }
+        ImportTarget::Deleted(id) => {
+            HistoryOperation::FinishUndelete { transfer, page_count, id }.into()
+        }
+    };
     extract_info(job.send_request(database, operation, Bytes::new()).await?)
-}
-
-async fn begin_import(
-    job: &Arc<Job>,
-    database: &DatabaseName,
-    page_size: u32,
-) -> Result<OwnerTransfer, NodeError> {
-    let operation = Operation::BeginImport { page_size };
-    Ok(OwnerTransfer::begin_transfer(job, database, operation).await?.0)
 }
 
 /// Returns the error of an import into `database`, if that can be known before its input is read.
 pub(super) async fn probe_import(job: &Arc<Job>, database: &DatabaseName) -> Result<(), NodeError> {
-    job.retry_lost_transfer(|| begin_import(job, database, 4096)).await.map(drop)
+    let begin =
+        || OwnerTransfer::begin_transfer(job, database, Operation::BeginImport { page_size: 4096 });
+    job.retry_lost_transfer(begin).await.map(drop)
 }
 
 pub(super) fn extract_info(reply: Reply) -> Result<DatabaseInfo, NodeError> {

@@ -63,6 +63,8 @@ impl OwnerState {
             restrictions: Default::default(),
             commit_count: 0,
             written_bytes: 0,
+            earliest_restorable_at_ms: None,
+            deleted_at_ms: None,
         }))
     }
 }

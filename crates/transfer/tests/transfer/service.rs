@@ -86,7 +86,9 @@ impl Fixture {
 
     async fn begin_export(&self, name: &str, format: ExportFormat) -> Result<Export, NodeError> {
         let owner = self.owner.clone();
-        self.transfers.export_database(owner, Credential::Admin, parse_name(name), format).await
+        self.transfers
+            .export_database(owner, Credential::Admin, parse_name(name), format, None)
+            .await
     }
 
     async fn export_bytes(&self, name: &str, format: ExportFormat) -> Result<Vec<u8>, NodeError> {
@@ -384,8 +386,13 @@ fn fork_runs_beside_stalled_imports_and_waits_for_a_busy_owner() {
             }));
             assert!((&mut imports).now_or_never().is_none());
             owner.0.lock().unwrap().refusal_count = 8;
-            let fork =
-                transfers.fork_database(owner.clone(), parse_name("app"), parse_name("e"), None);
+            let fork = transfers.fork_database(
+                owner.clone(),
+                parse_name("app"),
+                parse_name("e"),
+                None,
+                None,
+            );
             fork.await.unwrap();
             assert!(owner.0.lock().unwrap().files[&parse_name("e")] == bytes);
             assert!(imports.now_or_never().is_none());
@@ -495,6 +502,7 @@ fn lost_transfers_restart_unless_bytes_were_sent() {
                 parse_name("app"),
                 parse_name("fork"),
                 None,
+                None,
             );
             fork.await.unwrap();
             fixture.fail_region(2);
@@ -535,6 +543,7 @@ fn tokens_cannot_occupy_all_transfers() {
                     credential,
                     parse_name("app"),
                     ExportFormat::Sqlite,
+                    None,
                 )
             };
             let stalled_export = begin_token_export().await.unwrap();
@@ -601,7 +610,13 @@ fn exports_leave_a_slot_to_the_imports_that_read_them() {
             let token = Credential::Token { is_read_only: true, scope, expiry_time_ms: u64::MAX };
             let begin_export = |credential| {
                 let (owner, name) = (fixture.owner.clone(), parse_name("app"));
-                fixture.transfers.export_database(owner, credential, name, ExportFormat::Sqlite)
+                fixture.transfers.export_database(
+                    owner,
+                    credential,
+                    name,
+                    ExportFormat::Sqlite,
+                    None,
+                )
             };
             let mut stalled_exports = Vec::new();
             for credential in [Credential::Admin, Credential::Admin, token.clone()] {

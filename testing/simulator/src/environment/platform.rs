@@ -9,6 +9,11 @@ use crate::executor::{self, ProcessId, random};
 
 /// The Unix time at which every run starts.
 const START_UNIX_TIME_MS: i64 = 1_800_000_000_000;
+
+/// Returns what a correct wall clock shows.
+pub fn get_true_unix_time() -> Duration {
+    Duration::from_millis(START_UNIX_TIME_MS as u64) + executor::get_time()
+}
 const COARSE_TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const PRECISE_TIMER_RESOLUTION: Duration = Duration::from_micros(50);
 /// The request timeout of nodes without a cache. The extra nanosecond identifies its timers, so that

@@ -214,7 +214,7 @@ async fn list_names(cluster: &Cluster, prefix: &str) -> Result<Vec<DatabaseName>
     let (mut names, mut after) = (Vec::new(), None);
     loop {
         let limit = NonZeroU32::new(choose_item(&[0, 1, 5]));
-        let query = ListQuery { after, limit, prefix: Some(prefix.to_owned()) };
+        let query = ListQuery { after, limit, prefix: Some(prefix.to_owned()), deleted: false };
         let machine = choose_item(&cluster.get_running_machines());
         let page = machine.send_request(async |node| node.list_databases(query).await).await;
         let page =

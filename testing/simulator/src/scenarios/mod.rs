@@ -12,6 +12,7 @@ mod fencing;
 mod forwarding;
 mod hand_over;
 mod hazards;
+mod history;
 mod idempotency;
 mod impairments;
 mod large_transactions;
@@ -48,6 +49,14 @@ pub enum Scenario {
     RandomFaults,
     /// The same with log buckets, and with faults of zones.
     RandomZoneFaults,
+    /// Restores, undeletes and exports at random times, under random faults.
+    RestoresUnderFaults,
+    /// The same with log buckets, and with faults of zones.
+    RestoresUnderZoneFaults,
+    /// A history of one minute levels off, and frees the space of deleted databases.
+    HistoryExpiry,
+    /// Takeovers and restores after 1,500 snapshots.
+    LongHistory,
     /// One log bucket has the only copy of a batch, and is destroyed.
     SingleBatchCopy,
     /// The same for a blob.
@@ -429,6 +438,10 @@ impl Scenario {
         match self {
             Self::RandomFaults => random_faults::run_random_faults(false).await,
             Self::RandomZoneFaults => random_faults::run_random_faults(true).await,
+            Self::RestoresUnderFaults => history::run_restores_under_faults(false).await,
+            Self::RestoresUnderZoneFaults => history::run_restores_under_faults(true).await,
+            Self::HistoryExpiry => history::run_history_expiry().await,
+            Self::LongHistory => history::run_long_history().await,
             Self::SingleBatchCopy => {
                 zone_rules::run_single_copy(OperationKind::Write, "log/").await
             }

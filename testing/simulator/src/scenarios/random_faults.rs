@@ -24,17 +24,24 @@ const MIN_USEFUL_CACHE_BYTES: u64 = 1 << 20;
 /// With `has_zones`, half of the faults are those of zones.
 pub async fn run_random_faults(has_zones: bool) -> Result<(), Failure> {
     let mut config = draw_cluster_config();
-    if has_zones {
-        let bucket_count = choose_item(&[0, 1, 3, 3, 3, 3, 3, 3]);
-        config.log_bucket_numbers = Some((0..bucket_count).collect());
-    }
+    config.log_bucket_numbers = has_zones.then(draw_log_buckets);
     inject_random_faults(config, has_zones).await
+}
+
+pub(super) fn draw_log_buckets() -> Vec<usize> {
+    (0..choose_item(&[0, 1, 3, 3, 3, 3, 3, 3])).collect()
 }
 
 pub(super) async fn inject_random_faults(
     config: ClusterConfig,
     has_zones: bool,
 ) -> Result<(), Failure> {
+    let cluster = start_random_cluster(config).await?;
+    run_fault_phase(&cluster, has_zones, &[]).await;
+    cluster.verify().await
+}
+
+pub(super) async fn start_random_cluster(config: ClusterConfig) -> Result<Rc<Cluster>, Failure> {
     let cluster = Cluster::new(config);
     draw_background_faults(&cluster);
     let spare_count = random::generate_integer(0..cluster.machines.len().min(2));
@@ -43,8 +50,16 @@ pub(super) async fn inject_random_faults(
     if random::generate_bool(0.4) {
         cluster.client_timeout.set(choose_duration(&[50, 2000]));
     }
+    Ok(cluster)
+}
 
+pub(super) async fn run_fault_phase(
+    cluster: &Rc<Cluster>,
+    has_zones: bool,
+    excluded_faults: &[Fault],
+) {
     let mut faults = Fault::VARIANTS.to_vec();
+    faults.retain(|fault| !excluded_faults.contains(fault));
     random::shuffle_items(&mut faults);
     faults.truncate(random::generate_integer(1..Fault::VARIANTS.len()));
     cluster.has_wall_clock_faults.set(faults.contains(&Fault::WallClock));
@@ -63,8 +78,7 @@ pub(super) async fn inject_random_faults(
             }
         }
     });
-    join(join_all(injectors), start_bursts(&cluster)).await;
-    cluster.verify().await
+    join(join_all(injectors), start_bursts(cluster)).await;
 }
 
 async fn start_bursts(cluster: &Rc<Cluster>) {
@@ -106,6 +120,7 @@ pub(super) fn draw_cluster_config() -> ClusterConfig {
         request_timeout: choose_item(&[short_timeout, Duration::from_secs(60)]),
         base_load: choose_item(&[1, 1000]),
         catalog_block_bytes: choose_item(&[100, 300, 8 << 10]),
+        history_retention: Duration::from_secs(choose_item(&[0, 0, 1, 86_400])),
         ..config.node
     };
     for (_, weight) in &mut config.workload.mix {

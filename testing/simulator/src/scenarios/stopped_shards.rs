@@ -98,7 +98,7 @@ pub async fn run_listing_during_last_drain() -> Result<(), Failure> {
     run_script(ClusterConfig::new(1, 4, 4), async |cluster| {
         let listing = cluster.machines[0].send_request(async |node| {
             node.drain().await;
-            let listing = node.list_databases(ListQuery { prefix: None, after: None, limit: None });
+            let listing = node.list_databases(ListQuery::default());
             run_with_timeout(Duration::from_secs(1), listing).await?.err()
         });
         let error = listing.await.ok().flatten();

@@ -1,6 +1,7 @@
 //! A quick fixed set of seeds of every scenario.
 
 mod failure_rule;
+mod history;
 mod limited_links;
 
 use std::num::NonZeroUsize;

@@ -45,12 +45,17 @@ impl LogExpiry {
         let search = create_list_search(store, incarnation);
         // A full queue drops keys, and no sweep looks for these.
         while !store.has_deletion_backlog()
-            && let Some((reference, list)) = self.cursor.take_expired(&search, &index, start_time_ms).await
+            && let Some((reference, list)) =
+                self.cursor.take_expired(&search, &index, start_time_ms).await
         {
             // The record of a node that was fenced during a retirement still lists those segments.
-            let segments = list.segments.iter().filter(|segment| !record.segments.contains(segment));
-            store.enqueue_deletion(segments.map(|segment| format_segment_key(incarnation, segment.id)).collect());
-            blob_buckets.enqueue_deletion(list.blobs.iter().copied().flat_map(format_blob_keys).collect());
+            let segments =
+                list.segments.iter().filter(|segment| !record.segments.contains(segment));
+            store.enqueue_deletion(
+                segments.map(|segment| format_segment_key(incarnation, segment.id)).collect(),
+            );
+            blob_buckets
+                .enqueue_deletion(list.blobs.iter().copied().flat_map(format_blob_keys).collect());
             self.list_keys.push(format_segment_key(incarnation, reference.target));
         }
         Ok(())

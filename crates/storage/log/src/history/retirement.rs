@@ -35,29 +35,40 @@ impl HistoryWriter {
         let mut list = SegmentList { segments, blobs, ..SegmentList::default() };
         self.raise_sequences(last_sequences);
         loop {
-            (list.previous, list.last_sequences) = (self.history.0.clone(), self.last_sequences.clone());
+            (list.previous, list.last_sequences) =
+                (self.history.0.clone(), self.last_sequences.clone());
             let id = runtime.generate_random_u64();
             // It is small, so it does not wait for the pace of the segments.
-            store.put_if(&format_segment_key(incarnation, id), list.encode(), PutCondition::None).await;
+            store
+                .put_if(&format_segment_key(incarnation, id), list.encode(), PutCondition::None)
+                .await;
             let mut history = self.history.clone();
             history.0.push_reference(runtime.get_unix_time().as_millis() as u64, id);
             let condition = self.condition.clone().unwrap_or(PutCondition::Absent);
             let object = match store.put_if(&key, history.encode(), condition).await {
                 PutOutcome::Stored(version) => {
-                    (self.history, self.condition) = (history, Some(PutCondition::Matches(version)));
+                    (self.history, self.condition) =
+                        (history, Some(PutCondition::Matches(version)));
                     return;
                 }
                 PutOutcome::Superseded(object) => object,
             };
-            self.condition = object.as_ref().map(|object| PutCondition::Matches(object.version.clone()));
+            self.condition =
+                object.as_ref().map(|object| PutCondition::Matches(object.version.clone()));
             // A missing or corrupt history is replaced by the last known one.
-            if let Some(history) = object.and_then(|object| LogHistory::decode(&object.bytes).ok()) {
+            if let Some(history) = object.and_then(|object| LogHistory::decode(&object.bytes).ok())
+            {
                 self.adopt_history(store, incarnation, history).await;
             }
         }
     }
 
-    async fn adopt_history(&mut self, store: &Store, incarnation: IncarnationId, history: LogHistory) {
+    async fn adopt_history(
+        &mut self,
+        store: &Store,
+        incarnation: IncarnationId,
+        history: LogHistory,
+    ) {
         // If the last list has expired, then so have all others.
         if let Some(last) = history.0.get_references().last()
             && let Ok(list) = create_list_search(store, incarnation).read_object(*last).await
@@ -87,5 +98,7 @@ pub async fn retire_sealed_segments(
         writer.condition = Some(PutCondition::Matches(history.version));
         writer.adopt_history(store, incarnation, history.value).await;
     }
-    writer.retire_segments(store, incarnation, segments, Vec::new(), last_sequences.into_iter()).await;
+    writer
+        .retire_segments(store, incarnation, segments, Vec::new(), last_sequences.into_iter())
+        .await;
 }

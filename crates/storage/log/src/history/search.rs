@@ -29,7 +29,10 @@ pub struct HistorySearch<O: HistoryObject> {
 }
 
 impl<O: HistoryObject> HistorySearch<O> {
-    pub fn new(store: Store, format_key: impl Fn(O::Target) -> String + Send + Sync + 'static) -> Self {
+    pub fn new(
+        store: Store,
+        format_key: impl Fn(O::Target) -> String + Send + Sync + 'static,
+    ) -> Self {
         Self { store, format_key: Box::new(format_key), objects: Mutex::default() }
     }
 
@@ -58,7 +61,8 @@ impl<O: HistoryObject> HistorySearch<O> {
         index: &HistoryIndex<O::Target>,
         is_match: impl Fn(&Reference<O>) -> bool,
     ) -> Result<Option<(Reference<O>, Arc<O>)>, UnreadableObject<O::Target>> {
-        let find_match = |index: &HistoryIndex<_>| index.get_references().iter().copied().find(&is_match);
+        let find_match =
+            |index: &HistoryIndex<_>| index.get_references().iter().copied().find(&is_match);
         let (mut found, mut candidate) = (None, find_match(index));
         while let Some(reference) = candidate {
             let object = self.read_object(reference).await;
@@ -101,15 +105,16 @@ impl HistoryCursor {
         while self.may_have_expired(index, start_time_ms) {
             let last_number = self.last_number;
             search.forget_objects(last_number);
-            let (reference, object) = match search.find_first(index, |next| next.number > last_number).await {
-                Ok(found) => found.map(|(reference, object)| (reference, Some(object)))?,
-                Err(UnreadableObject { reference, error }) => {
-                    if reference.end_time_ms > start_time_ms {
-                        tracing::warn!(%error, "a part of the history cannot be read");
+            let (reference, object) =
+                match search.find_first(index, |next| next.number > last_number).await {
+                    Ok(found) => found.map(|(reference, object)| (reference, Some(object)))?,
+                    Err(UnreadableObject { reference, error }) => {
+                        if reference.end_time_ms > start_time_ms {
+                            tracing::warn!(%error, "a part of the history cannot be read");
+                        }
+                        (reference, None)
                     }
-                    (reference, None)
-                }
-            };
+                };
             self.next_end_time_ms = reference.end_time_ms;
             if reference.end_time_ms <= start_time_ms {
                 self.last_number = reference.number;

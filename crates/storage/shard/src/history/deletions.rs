@@ -51,7 +51,9 @@ impl Shard {
         let mut events = BTreeMap::new();
         let mut add_events = |added: &[DeletionEvent]| {
             let selected = added.iter().filter(|event| is_selected(&event.name));
-            events.extend(selected.map(|event| ((event.name.clone(), event.sequence), event.clone())));
+            events.extend(
+                selected.map(|event| ((event.name.clone(), event.sequence), event.clone())),
+            );
         };
         let (manifest, read_sequence) = {
             let state = self.lock_if_serving()?;
@@ -59,9 +61,11 @@ impl Shard {
             (self.get_manifest(), state.contents.sequence)
         };
         add_events(&manifest.history.deletions);
-        let steps = manifest.history.deletion_steps.iter().filter(|step| step.end_time_ms >= start_time_ms);
-        let reads = stream::iter(Vec::from_iter(steps.copied()))
-            .map(|step| async move { self.create_step_search(&self.context.store).read_object(step).await });
+        let steps =
+            manifest.history.deletion_steps.iter().filter(|step| step.end_time_ms >= start_time_ms);
+        let reads = stream::iter(Vec::from_iter(steps.copied())).map(|step| async move {
+            self.create_step_search(&self.context.store).read_object(step).await
+        });
         let mut reads = reads.buffered(MAX_CONCURRENT_STEPS);
         while let Some(step) = reads.next().await {
             add_events(&step?.deletions);
@@ -69,15 +73,22 @@ impl Shard {
         let events = Vec::from_iter(events.into_values());
         let mut databases = Vec::new();
         for events in events.chunk_by(|left, right| left.name == right.name) {
-            let last_indexes: BTreeMap<_, _> =
-                events.iter().enumerate().map(|(index, event)| (event.metadata.id.get_lineage(), index)).collect();
+            let last_indexes: BTreeMap<_, _> = events
+                .iter()
+                .enumerate()
+                .map(|(index, event)| (event.metadata.id.get_lineage(), index))
+                .collect();
             for (index, event) in events.iter().enumerate() {
                 if last_indexes[&event.metadata.id.get_lineage()] == index
                     && !event.is_reversal
                     && event.unix_time_ms >= start_time_ms
                 {
                     let is_name_reused = index + 1 < events.len();
-                    databases.push(DeletedDatabase { event: event.clone(), is_name_reused, read_sequence });
+                    databases.push(DeletedDatabase {
+                        event: event.clone(),
+                        is_name_reused,
+                        read_sequence,
+                    });
                 }
             }
         }
@@ -106,7 +117,11 @@ impl Shard {
         let mut events = manifest.history.deletions.iter().chain(&state.contents.deletions);
         if state.contents.get_absence_error(name) == ShardError::Stopped
             || events.any(|other| other.name == *name && other.sequence > *read_sequence)
-            || manifest.history.deletion_steps.last().is_some_and(|step| step.target.last_sequence > *read_sequence)
+            || manifest
+                .history
+                .deletion_steps
+                .last()
+                .is_some_and(|step| step.target.last_sequence > *read_sequence)
         {
             return Err(ShardError::Stopped);
         }

@@ -35,7 +35,9 @@ impl Shard {
 
     /// Deletes `packs`, which no later step can need, now or with the next step.
     pub(crate) fn delete_after_history(&self, packs: Vec<PackId>) {
-        if self.get_manifest().history.has_unexpired_step() && !is_mutated(Mutation::SweepRetainedPacks) {
+        if self.get_manifest().history.has_unexpired_step()
+            && !is_mutated(Mutation::SweepRetainedPacks)
+        {
             self.history.lock().swept_packs = Some(packs);
         } else {
             self.delete_packs(packs);
@@ -51,7 +53,8 @@ impl Shard {
 
     /// Call it after each snapshot, and as often on an idle shard.
     pub(crate) fn start_history_collection(self: &Arc<Self>, manifest: &Manifest) {
-        let (history, lacks_last_step) = (&manifest.history, self.get_retained_packs(manifest).is_none());
+        let (history, lacks_last_step) =
+            (&manifest.history, self.get_retained_packs(manifest).is_none());
         let mut state = self.history.lock();
         if let Some(packs) = state.swept_packs.take_if(|_| !history.has_unexpired_step()) {
             self.delete_packs(packs);
@@ -69,7 +72,8 @@ impl Shard {
 
     async fn collect_history(&self) {
         let _permit = self.context.sweep_permits.acquire().await;
-        let (search, manifest) = (self.create_step_search(&self.context.checkpoint_store), self.get_manifest());
+        let (search, manifest) =
+            (self.create_step_search(&self.context.checkpoint_store), self.get_manifest());
         let history = &manifest.history;
         if self.get_retained_packs(&manifest).is_none()
             && let Some(last) = history.steps.get_references().last()
@@ -77,11 +81,14 @@ impl Shard {
         {
             let last_step = &mut self.history.lock().last_step;
             // A snapshot may have stored a later step meanwhile.
-            last_step.get_or_insert_with(|| (last.number, Arc::new(step.packs.iter().copied().collect())));
+            last_step.get_or_insert_with(|| {
+                (last.number, Arc::new(step.packs.iter().copied().collect()))
+            });
         }
         let mut cursor = self.history.lock().cursor;
         while !self.context.store.has_deletion_backlog()
-            && let Some((reference, step)) = cursor.take_expired(&search, &history.steps, history.start_time_ms).await
+            && let Some((reference, step)) =
+                cursor.take_expired(&search, &history.steps, history.start_time_ms).await
         {
             self.delete_step(&search, reference.number, &step).await;
         }
@@ -89,21 +96,31 @@ impl Shard {
     }
 
     /// If the next step is unreadable, it leaves the packs to a sweep.
-    async fn delete_step(&self, search: &HistorySearch<HistoryStep>, number: u64, step: &HistoryStep) {
+    async fn delete_step(
+        &self,
+        search: &HistorySearch<HistoryStep>,
+        number: u64,
+        step: &HistoryStep,
+    ) {
         // In this order: a step that the manifest lacks has only packs of `open_packs`, and later ones.
         let open_packs = BTreeSet::from_iter(self.packs.open_all_packs().into_keys());
         let manifest = self.get_manifest();
-        let Ok(next) = search.find_first(&manifest.history.steps, |next| next.number > number).await else {
+        let Ok(next) =
+            search.find_first(&manifest.history.steps, |next| next.number > number).await
+        else {
             return;
         };
         let next = next.filter(|_| !is_mutated(Mutation::ExpireSharedPacks));
         let is_needed = |id: &PackId| {
-            open_packs.contains(id) || next.as_ref().is_some_and(|(_, next)| next.packs.binary_search(id).is_ok())
+            open_packs.contains(id)
+                || next.as_ref().is_some_and(|(_, next)| next.packs.binary_search(id).is_ok())
         };
         self.delete_packs(step.packs.iter().copied().filter(|id| !is_needed(id)).collect());
     }
 
     fn delete_packs(&self, packs: Vec<PackId>) {
-        self.context.store.enqueue_deletion(packs.into_iter().map(|id| format_pack_key(self.id, id)).collect());
+        self.context
+            .store
+            .enqueue_deletion(packs.into_iter().map(|id| format_pack_key(self.id, id)).collect());
     }
 }

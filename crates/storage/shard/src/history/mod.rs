@@ -71,7 +71,9 @@ impl Shard {
         let config = &self.context.config;
         let retention_ms = config.history_retention.as_millis() as u64;
         let start_time_ms = self.context.get_unix_time_ms().saturating_sub(retention_ms);
-        config.has_history().then(|| start_time_ms.max(self.get_stored_start_ms(&self.get_manifest())))
+        config
+            .has_history()
+            .then(|| start_time_ms.max(self.get_stored_start_ms(&self.get_manifest())))
     }
 
     /// A shard whose snapshots have no history begins one with this owner's claim.

@@ -6,7 +6,7 @@ use flotilla_format::{DatabaseId, DatabaseName, LayerBuilder, Receipt};
 use flotilla_pages::{Layer, Layers, PageError, ReadHistory, Version};
 
 use super::HistoryError;
-use crate::{Commit, Shard, ShardError};
+use crate::{Commit, DatabaseView, Shard, ShardError};
 
 /// Fields of SQLite's file header, each with four big-endian bytes.
 const CHANGE_COUNTER_OFFSET: usize = 24;
@@ -29,24 +29,32 @@ impl Shard {
         page_count: u32,
         layers: Vec<Arc<Layer>>,
         receipt: Option<Receipt>,
-    ) -> Result<(), HistoryError> {
+    ) -> Result<DatabaseView, HistoryError> {
         let current = self.get_latest_version(&name, id)?;
         let restored = Version::new(id, 0, current.page_size, page_count, layers.into());
-        let first_layer = self.stopped.run_until_cancelled(self.write_first_page(&current, &restored)).await;
+        let first_layer =
+            self.stopped.run_until_cancelled(self.write_first_page(&current, &restored)).await;
         let first_layer = first_layer.ok_or(ShardError::Stopped)??;
-        let layers: Layers = [first_layer].into_iter().chain(restored.layers.iter().cloned()).collect();
+        let layers: Layers =
+            [first_layer].into_iter().chain(restored.layers.iter().cloned()).collect();
         let base_transaction_id = current.transaction_id;
         // It would keep its pages charged while the commit waits for the write budget.
         drop(current);
-        let runtime = self.context.runtime.clone();
+        let shard = self.clone();
         let commit = Commit { base_transaction_id, page_count, pages: Default::default(), receipt };
-        let commit = move || self.commit_layer_list(&name, id, commit, |_| layers, |_| true);
-        Ok(runtime.run_blocking(commit).await.map(drop)?)
+        let commit = move || shard.commit_layer_list(&name, id, commit, |_| layers, |_| true);
+        let (ticket, database) = self.context.runtime.run_blocking(commit).await?;
+        self.wait_for_commit(ticket).await?;
+        Ok(database)
     }
 
     /// Stores the first page of `restored` with counters that no version up to `current` has had, as SQLite's backup
     /// does. Connections compare those to decide whether their cached pages and their schema are valid.
-    async fn write_first_page(&self, current: &Version, restored: &Version) -> Result<Arc<Layer>, PageError> {
+    async fn write_first_page(
+        &self,
+        current: &Version,
+        restored: &Version,
+    ) -> Result<Arc<Layer>, PageError> {
         let (page_store, history) = (&self.context.page_store, ReadHistory::default());
         let mut page = Vec::clone(&*page_store.read_page(restored, 1, &history).await?);
         let current_page = match current.page_count {

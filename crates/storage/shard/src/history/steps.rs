@@ -18,13 +18,18 @@ impl Shard {
     /// Returns the step from `base` to this owner's record `last_sequence`, without its packs and deletions.
     pub(super) fn describe_step(&self, base: &Manifest, last_sequence: Sequence) -> HistoryStep {
         let inherited = base.inherited.iter().map(|log| (log.incarnation, log.last_sequence));
-        let own_log = (last_sequence > base.get_last_sequence()).then_some((self.context.incarnation, last_sequence));
+        let own_log = (last_sequence > base.get_last_sequence())
+            .then_some((self.context.incarnation, last_sequence));
         let Catalog { blocks, deleted, .. } = &base.catalog;
         HistoryStep {
             previous: base.history.steps.clone(),
             checkpoint: base.checkpoint,
             databases: base.databases.clone(),
-            catalog: Catalog { blocks: blocks.clone(), deleted: deleted.clone(), ..Catalog::default() },
+            catalog: Catalog {
+                blocks: blocks.clone(),
+                deleted: deleted.clone(),
+                ..Catalog::default()
+            },
             logs: inherited.chain(own_log).collect(),
             lost: base.lost.clone(),
             packs: Vec::new(),
@@ -58,10 +63,17 @@ impl Shard {
             history.sweep_time_ms = now_ms;
         }
         packs.extend(swept_packs.into_iter().flatten());
-        let mut step = HistoryStep { packs: packs.iter().copied().collect(), ..self.describe_step(base, last_sequence) };
+        let mut step = HistoryStep {
+            packs: packs.iter().copied().collect(),
+            ..self.describe_step(base, last_sequence)
+        };
 
-        let end_time_ms = deletions.iter().map(|event| event.unix_time_ms).fold(now_ms.max(last_commit_ms), u64::max);
-        let reference = history.steps.push_reference(end_time_ms, StepLocation { pack: id, last_sequence });
+        let end_time_ms = deletions
+            .iter()
+            .map(|event| event.unix_time_ms)
+            .fold(now_ms.max(last_commit_ms), u64::max);
+        let reference =
+            history.steps.push_reference(end_time_ms, StepLocation { pack: id, last_sequence });
         history.deletions.extend(deletions);
         if history.deletions.len() >= MAX_MANIFEST_DELETIONS {
             step.deletions = std::mem::take(&mut history.deletions);
@@ -79,12 +91,14 @@ impl Shard {
         if !self.context.config.has_history() && *history == ShardHistory::default() {
             return;
         }
-        let start_time_ms = self.compute_next_start_ms(history).max(self.get_stored_start_ms(base)).max(1);
+        let start_time_ms =
+            self.compute_next_start_ms(history).max(self.get_stored_start_ms(base)).max(1);
         history.start_time_ms = start_time_ms;
         history.deletion_steps.retain(|step| step.end_time_ms > start_time_ms);
         // A later event of the same name decides what an earlier one means, so it stays as long.
         if history.deletion_steps.is_empty() {
-            let expired = history.deletions.iter().take_while(|event| event.unix_time_ms <= start_time_ms);
+            let expired =
+                history.deletions.iter().take_while(|event| event.unix_time_ms <= start_time_ms);
             history.deletions.drain(..expired.count());
         }
     }

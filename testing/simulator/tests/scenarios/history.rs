@@ -1,0 +1,24 @@
+use flotilla_simulator::Scenario;
+
+use crate::assert_seeds_pass;
+
+#[test]
+fn earlier_states_equal_the_recorded_ones_under_random_faults() {
+    for scenario in [Scenario::RestoresUnderFaults, Scenario::RestoresUnderZoneFaults] {
+        let summary = assert_seeds_pass(scenario, 150);
+        for event in ["history.equal", "history.expired", "history.restore", "history.undelete"] {
+            let seed_count = summary.coverage.get_count(event);
+            assert!(seed_count >= 30, "{event} occurred only {seed_count} times in {scenario:?}");
+        }
+    }
+}
+
+#[test]
+fn history_levels_off_and_frees_the_space_of_deleted_databases() {
+    assert_seeds_pass(Scenario::HistoryExpiry, 4);
+}
+
+#[test]
+fn takeovers_manifests_and_restores_do_not_grow_with_the_history() {
+    assert_seeds_pass(Scenario::LongHistory, 2);
+}
