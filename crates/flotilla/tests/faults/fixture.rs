@@ -24,8 +24,10 @@ static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new((core_count / CORES_PER_TEST).max(MIN_CONCURRENT_TESTS))
 });
 
+/// Without a history, so that a test can wait for a deletion, and an early one has its effect.
 pub fn configure_cluster(node_count: usize) -> ClusterConfig {
     ClusterConfig::new_small(env!("CARGO_BIN_EXE_flotilla"), node_count)
+        .with_node_flag("--history-retention", "0s")
 }
 
 pub fn configure_workload() -> WorkloadConfig {
