@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use flotilla_budget::WriteBudget;
@@ -13,15 +14,20 @@ use flotilla_format::{
     Manifest, NodeRecord, Sequence, ShardId,
 };
 use flotilla_log::{LogReader, LogReaders, read_log_tail};
-use flotilla_pages::{CacheConfig, NoCacheDevice, PageError, PageStore, Version};
+use flotilla_pages::{CacheConfig, NoCacheDevice, PackSet, PageError, PageStore, Version};
 use flotilla_store::{ObjectError, Store, Versioned};
 use tokio::sync::Mutex;
 
 use crate::Replica;
+use crate::catalog::LoadedCatalog;
+pub use crate::catalog::NameRange;
 pub use crate::collection::find_outdated_manifests;
 use crate::collection::has_manifest;
 pub use crate::receipts::verify_receipt_files;
 use crate::watermark::{StoredWatermark, check_version};
+
+/// `list_name_ranges` puts this many catalog blocks in a range, which have about 5,000 databases.
+const BLOCKS_PER_RANGE: usize = 64;
 
 pub type DatabaseView = crate::DatabaseView<Arc<Version>>;
 
@@ -33,13 +39,14 @@ pub struct ShardView {
     pub databases: Arc<BTreeMap<DatabaseName, DatabaseView>>,
     shard: ShardId,
     sequence: Sequence,
-    /// If set, `databases` may lack all others.
-    selected_name: Option<DatabaseName>,
+    /// Of the names in `databases`.
+    range: NameRange,
 }
 
 impl ShardView {
-    fn new(Replica { id, manifest, contents, .. }: Replica, name: Option<&DatabaseName>) -> Self {
-        let databases = contents.databases.into_iter().map(|(name, database)| {
+    fn new(Replica { id, manifest, contents, .. }: Replica, range: &NameRange) -> Self {
+        let databases = contents.databases.into_iter().filter(|(name, _)| range.contains(name));
+        let databases = databases.map(|(name, database)| {
             let version = database.get_logged_version().clone();
             (name, DatabaseView { metadata: database.metadata, version })
         });
@@ -49,7 +56,7 @@ impl ShardView {
             databases: Arc::new(databases.collect()),
             shard: id,
             sequence: contents.sequence,
-            selected_name: name.cloned(),
+            range: range.clone(),
         }
     }
 }
@@ -85,38 +92,40 @@ impl BucketReader {
         &self,
         shard: ShardId,
     ) -> Result<BTreeMap<DatabaseName, DatabaseView>, PageError> {
-        Ok(Arc::unwrap_or_clone(self.read_view(shard).await?.databases))
+        let mut databases = BTreeMap::new();
+        for range in self.list_name_ranges(shard).await? {
+            databases.extend(Arc::unwrap_or_clone(self.read_view(shard, &range).await?.databases));
+        }
+        Ok(databases)
     }
 
     /// Returns a state that is based on the current manifest and has every record of `view`, or `None` if the
     /// manifest has not changed.
     pub async fn read_later_view(&self, view: &ShardView) -> Result<Option<ShardView>, PageError> {
         let manifest = self.store.read_value::<Manifest>(&format_manifest_key(view.shard)).await?;
-        let name = view.selected_name.as_ref();
+        let range = &view.range;
         if manifest.value.version == view.manifest_version {
             return Ok(None);
         } else if manifest.value.checkpoint >= view.sequence
             // A later manifest may have replaced a catalog block.
-            && let Ok(replica) = self.open_snapshot(view.shard, manifest, name).await
+            && let Ok(replica) = self.open_snapshot(view.shard, manifest, range).await
         {
-            return Ok(Some(ShardView::new(replica, name)));
+            return Ok(Some(ShardView::new(replica, range)));
         }
-        self.read_selected_view(view.shard, name).await.map(Some)
-    }
-
-    pub async fn read_view(&self, shard: ShardId) -> Result<ShardView, PageError> {
-        self.read_selected_view(shard, None).await
+        self.read_view(view.shard, range).await.map(Some)
     }
 
     /// Returns a view that has the database if it exists. It reads no catalog block of other idle databases.
     pub async fn read_database_view(&self, name: &DatabaseName) -> Result<ShardView, PageError> {
-        self.read_selected_view(name.get_shard(self.shard_count), Some(name)).await
+        let range = (Bound::Included(name.clone()), Bound::Included(name.clone()));
+        self.read_view(name.get_shard(self.shard_count), &range).await
     }
 
-    async fn read_selected_view(
+    /// Returns the databases of `shard` with a name in `range`.
+    pub async fn read_view(
         &self,
         shard: ShardId,
-        name: Option<&DatabaseName>,
+        range: &NameRange,
     ) -> Result<ShardView, PageError> {
         let key = format_manifest_key(shard);
         let mut manifest = self.store.read_value::<Manifest>(&key).await?;
@@ -134,12 +143,12 @@ impl BucketReader {
                     .load_replica(
                         shard,
                         manifest.clone(),
-                        name,
+                        range,
                         owner_log.as_ref().map(|log| &log.1),
                     )
                     .await
                 {
-                    Ok(replica) => return Ok(ShardView::new(replica, name)),
+                    Ok(replica) => return Ok(ShardView::new(replica, range)),
                     Err(cause) => error = Some(cause),
                 }
             }
@@ -158,17 +167,33 @@ impl BucketReader {
         check_version(shard, &manifest.value, watermark.value.version)
     }
 
-    /// Fails if a catalog block of `shard` is unreadable.
-    pub async fn check_catalog(&self, shard: ShardId) -> Result<(), PageError> {
+    /// Divides all names into ranges whose views need little memory. Fails if a catalog block of `shard` is
+    /// unreadable, or if the manifest does not keep all packs of the catalog.
+    pub async fn list_name_ranges(&self, shard: ShardId) -> Result<Vec<NameRange>, PageError> {
         let key = format_manifest_key(shard);
-        loop {
-            let manifest = self.store.read_value::<Manifest>(&key).await?;
-            let version = manifest.value.version;
-            let Err(error) = self.open_snapshot(shard, manifest, None).await else { return Ok(()) };
-            if self.store.read_value::<Manifest>(&key).await?.value.version == version {
+        let mut manifest = self.store.read_value::<Manifest>(&key).await?.value;
+        while let Err(error) = self.check_catalog(shard, &manifest).await {
+            let previous_version = manifest.version;
+            manifest = self.store.read_value::<Manifest>(&key).await?.value;
+            if manifest.version == previous_version {
                 return Err(error);
             }
         }
+        let first_blocks = manifest.catalog.blocks.iter().step_by(BLOCKS_PER_RANGE).skip(1);
+        let bounds = first_blocks.map(|block| block.first_name.clone());
+        let starts = [Bound::Unbounded].into_iter().chain(bounds.clone().map(Bound::Included));
+        Ok(starts.zip(bounds.map(Bound::Excluded).chain([Bound::Unbounded])).collect())
+    }
+
+    async fn check_catalog(&self, shard: ShardId, manifest: &Manifest) -> Result<(), PageError> {
+        let packs = PackSet::new(shard, self.page_store.clone());
+        if !LoadedCatalog::new(&packs, &manifest.catalog).check_live_bytes(&packs, manifest).await?
+        {
+            let cause =
+                FormatError::Corrupt("its live bytes are not those of its catalog".to_owned());
+            return Err(ObjectError::Unreadable(format_manifest_key(shard), cause).into());
+        }
+        Ok(())
     }
 
     /// Returns the keys of the packs that the manifest of `shard` needs and the store lacks. It reads no pack.
@@ -199,26 +224,15 @@ impl BucketReader {
         has_manifest(&self.store, shards, needs_log).await.unwrap_or(true)
     }
 
-    /// Without `name`, it loads the whole catalog, and checks that the manifest keeps all of its packs.
     async fn open_snapshot(
         &self,
         shard: ShardId,
         manifest: Versioned<Manifest>,
-        name: Option<&DatabaseName>,
+        range: &NameRange,
     ) -> Result<Replica, PageError> {
         let (store, budget) = (self.store.clone(), WriteBudget::new(u64::MAX));
         let mut replica = Replica::new(shard, manifest, store, self.page_store.clone(), &budget);
-        replica
-            .contents
-            .load_databases(&replica.packs, name.map(|name| [name.clone()].into()))
-            .await?;
-        if name.is_none()
-            && !replica.contents.catalog.has_all_live_bytes(&replica.manifest.value.catalog)
-        {
-            let cause =
-                FormatError::Corrupt("its live bytes are not those of its catalog".to_owned());
-            return Err(ObjectError::Unreadable(format_manifest_key(shard), cause).into());
-        }
+        replica.contents.load_range(&replica.packs, range).await?;
         Ok(replica)
     }
 
@@ -226,10 +240,10 @@ impl BucketReader {
         &self,
         shard: ShardId,
         manifest: Versioned<Manifest>,
-        name: Option<&DatabaseName>,
+        range: &NameRange,
         owner_records: Option<&(InheritedLog, Vec<LogEntry>)>,
     ) -> Result<Replica, PageError> {
-        let mut replica = self.open_snapshot(shard, manifest, name).await?;
+        let mut replica = self.open_snapshot(shard, manifest, range).await?;
         let log = owner_records.map(|(log, _)| log);
         let (entries, result) = replica.read_entries(&self.readers, log).await;
         result?;

@@ -17,7 +17,7 @@ use flotilla_format::ShardId;
 use flotilla_format::keys::CLUSTER_KEY;
 use flotilla_pages::{PageError, Version};
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_shard::inspect::{BucketReader, ShardView};
+use flotilla_shard::inspect::{BucketReader, NameRange, ShardView};
 use flotilla_store::{LogBucketSettings, Store, StoreError};
 use flotilla_system::SystemPlatform;
 
@@ -55,9 +55,14 @@ struct Bucket {
 }
 
 impl Bucket {
-    async fn read_view(&self, shard: ShardId) -> Result<ShardView> {
+    async fn list_name_ranges(&self, shard: ShardId) -> Result<Vec<NameRange>> {
         let reader = self.reader.clone();
-        self.run_read(async move { reader.read_view(shard).await }).await
+        self.run_read(async move { reader.list_name_ranges(shard).await }).await
+    }
+
+    async fn read_view(&self, shard: ShardId, range: NameRange) -> Result<ShardView> {
+        let reader = self.reader.clone();
+        self.run_read(async move { reader.read_view(shard, &range).await }).await
     }
 
     async fn read_later_view(&self, view: &ShardView) -> Result<Option<ShardView>> {

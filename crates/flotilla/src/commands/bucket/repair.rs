@@ -169,7 +169,7 @@ async fn list_missing_packs(bucket: &Bucket, shards: Vec<ShardId>) -> Result<Vec
         bucket.run_read(async move {
             let keys = reader.list_missing_packs(shard).await?;
             if keys.is_empty() {
-                let error = reader.check_catalog(shard).await.err();
+                let error = reader.list_name_ranges(shard).await.err();
  return Ok(error.map(|error| format!("shard {shard}: {error}")));
 }
             Ok(keys.first().map(|key| {

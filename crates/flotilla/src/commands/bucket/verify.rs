@@ -1,9 +1,10 @@
 //! The `verify` command.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Result, ensure};
-use flotilla_format::{DatabaseName, ShardId};
+use flotilla_format::{DatabaseName, REGION_BYTES, ShardId};
 use flotilla_log::list_incarnations;
 use flotilla_pages::{PageError, Version};
 use flotilla_shard::inspect::{ShardView, verify_receipt_files};
@@ -21,6 +22,10 @@ use crate::commands::output::{format_size, print_result, start_progress};
 
 const CONCURRENT_SHARD_COUNT: usize = 32;
 const CONCURRENT_REGION_COUNT: usize = 32;
+/// A smaller database takes a part of them, so that more are read at once.
+const PERMITS_PER_REGION: u32 = 8;
+/// For each shard.
+const CONCURRENT_DATABASE_COUNT: usize = 16;
 
 #[derive(Default, Serialize)]
 struct Report {
@@ -46,6 +51,7 @@ struct Verifier<'a> {
     bucket: &'a Bucket,
     region_permits: Semaphore,
     progress: ProgressBar,
+    checked_count: AtomicU64,
 }
 
 struct ShardCheck<'a> {
@@ -101,8 +107,9 @@ pub(super) async fn list_shard_problems(
 
 impl<'a> Verifier<'a> {
     fn new(bucket: &'a Bucket) -> Self {
-        let region_permits = Semaphore::new(CONCURRENT_REGION_COUNT);
-        Self { bucket, region_permits, progress: start_progress(None, "verifying") }
+        let region_permits = Semaphore::new(CONCURRENT_REGION_COUNT * PERMITS_PER_REGION as usize);
+        let progress = start_progress(None, "verifying");
+        Self { bucket, region_permits, progress, checked_count: AtomicU64::new(0) }
     }
 
     async fn verify_node_records(&self) -> Result<Vec<Problem>> {
@@ -132,28 +139,9 @@ impl<'a> Verifier<'a> {
 
     async fn verify_shard(&self, shard: ShardId) -> Result<Report> {
         let mut report = Report::default();
-        let view = match describe_damage(self.bucket.read_view(shard).await)? {
-            Ok(view) => view,
-            Err(message) => {
-                report.problems.push(Problem { shard: Some(shard), database: None, message });
-                return Ok(report);
-            }
-        };
-        let names: Vec<_> = view.databases.keys().cloned().collect();
-        let check = ShardCheck { verifier: self, shard, view: view.into() };
-        for name in names {
-            match describe_damage(check.verify_database(&name).await)? {
-                Ok(Some(size_bytes)) => {
-                    report.database_count += 1;
-                    report.size_bytes += size_bytes;
-                }
-                Ok(None) => {}
-                Err(message) => report.problems.push(Problem {
-                    shard: Some(shard),
-                    database: Some(name),
-                    message,
-                }),
-            }
+        if let Err(message) = describe_damage(self.verify_databases(shard, &mut report).await)? {
+            report.problems.push(Problem { shard: Some(shard), database: None, message });
+            return Ok(report);
         }
         let store = self.bucket.store.clone();
         let check = async move { verify_receipt_files(&store, shard).await };
@@ -163,15 +151,46 @@ impl<'a> Verifier<'a> {
         report.problems.extend(self.run_check(Some(shard), check).await?);
         Ok(report)
     }
+
+    /// Holds one range of names at a time, so its memory does not grow with the number of idle databases.
+    async fn verify_databases(&self, shard: ShardId, report: &mut Report) -> Result<()> {
+        for range in self.bucket.list_name_ranges(shard).await? {
+            let view = self.bucket.read_view(shard, range).await?;
+            let names: Vec<_> = view.databases.keys().cloned().collect();
+            let check = ShardCheck { verifier: self, shard, view: view.into() };
+            let mut results = stream::iter(names)
+                .map(async |name| (check.verify_database(&name).await, name))
+                .buffered(CONCURRENT_DATABASE_COUNT);
+            while let Some((result, name)) = results.next().await {
+                match describe_damage(result)? {
+                    Ok(Some(size_bytes)) => {
+                        report.database_count += 1;
+                        report.size_bytes += size_bytes;
+                    }
+                    Ok(None) => {}
+                    Err(message) => report.problems.push(Problem {
+                        shard: Some(shard),
+                        database: Some(name),
+                        message,
+                    }),
+                }
+                let count = self.checked_count.fetch_add(1, Ordering::Relaxed) + 1;
+                self.progress.set_message(format!("verifying: {count} databases,"));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl ShardCheck<'_> {
     /// Returns the size of the database, or `None` if it has been deleted.
     async fn verify_database(&self, name: &DatabaseName) -> Result<Option<u64>> {
         let Some(version) = find_version(&*self.view.lock().await, name) else { return Ok(None) };
+        let permit_count = version.get_size().div_ceil((REGION_BYTES / PERMITS_PER_REGION).into());
+        let permit_count = permit_count.min(PERMITS_PER_REGION.into()) as u32;
         stream::iter((0..version.get_region_count()).map(Ok))
             .try_for_each_concurrent(CONCURRENT_REGION_COUNT, async |region| {
-                let _permit = self.verifier.region_permits.acquire().await?;
+                let _permit = self.verifier.region_permits.acquire_many(permit_count).await?;
                 self.verify_region(name, &version, region).await
             })
             .await?;

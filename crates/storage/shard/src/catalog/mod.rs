@@ -8,12 +8,13 @@ mod listing;
 mod rewrite;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use flotilla_format::{Catalog, CatalogBlockRef, DatabaseEntry, DatabaseName, Manifest};
 use flotilla_pages::{Layer, PackSet, PageError};
 use flotilla_store::TrafficClass;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 
 pub use self::leases::DatabaseLease;
 pub use self::listing::DatabaseCursor;
@@ -22,6 +23,8 @@ use crate::contents::ShardContents;
 use crate::database::Database;
 
 const MAX_CONCURRENT_BLOCK_READS: usize = 64;
+
+pub type NameRange = (Bound<DatabaseName>, Bound<DatabaseName>);
 
 #[derive(Clone)]
 pub(crate) struct Block {
@@ -45,6 +48,23 @@ impl Block {
 /// Returns the index of the only block that can have `name`.
 fn find_block(blocks: &[Block], name: &str) -> Option<usize> {
     blocks.partition_point(|block| block.reference.first_name.as_str() <= name).checked_sub(1)
+}
+
+/// Like the reads of its records, those of a replay end only when it is cancelled.
+fn read_blocks<'a>(
+    blocks: &'a [Block],
+    indexes: Vec<usize>,
+    packs: &'a PackSet,
+) -> impl Stream<Item = Result<Vec<DatabaseEntry>, PageError>> + Send {
+    let read_block = move |index: usize| async move {
+        loop {
+            match blocks[index].read_entries(packs, TrafficClass::Recovery).await {
+                Err(PageError::Timeout(_)) => {}
+                result => return result,
+            }
+        }
+    };
+    stream::iter(indexes).map(read_block).buffered(MAX_CONCURRENT_BLOCK_READS)
 }
 
 /// What an owner or a replica knows of the catalog.
@@ -103,11 +123,20 @@ impl LoadedCatalog {
         self.entries.retain(|name, _| !manifest.supersedes_entry(name));
     }
 
-    /// Returns whether `stored` counts exactly the layers of the loaded entries.
-    pub fn has_all_live_bytes(&self, stored: &Catalog) -> bool {
+    /// Returns whether `manifest`, which has these blocks, counts exactly the layers of their current entries.
+    pub async fn check_live_bytes(
+        &self,
+        packs: &PackSet,
+        manifest: &Manifest,
+    ) -> Result<bool, PageError> {
         let mut counted = Catalog::default();
-        self.entries.values().for_each(|entry| counted.add_live_bytes(entry));
-        counted.live_bytes == stored.live_bytes
+        let mut reads = read_blocks(&self.blocks, (0..self.blocks.len()).collect(), packs);
+        while let Some(entries) = reads.next().await {
+            for entry in entries?.iter().filter(|entry| !manifest.supersedes_entry(&entry.name)) {
+                counted.add_live_bytes(entry);
+            }
+        }
+        Ok(counted.live_bytes == manifest.catalog.live_bytes)
     }
 }
 
@@ -133,27 +162,45 @@ impl ShardContents {
         packs: &PackSet,
         names: Option<BTreeSet<DatabaseName>>,
     ) -> Result<(), PageError> {
-        let blocks = self.catalog.blocks.clone();
-        let indexes: BTreeSet<_> = match &names {
-            Some(names) => (names.iter().filter(|name| self.is_unloaded(name)))
-                .filter_map(|name| find_block(&blocks, name.as_str()))
-                .collect(),
-            None => (0..blocks.len()).collect(),
+        let Some(names) = names else {
+            return self.load_range(packs, &(Bound::Unbounded, Bound::Unbounded)).await;
         };
-        let blocks = &blocks;
-        // Like the reads of its records, those of a replay end only when it is cancelled.
-        let read_block = |index: usize| async move {
-            loop {
-                match blocks[index].read_entries(packs, TrafficClass::Recovery).await {
-                    Err(PageError::Timeout(_)) => {}
-                    result => return result,
-                }
+        let unloaded_names = names.iter().filter(|name| self.is_unloaded(name));
+        let indexes: BTreeSet<_> = unloaded_names
+            .filter_map(|name| find_block(&self.catalog.blocks, name.as_str()))
+            .collect();
+        self.load_blocks(packs, indexes.into_iter().collect(), |name| names.contains(name)).await
+    }
+
+    /// Like `load_databases`, for the databases with a name in `range`.
+    pub async fn load_range(
+        &mut self,
+        packs: &PackSet,
+        range: &NameRange,
+    ) -> Result<(), PageError> {
+        let blocks = &self.catalog.blocks;
+        let count_blocks = |bound: &Bound<DatabaseName>| match bound {
+            Bound::Included(name) | Bound::Excluded(name) => {
+                Some(find_block(blocks, name.as_str()).map_or(0, |index| index + 1))
             }
+            Bound::Unbounded => None,
         };
-        let mut reads = stream::iter(indexes).map(read_block).buffered(MAX_CONCURRENT_BLOCK_READS);
+        let start = count_blocks(&range.0).unwrap_or(0).saturating_sub(1);
+        let indexes = start..count_blocks(&range.1).unwrap_or(blocks.len());
+        self.load_blocks(packs, indexes.collect(), |name| range.contains(name)).await
+    }
+
+    async fn load_blocks(
+        &mut self,
+        packs: &PackSet,
+        indexes: Vec<usize>,
+        is_selected: impl Fn(&DatabaseName) -> bool,
+    ) -> Result<(), PageError> {
+        let blocks = self.catalog.blocks.clone();
+        let mut reads = read_blocks(&blocks, indexes, packs);
         while let Some(entries) = reads.next().await {
             for entry in entries? {
-                if names.as_ref().is_none_or(|names| names.contains(&entry.name)) {
+                if is_selected(&entry.name) {
                     self.load_entry(packs, entry);
                 }
             }
