@@ -9,6 +9,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::getpriority_process;
 
+/// Also the least time between two yields. At every preemption point, they took a fifth of a long statement's time.
+const INTERACTIVE_TIME_SLICE: Duration = Duration::from_micros(300);
+
 #[derive(Clone, Copy)]
 pub enum SchedulingClass {
     /// Linux 6.12 and later let a woken thread preempt one that has a longer time slice. Otherwise it may
@@ -21,7 +24,7 @@ pub enum SchedulingClass {
 /// Applies to the calling thread.
 pub fn set_scheduling_class(class: SchedulingClass) {
     let (policy, slice) = match class {
-        SchedulingClass::Interactive => (libc::SCHED_OTHER, Duration::from_micros(300)),
+        SchedulingClass::Interactive => (libc::SCHED_OTHER, INTERACTIVE_TIME_SLICE),
         SchedulingClass::Batch => (libc::SCHED_BATCH, Duration::from_millis(3)),
     };
     let result = getpriority_process(None)
@@ -62,6 +65,7 @@ pub fn yield_core() {
         std::thread::yield_now();
         // A yield forfeits the time slice, so yielding every time starves on a saturated machine.
         let end_time = Instant::now();
-        NEXT_YIELD_TIME.set(Some(end_time + (end_time - start_time) / 4));
+        let interval = ((end_time - start_time) / 4).max(INTERACTIVE_TIME_SLICE);
+        NEXT_YIELD_TIME.set(Some(end_time + interval));
     }
 }
