@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use flotilla_engine::continues_transaction;
 use flotilla_format::DatabaseName;
 use flotilla_node::ErrorCode;
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::budget::{MemoryBudget, Reservation, attach_reservation};
+use crate::budget::{Exemption, MemoryBudget, Reservation, attach_reservation};
 use crate::error::ApiError;
 use crate::limits::{
     CHUNK_BYTES, MAX_CONTROL_REQUEST_BYTES, MAX_REQUEST_BYTES, REFUSED_BODY_TIMEOUT,
@@ -23,15 +25,22 @@ pub struct RequestBuffer<'a> {
     account: Option<(&'a Arc<MemoryBudget>, &'a DatabaseName)>,
     reservation: Option<Reservation>,
     bytes: Vec<u8>,
+    /// Set by a caller that knows it before the buffer has the baton.
+    pub may_continue_transaction: bool,
 }
 
 impl<'a> RequestBuffer<'a> {
     pub fn new(budget: &'a Arc<MemoryBudget>, database: &'a DatabaseName) -> Self {
-        Self { account: Some((budget, database)), reservation: None, bytes: Vec::new() }
+        Self { account: Some((budget, database)), ..Self::new_control() }
     }
 
     pub fn new_control() -> Self {
-        Self { account: None, reservation: None, bytes: Vec::new() }
+        Self {
+            account: None,
+            reservation: None,
+            bytes: Vec::new(),
+            may_continue_transaction: false,
+        }
     }
 
     pub fn get_length(&self) -> usize {
@@ -52,7 +61,12 @@ impl<'a> RequestBuffer<'a> {
         let steps = [CHUNK_BYTES, 16 * CHUNK_BYTES, MAX_REQUEST_BYTES];
         let step = steps.into_iter().find(|step| self.reservation.is_some() && *step >= length);
         let capacity = step.unwrap_or(length);
-        let reservation = budget.reserve_request(database, capacity).await?;
+        let find_exemption =
+            || match self.may_continue_transaction || starts_with_transaction_baton(&self.bytes) {
+                true => Some(Exemption::Transaction),
+                false => self.reservation.as_ref().map(|_| Exemption::Growth),
+            };
+        let reservation = budget.reserve_exempt_request(database, capacity, find_exemption).await?;
         let previous_bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(capacity));
         self.append_bytes(&previous_bytes).await;
         self.reservation = Some(reservation);
@@ -76,6 +90,10 @@ impl<'a> RequestBuffer<'a> {
     }
 }
 
+fn starts_with_transaction_baton(body: &[u8]) -> bool {
+    continues_transaction(&body[..body.len().min(CHUNK_BYTES)])
+}
+
 fn check_length(length: u64, max_bytes: usize) -> Result<usize, ApiError> {
     usize::try_from(length).ok().filter(|length| *length <= max_bytes).ok_or_else(|| {
         let message = format!("the request is larger than the limit of {max_bytes} bytes");
@@ -88,16 +106,23 @@ pub struct BodyReader {
     body: Body,
     start_time: Instant,
     byte_count: usize,
+    peeked_chunk: Option<Bytes>,
 }
 
 impl BodyReader {
     pub fn new(body: Body) -> Self {
-        Self { body, start_time: Instant::now(), byte_count: 0 }
+        Self { body, start_time: Instant::now(), byte_count: 0, peeked_chunk: None }
+    }
+
+    /// Returns what the next call of `read_chunk` will return.
+    async fn peek_chunk(&mut self) -> Result<&[u8], ApiError> {
+        self.peeked_chunk = self.read_chunk().await?;
+        Ok(self.peeked_chunk.as_deref().unwrap_or_default())
     }
 
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ApiError> {
-        if self.body.is_end_stream() {
-            return Ok(None);
+        if self.peeked_chunk.is_some() || self.body.is_end_stream() {
+            return Ok(self.peeked_chunk.take());
         }
         let deadline = self.start_time + get_transfer_timeout(self.byte_count);
         let frame = timeout_at(deadline, self.body.frame()).await.map_err(|_| {
@@ -119,7 +144,11 @@ async fn fill_buffer(
     buffer: &mut RequestBuffer<'_>,
     reader: &mut BodyReader,
 ) -> Result<(), ApiError> {
-    buffer.reserve_bytes(reader.body.size_hint().lower()).await?;
+    let length = reader.body.size_hint().lower();
+    if buffer.reserve_bytes(length).now_or_never().transpose()?.is_none() {
+        buffer.may_continue_transaction = starts_with_transaction_baton(reader.peek_chunk().await?);
+        buffer.reserve_bytes(length).await?;
+    }
     while let Some(chunk) = reader.read_chunk().await? {
         if let Err(error) = buffer.reserve_bytes(chunk.len() as u64).await {
             buffer.bytes.truncate(CHUNK_BYTES);
@@ -259,7 +288,6 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: each body waits for the buffers of the others")]
     async fn concurrent_bodies_of_unknown_length_are_all_read() {
         let (budget, database) = (Arc::default(), "app".parse().unwrap());
         let chunks = [Bytes::from(vec![0; 16 * CHUNK_BYTES]), "x".into()];
@@ -268,10 +296,7 @@ mod tests {
             SqlBody::new(body).read_all(&budget, &database, pending()).await.is_ok()
         };
         let results = join_all((0..100).map(read_body)).await;
-        assert!(
-            !results.contains(&false),
-            "known issue: each body waits for the buffers of the others"
-        );
+        assert!(!results.contains(&false), "each body waits for the buffers of the others");
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ use flotilla_budget::{BufferPool, BufferReservation, ORDINARY_BUFFER_BYTES, get_
 use flotilla_format::DatabaseName;
 use flotilla_node::ErrorCode;
 use flotilla_runtime::{MemoryPressure, get_memory_pressure};
+use futures::future::Either;
 use tokio::sync::Notify;
 
 use crate::error::ApiError;
@@ -44,8 +45,22 @@ const RESPONSE: UsageLimit = UsageLimit { database_bytes: usize::MAX, node_bytes
 /// Reading ahead is optional, so it stops while the next request of any size still fits.
 const READ_AHEAD: UsageLimit = UsageLimit { database_bytes: 48 << 20, node_bytes: 128 << 20 };
 
+/// The node's limit on the buffers that have an `Exemption`.
+const MAX_EXEMPT_BYTES: usize = 128 << 20;
+
+/// Why the requests that hold a database's buffers may be waiting for this one. For each reason, one large request of
+/// a database may pass the limits above (`journal/bugs/large-requests-wait-for-each-other.md`).
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Exemption {
+    /// It has a smaller buffer already, because its length was unknown.
+    Growth,
+    /// It may hold the write lock.
+    Transaction,
+}
+
 pub struct MemoryBudget {
     pool: Arc<BufferPool<DatabaseName>>,
+    exempt_pool: Arc<BufferPool<(DatabaseName, Exemption)>>,
     large_release: Arc<Notify>,
     /// What the first of `FAIRNESS_TIERS` allows. Each `node_bytes` is scaled in proportion.
     max_bytes: usize,
@@ -54,7 +69,7 @@ pub struct MemoryBudget {
 /// A part of the budget, which is returned on drop.
 pub struct Reservation {
     // The fields drop in this order, so a waiter finds the memory free.
-    _buffer: BufferReservation<DatabaseName>,
+    _buffer: Either<BufferReservation<DatabaseName>, BufferReservation<(DatabaseName, Exemption)>>,
     _large_release: Option<NotifyOnDrop>,
 }
 
@@ -77,6 +92,7 @@ impl MemoryBudget {
         let max_bytes = get_memory_plan().scale_limit(default_max_bytes);
         Self {
             pool: BufferPool::new(guaranteed_bytes as usize),
+            exempt_pool: BufferPool::new(0),
             large_release: Arc::default(),
             // An owner must be able to receive all that this node forwards.
             max_bytes: max_bytes.min(flotilla_peer::MAX_PENDING_BYTES / 10 * 9),
@@ -113,7 +129,7 @@ impl MemoryBudget {
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        self.pool.get_used_bytes()
+        self.pool.get_used_bytes() + self.exempt_pool.get_used_bytes()
     }
 
     /// Reserves memory for a request body. A large one waits up to `WAIT_TIMEOUT` for it.
@@ -121,6 +137,16 @@ impl MemoryBudget {
         self: &Arc<Self>,
         database: &DatabaseName,
         body_bytes: usize,
+    ) -> Result<Reservation, ApiError> {
+        self.reserve_exempt_request(database, body_bytes, || None).await
+    }
+
+    /// Like `reserve_request`. It calls `find_exemption` if a large request does not fit.
+    pub async fn reserve_exempt_request(
+        self: &Arc<Self>,
+        database: &DatabaseName,
+        body_bytes: usize,
+        find_exemption: impl Fn() -> Option<Exemption>,
     ) -> Result<Reservation, ApiError> {
         let reservation = if body_bytes <= LARGE_REQUEST_BYTES {
             self.try_reserve(
@@ -130,7 +156,8 @@ impl MemoryBudget {
                 get_memory_pressure(),
             )
         } else {
-            tokio::time::timeout(WAIT_TIMEOUT, self.reserve_large(database, body_bytes)).await.ok()
+            let reservation = self.reserve_large(database, body_bytes, find_exemption);
+            tokio::time::timeout(WAIT_TIMEOUT, reservation).await.ok()
         };
         reservation.ok_or_else(|| {
             let message = format!(
@@ -178,15 +205,44 @@ impl MemoryBudget {
         self: &Arc<Self>,
         database: &DatabaseName,
         byte_count: usize,
+        find_exemption: impl Fn() -> Option<Exemption>,
     ) -> Reservation {
+        let mut exemption = None;
         loop {
-            let release = self.large_release.notified();
-            match self.try_reserve(database, byte_count, LARGE_REQUEST, get_memory_pressure()) {
+            let (release, pressure) = (self.large_release.notified(), get_memory_pressure());
+            let reservation =
+                self.try_reserve(database, byte_count, LARGE_REQUEST, pressure).or_else(|| {
+                    let exemption = (*exemption.get_or_insert_with(&find_exemption))?;
+                    self.try_reserve_exempt(database, byte_count, exemption, pressure)
+                });
+            match reservation {
                 Some(reservation) => return reservation,
                 // Small releases are too frequent to signal, so they are polled.
                 None => drop(tokio::time::timeout(Duration::from_secs(1), release).await),
             }
         }
+    }
+
+    fn try_reserve_exempt(
+        &self,
+        database: &DatabaseName,
+        byte_count: usize,
+        exemption: Exemption,
+        pressure: MemoryPressure,
+    ) -> Option<Reservation> {
+        let compute_limit = |account_bytes| {
+            (account_bytes == byte_count && pressure == MemoryPressure::Normal)
+                .then_some(MAX_EXEMPT_BYTES)
+        };
+        let key = (database.clone(), exemption);
+        Some(Reservation {
+            _buffer: Either::Right(self.exempt_pool.try_reserve(
+                &key,
+                byte_count,
+                compute_limit,
+            )?),
+            _large_release: Some(NotifyOnDrop(self.large_release.clone())),
+        })
     }
 
     fn try_reserve(
@@ -208,7 +264,7 @@ impl MemoryBudget {
                 .then(|| node_bytes * self.max_bytes / FAIRNESS_TIERS[0].node_bytes)
         };
         Some(Reservation {
-            _buffer: self.pool.try_reserve(database, byte_count, compute_limit)?,
+            _buffer: Either::Left(self.pool.try_reserve(database, byte_count, compute_limit)?),
             _large_release: (byte_count > LARGE_REQUEST_BYTES)
                 .then(|| NotifyOnDrop(self.large_release.clone())),
         })
@@ -245,6 +301,27 @@ mod tests {
         assert!((&mut waiter).now_or_never().is_none());
         reservations.pop();
         assert!(waiter.now_or_never().unwrap().is_ok());
+    }
+
+    #[tokio::test]
+    async fn exemption_admits_one_request_of_a_database_at_a_time() {
+        let budget = Arc::<MemoryBudget>::default();
+        let _reservations: Vec<_> =
+            (0..3).flat_map(|index| exhaust_budget(&budget, index, MAX_REQUEST_BYTES)).collect();
+        let reserve = |index, exemption| {
+            let database = build_name(index);
+            budget
+                .reserve_exempt_request(&database, MAX_REQUEST_BYTES, || Some(exemption))
+                .now_or_never()?
+                .ok()
+        };
+        let growth = reserve(0, Exemption::Growth).unwrap();
+        assert!(reserve(0, Exemption::Growth).is_none());
+        let others: Vec<_> =
+            (0..10).filter_map(|index| reserve(index, Exemption::Transaction)).collect();
+        assert_eq!(others.len() + 1, MAX_EXEMPT_BYTES / MAX_REQUEST_BYTES);
+        drop(growth);
+        assert!(reserve(0, Exemption::Growth).is_some());
     }
 
     #[tokio::test]

@@ -56,7 +56,6 @@ async fn translated_request_needs_no_second_buffer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the waiting writers hold all buffers")]
 async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let insert = build_insert(10 << 20);
@@ -76,7 +75,7 @@ async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
     let body = send_statement(&client, &baton, &insert).await.parse_json().unwrap();
     assert!(
         body["results"][0]["type"] == "ok" && !has_writer_finished(),
-        "known issue: the waiting writers hold all buffers"
+        "the waiting writers hold all buffers"
     );
 }
 

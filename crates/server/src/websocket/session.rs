@@ -128,6 +128,7 @@ impl Session {
         };
         let slot = loop {
             reader.wait_for_input().await?;
+            buffer.may_continue_transaction = *self.context.idle_transaction_count.borrow() > 0;
             let reception = async {
                 loop {
                     match reader.receive_message(&mut buffer).await? {
