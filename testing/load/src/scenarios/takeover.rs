@@ -34,10 +34,12 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time that the fault stays in place after the takeover, which the bystanders' figures include.
 const OBSERVATION_TIME: Duration = Duration::from_secs(1);
+/// A hang of requests that no commit needs has to be detected within this time.
+const HANG_OBSERVATION_TIME: Duration = Duration::from_secs(6);
 const ZONE_OBSERVATION_TIME: Duration = Duration::from_secs(30);
 const PHASE_SERIES_PREFIX: &str = "flotilla_last_takeover_phase_seconds{phase=\"";
 
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, ValueEnum)]
 enum FaultKind {
     /// SIGKILL
     Kill,
@@ -49,6 +51,8 @@ enum FaultKind {
     CutPeers,
     /// Each of the above in turn
     All,
+    /// One kind of the node's store requests gets no response, for each of --hang-requests in turn
+    Hang,
     /// With --three-zones: SIGSTOP to the nodes and the log store of a zone
     PauseZone,
     /// With --three-zones: SIGKILL to them. It happens once, at the end, since the log store stays lost
@@ -61,14 +65,39 @@ impl FaultKind {
     }
 
     fn get_observation_time(self) -> Duration {
-        if self.is_zone_fault() { ZONE_OBSERVATION_TIME } else { OBSERVATION_TIME }
+        match self {
+            Self::PauseZone | Self::KillZone => ZONE_OBSERVATION_TIME,
+            Self::Hang => HANG_OBSERVATION_TIME,
+            _ => OBSERVATION_TIME,
+        }
     }
+}
+
+/// A kind of store request, such as `put-log`.
+#[derive(Clone)]
+struct HangingRequests {
+    name: String,
+    kind: RequestKind,
+    class: KeyClass,
+}
+
+fn parse_hanging_requests(name: &str) -> Result<HangingRequests> {
+    let (kind, class) = name.split_once('-').context("expected METHOD-CLASS, such as put-log")?;
+    let (kind, class) =
+        (serde_json::from_value(kind.into())?, serde_json::from_value(class.into())?);
+    Ok(HangingRequests { name: name.to_owned(), kind, class })
 }
 
 #[derive(Args)]
 pub struct Takeover {
     #[arg(long, value_delimiter = ',', default_value = "kill")]
     fault: Vec<FaultKind>,
+    /// The kinds of requests for the fault `hang`: put, get, list or delete, and a class of the test store
+    #[arg(long, value_name = "METHOD-CLASS", value_delimiter = ',', value_parser = parse_hanging_requests)]
+    #[arg(
+        default_value = "put-log,put-blobs,put-segments,put-layers,put-shards,put-nodes,get-layers,get-nodes"
+    )]
+    hang_requests: Vec<HangingRequests>,
     /// Takeovers per kind of fault; the victim rotates
     #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = value_parser!(u16).range(1..))]
     repeat: u16,
@@ -89,6 +118,7 @@ pub struct Takeover {
 /// One takeover, before the workload's samples are known.
 struct Measurement {
     fault: FaultKind,
+    fault_name: String,
     victims: Vec<usize>,
     victim_databases: BTreeSet<u32>,
     probed_database_count: usize,
@@ -112,7 +142,7 @@ impl Takeover {
         kinds
             .filter(|kind| {
                 self.fault.contains(kind)
-                    || self.fault.contains(&FaultKind::All) && !kind.is_zone_fault()
+                    || self.fault.contains(&FaultKind::All) && *kind < FaultKind::All
             })
             .collect()
     }
@@ -129,7 +159,13 @@ impl Takeover {
         );
         let mut measurements = Vec::new();
         let mut result = Ok(());
-        for (index, fault) in faults.into_iter().enumerate() {
+        let faults = faults.into_iter().flat_map(|kind| match kind {
+            FaultKind::Hang => {
+                self.hang_requests.iter().map(|requests| (kind, Some(requests))).collect()
+            }
+            _ => vec![(kind, None)],
+        });
+        for (index, fault) in faults.collect::<Vec<_>>().into_iter().enumerate() {
             let throttles = self.add_throttles(cluster, &store).await?;
             tokio::time::sleep(if index == 0 {
                 run.duration.saturating_sub(run.get_elapsed())
@@ -181,7 +217,7 @@ impl Takeover {
         run: &Arc<Run>,
         cluster: &Cluster,
         store: &ControlClient,
-        fault: FaultKind,
+        (fault, hanging_requests): (FaultKind, Option<&HangingRequests>),
         takeover_index: usize,
     ) -> Result<Measurement> {
         let (nodes, owners) = (cluster.get_nodes(), run.balancer.list_owners().await?);
@@ -220,8 +256,11 @@ impl Takeover {
         match fault {
             FaultKind::Kill => kills.push(kill_node(victim)?),
             FaultKind::Pause => victim.pause(),
-            FaultKind::CutStore => {
-                let fault = Fault::new(FaultEffect::Hang).with_caller(&victim.access_key_id);
+            FaultKind::CutStore | FaultKind::Hang => {
+                let mut fault = Fault::new(FaultEffect::Hang).with_caller(&victim.access_key_id);
+                if let Some(requests) = hanging_requests {
+                    fault = fault.with_kind(requests.kind).with_class(requests.class);
+                }
                 store_fault = Some(store.add_fault(fault).await?);
             }
             FaultKind::CutPeers => {
@@ -266,8 +305,14 @@ impl Takeover {
         cluster.start_stopped_nodes(CacheState::Deleted).await?;
         probe_result?;
         let victims = victims.iter().map(|node| node.index).collect();
+        let kind_name =
+            fault.to_possible_value().expect("no variant is hidden").get_name().to_owned();
         Ok(Measurement {
             fault,
+            fault_name: match hanging_requests {
+                Some(requests) => format!("{kind_name}-{}", requests.name),
+                None => kind_name,
+            },
             victims,
             victim_databases,
             probed_database_count,
@@ -346,16 +391,14 @@ fn compare_phases(before: &[Option<Metrics>], after: &[Option<Metrics>]) -> BTre
 
 impl Measurement {
     fn analyze(self, samples: &[Sample], report: &mut Report) {
-        let fault =
-            self.fault.to_possible_value().expect("no variant is hidden").get_name().to_owned();
         let end_time = self.last_probe_time + self.fault.get_observation_time();
         let commits = filter_commits(samples, self.fault_time..end_time);
+        let is_via_survivor = |commit: &&Sample| !self.victims.contains(&commit.node.into());
+        let failures =
+            commits.clone().filter(is_via_survivor).filter(|c| c.outcome != Outcome::Success);
+        *report.figures.entry("failed_through_survivors".to_owned()).or_default() +=
+            failures.count() as f64;
         if self.fault.is_zone_fault() {
-            let is_via_survivor = |commit: &&Sample| !self.victims.contains(&commit.node.into());
-            let failures =
-                commits.clone().filter(is_via_survivor).filter(|c| c.outcome != Outcome::Success);
-            *report.figures.entry("failed_through_survivors".to_owned()).or_default() +=
-                failures.count() as f64;
             let later_commits = filter_commits(samples, self.last_probe_time..end_time);
             let latencies = report.measure_latencies(later_commits.filter(is_via_survivor));
             report.latencies.entry("commit.zone_down".to_owned()).or_default().merge(&latencies);
@@ -385,8 +428,11 @@ impl Measurement {
                 .count() as u64,
             phases_ms: self.phases_ms,
             bystanders: report.measure_latencies(bystander_commits),
-            fault,
+            fault: self.fault_name,
         };
+        // The probes end at once after a hang that stops only later commits.
+        let longest_us = affected_commits.iter().map(|commit| commit.latency_us).max().unwrap_or(0);
+        let longest_ms = f64::from(longest_us) / 1000.0;
         let affected_latencies = report.measure_latencies(affected_commits);
         report
             .latencies
@@ -401,7 +447,7 @@ impl Measurement {
         for (name, value) in [
             (
                 format!("worst_{}_takeover_ms", takeover.fault.replace('-', "_")),
-                takeover.duration_ms,
+                takeover.duration_ms.max(longest_ms),
             ),
             ("worst_bystander_p99_ms".to_owned(), takeover.bystanders.p99_ms),
         ] {
