@@ -84,7 +84,7 @@ impl Node {
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);
         let context = ShardContext::new(log.clone(), page_store, store.clone(), shard_config);
         let cluster_services = ClusterServices {
-            min_shedding_load: config.base_load / 20,
+            min_shedding_load: config.base_load / 100,
             profile: MemberProfile {
                 client_url: config.client_url.clone().into(),
                 version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -54,7 +54,7 @@ impl Node {
                 client_url: profile
                     .map(|profile| String::from_utf8_lossy(&profile.client_url).into_owned()),
                 shard_count: view.get_shard_count(member.incarnation),
-                requests_per_second: member.get_load(),
+                requests_per_second: member.get_request_rate(),
             }
         };
         let members = view.get_members().map(describe_member).collect();

@@ -50,7 +50,7 @@ impl Node {
             ("unloadable_shards", self.has_unloadable_shard()),
             ("store_throttling", self.context.store.is_throttled() || log.is_throttled()),
             ("log_bucket_down", has_failed_log_bucket),
-            ("slow_node", self.cluster.own.get_capacity().is_limited()),
+            ("slow_node", self.cluster.own.is_slow()),
             ("checkpoints_behind", is_overdue(monitor.checkpoint_target.1)),
             ("deletions_behind", monitor.deletion_backlog_start_time.is_some_and(is_overdue)),
         ] {

@@ -14,7 +14,7 @@ use crate::control::{HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_TIMEOUT};
 use crate::messenger::Messenger;
 use crate::protocol::ControlRequest;
 use crate::view::{Phase, WATCHED_MEMBER_COUNT};
-use crate::{Capacity, Directory, Member};
+use crate::{Directory, Member};
 
 /// The pause after an announcement, for each member that it went to. Later changes share the next one.
 const ANNOUNCEMENT_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
@@ -113,9 +113,8 @@ impl Announcer {
         self.runtime.run_with_timeout(MAX_TIMEOUT, join_all(calls)).await;
     }
 
-    /// Brings this node's and `peer`'s view of each other up to date. Returns `None` if that fails, or
-    /// else what `peer` remembers of the capacity at this node's address.
-    pub async fn exchange_announcements(&self, peer: &Member) -> Option<Option<Capacity>> {
+    /// Brings this node's and `peer`'s view of each other up to date. Returns `None` if that fails.
+    pub async fn exchange_announcements(&self, peer: &Member) -> Option<()> {
         self.exchange_announcements_through(peer, None).await
     }
 
@@ -156,16 +155,15 @@ impl Announcer {
         &self,
         peer: &Member,
         relay: Option<IncarnationId>,
-    ) -> Option<Option<Capacity>> {
+    ) -> Option<()> {
         let call = self.messenger.call_control_through(
             peer,
             relay,
             ControlRequest::Exchange(self.directory.create_full_announcement()),
         );
-        let (announcement, former_capacity) =
-            self.runtime.run_with_timeout(MIN_TIMEOUT, call).await?.ok()?;
+        let announcement = self.runtime.run_with_timeout(MIN_TIMEOUT, call).await?.ok()?;
         self.directory.record_announcement(peer.incarnation, announcement);
-        Some(former_capacity)
+        Some(())
     }
 
     /// Exchanges announcements with one member at a time, which repairs lost broadcasts.

@@ -15,20 +15,20 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::announcer::Announcer;
-use crate::capacity_monitor::CapacityMonitor;
-use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION};
+use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION, PING_INTERVAL};
 use crate::health::HealthMonitor;
 use crate::messenger::Messenger;
 use crate::protocol::{AnyRequest, ControlRequest, PingReply};
 use crate::sealer::Sealer;
-use crate::view::{Phase, WATCHED_MEMBER_COUNT};
-use crate::watcher::Watcher;
+use crate::slowness::SlownessMonitor;
+use crate::view::{Phase, Slowness, WATCHED_MEMBER_COUNT};
+use crate::watcher::{Watcher, Watches};
 use crate::{CallError, Directory, Member, MemberProfile, encode_reply};
 
 const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct ClusterServices {
-    /// The mean requests per second of the members below which no node gives up load for being slow.
+    /// The mean load of the members below which no node is drained for being slow.
     pub min_shedding_load: u32,
     pub profile: MemberProfile,
     pub log: Arc<Log>,
@@ -54,7 +54,7 @@ pub struct Cluster {
     messenger: Arc<Messenger>,
     announcer: Arc<Announcer>,
     health_monitor: Arc<HealthMonitor>,
-    capacity_monitor: Arc<CapacityMonitor>,
+    slowness_monitor: Arc<SlownessMonitor>,
     sealer: Arc<Sealer>,
     watcher: Arc<Watcher>,
 }
@@ -87,12 +87,8 @@ impl Cluster {
         let announcer = Announcer::start(messenger.clone());
         let health_monitor =
             HealthMonitor::start(store.clone(), log.clone(), messenger.clone(), announcer.clone());
-        let capacity_monitor = CapacityMonitor::start(
-            &services,
-            messenger.clone(),
-            announcer.clone(),
-            health_monitor.clone(),
-        );
+        let slowness_monitor =
+            SlownessMonitor::new(health_monitor.clone(), services.min_shedding_load).into();
         let sealer =
             Arc::new(Sealer::new(services.sealing_store, messenger.clone(), announcer.clone()));
         let watcher = Arc::new(Watcher {
@@ -100,23 +96,38 @@ impl Cluster {
             directory: directory.clone(),
             messenger: messenger.clone(),
             health_monitor: health_monitor.clone(),
-            capacity_monitor: capacity_monitor.clone(),
             sealer: sealer.clone(),
             silence: Default::default(),
         });
-        runtime.spawn(Pool::Log, watcher.clone().watch_successors());
         let cluster = Arc::new(Self {
             runtime,
             directory,
             messenger,
             announcer,
             health_monitor,
-            capacity_monitor,
+            slowness_monitor,
             sealer,
             watcher,
         });
+        cluster.runtime.spawn(Pool::Log, cluster.clone().watch_health());
         cluster.runtime.spawn(Pool::Foreground, cluster.clone().join_and_list_members());
         cluster
+    }
+
+    /// All periodic parts of failure detection share one wake-up.
+    async fn watch_health(self: Arc<Self>) {
+        let mut watches = Watches::new();
+        loop {
+            watches = self.watcher.start_pings(watches);
+            self.health_monitor.start_due_checks();
+            // A fixed interval could stay in phase with the period of a CPU quota.
+            let interval =
+                PING_INTERVAL * (75 + (self.runtime.generate_random_u64() % 50) as u32) / 100;
+            let start_time = self.runtime.get_monotonic_time();
+            self.runtime.sleep(interval).await;
+            let wake_delay = self.runtime.get_elapsed_time(start_time).saturating_sub(interval);
+            self.slowness_monitor.record_sample(wake_delay);
+        }
     }
 
     async fn join_and_list_members(self: Arc<Self>) {
@@ -129,7 +140,9 @@ impl Cluster {
         }
         self.health_monitor.check_all_steps().await;
         self.fetch_orphan_epochs().await;
+        self.slowness_monitor.start_checks().await;
         self.announcer.advance_phase(Phase::Accepting);
+        self.health_monitor.update_suspension();
         tracing::info!(incarnation = %self.own.incarnation, "joined the cluster");
         self.runtime.spawn(Pool::Foreground, self.announcer.clone().gossip());
         let listings = async {
@@ -146,10 +159,7 @@ impl Cluster {
         self.list_members().await;
         let peers = self.get_peers();
         let exchanges = peers.iter().map(|peer| self.announcer.exchange_announcements(peer));
-        if let Some(capacity) = join_all(exchanges).await.into_iter().find_map(Option::flatten) {
-            self.capacity_monitor
-                .update_capacity(|controller, now| controller.inherit_capacity(capacity, now));
-        }
+        join_all(exchanges).await;
         let votes = self.watcher.poll_members(&self.own).await;
         let has_majority = votes.is_majority(votes.reachable_count);
         if !has_majority {
@@ -177,7 +187,7 @@ impl Cluster {
 
     /// Returns whether this node can do its work, and delays no request that it forwards.
     pub fn is_healthy(&self) -> bool {
-        !self.is_impaired() && !self.is_slow_entry()
+        !self.is_impaired() && self.own.get_slowness() != Some(Slowness::Entry)
     }
 
     pub fn is_store_throttled(&self) -> bool {
@@ -193,16 +203,14 @@ impl Cluster {
         self.health_monitor.is_stalled() || self.watcher.has_lost_all_peers()
     }
 
-    /// Returns whether this node takes a shard that another wants to move to it now.
-    pub fn is_receiving(&self) -> bool {
-        self.own.is_accepting()
-            && self.get_own_weight() > 0.0
-            && !self.capacity_monitor.is_slowing_down()
+    /// Returns the share of the last moments in which this node delayed commits much more than a peer.
+    pub fn get_delayed_share(&self) -> f64 {
+        self.slowness_monitor.get_delayed_share()
     }
 
     /// Returns whether this node can take the shards of a slow one, whose cause it may share.
     pub async fn has_fast_link(&self) -> bool {
-        self.capacity_monitor.has_fast_link().await
+        self.slowness_monitor.has_fast_link().await
     }
 
     /// Stops accepting shards for good.
@@ -224,10 +232,11 @@ impl Cluster {
         self.sealer.complete_seal(owner).await
     }
 
-    /// Tells this node's view at once, and all members soon, that this node has claimed `shards`.
-    pub fn announce_shards(&self, shards: Vec<(ShardId, Epoch)>) {
-        self.capacity_monitor.record_claim();
-        self.announcer.announce_shards(shards);
+    /// Tells this node's view at once, and all members soon, that this node has claimed `shard`, of which
+    /// `backlog_bytes` are in no snapshot.
+    pub fn announce_claim(&self, shard: ShardId, epoch: Epoch, backlog_bytes: u64) {
+        self.slowness_monitor.record_claim(backlog_bytes);
+        self.announcer.announce_shards(vec![(shard, epoch)]);
     }
 
     /// Brings this node's and `peer`'s view of each other up to date, unless `peer` does not answer, even through
@@ -239,14 +248,9 @@ impl Cluster {
     }
 
     pub fn export_gauges(&self) {
-        let members: Vec<_> =
-            self.get_view().get_members().map(|member| member.get_capacity()).collect();
-        let limited_count = members.iter().filter(|capacity| capacity.is_limited()).count();
-        metrics::gauge!("flotilla_members").set(members.len() as f64);
-        metrics::gauge!("flotilla_limited_members").set(limited_count as f64);
-        metrics::gauge!("flotilla_weight_floor").set(self.get_view().get_weight_floor());
+        metrics::gauge!("flotilla_members").set(self.get_view().get_members().count() as f64);
         self.health_monitor.export_gauges();
-        self.capacity_monitor.export_gauges();
+        self.slowness_monitor.export_gauges();
     }
 
     /// Sends a request of the node. It has no timeout, but fails once `target` is sealed.
@@ -287,19 +291,9 @@ impl Cluster {
             ControlRequest::Vote { target, address } => {
                 return encode_reply(&self.watcher.cast_vote(target, &address).await, Bytes::new());
             }
-            ControlRequest::Report => {
-                let report = self.capacity_monitor.create_peer_report().await;
-                return report
-                    .map(|report| encode_reply(&report, Bytes::new()))
-                    .unwrap_or_default();
-            }
             ControlRequest::Exchange(announcement) => {
-                let former_capacity = (announcement.state.phase == Phase::Joining)
-                    .then(|| self.get_view().find_former_capacity(&announcement.address))
-                    .flatten();
                 self.record_announcement(sender, announcement);
-                let reply = (self.create_full_announcement(), former_capacity);
-                return encode_reply(&reply, Bytes::new());
+                return encode_reply(&self.create_full_announcement(), Bytes::new());
             }
             ControlRequest::Announce { announcement, seals } => {
                 seals.into_iter().for_each(|incarnation| self.record_seal(incarnation));
@@ -311,9 +305,9 @@ impl Cluster {
                     shards.iter().map(|shard| self.get_min_epoch(*shard)).collect();
                 return encode_reply(&epochs, Bytes::new());
             }
-            ControlRequest::Probe(step) => {
+            ControlRequest::Probe(step, size) => {
                 return encode_reply(
-                    &self.health_monitor.prober.run_probe(step, MAX_TIMEOUT).await,
+                    &self.health_monitor.prober.run_probe(step, size, MAX_TIMEOUT).await,
                     Bytes::new(),
                 );
             }

@@ -31,8 +31,6 @@ pub struct Directory {
     view: RwLock<View>,
     /// The sealed incarnations whose objects may still be in the store.
     uncollected: Mutex<Vec<IncarnationId>>,
-    /// When a member with shards was last sealed.
-    takeover_time: Mutex<Option<Duration>>,
     /// What peers knew of the shards whose owner did not answer when this node joined.
     reported_epochs: Mutex<BTreeMap<ShardId, Epoch>>,
     change_signal: Notify,
@@ -52,7 +50,7 @@ impl Directory {
         let own = view.add_member(log.get_incarnation(), address);
         let own = own.expect("an empty view has no sealed incarnation");
         own.profile.get_or_init(|| profile.clone());
-        let (uncollected, takeover_time, change_signal) = Default::default();
+        let (uncollected, change_signal) = Default::default();
         Self {
             own,
             runtime,
@@ -61,7 +59,6 @@ impl Directory {
             profile,
             view: view.into(),
             uncollected,
-            takeover_time,
             reported_epochs: Mutex::default(),
             change_signal,
             is_suspended: AtomicBool::new(false),
@@ -72,37 +69,17 @@ impl Directory {
         self.own.get_phase() == Phase::Draining
     }
 
-    /// Returns whether this node has joined, but must own no shard while its checkpoint uploads hang.
+    /// Returns whether this node has joined, but must own no shard while it is impaired or slow.
     pub fn is_suspended(&self) -> bool {
         self.is_suspended.load(Ordering::Relaxed) && !self.is_draining()
     }
 
     /// Has later messages tell the peers of this node's load.
-    pub fn publish_usage(&self, usage: &Usage) {
+    pub fn publish_usage(&self, usage: &Usage, request_rate: u32) {
         self.own.update_state(|state| {
             (state.load, state.peak_load) = (usage.load as u32, usage.peak_load as u32);
-            state.is_saturated = usage.is_saturated;
+            (state.is_saturated, state.request_rate) = (usage.is_saturated, request_rate);
         });
-    }
-
-    /// Returns this node's share of the load, relative to that of a healthy node.
-    pub fn get_own_weight(&self) -> f64 {
-        let capacity = self.own.get_capacity();
-        let floor = if capacity.is_limited() { self.get_view().get_weight_floor() } else { 0.0 };
-        capacity.get_weight().max(floor)
-    }
-
-    /// Returns whether load balancers should skip this node, which holds only for a minority.
-    pub(crate) fn is_slow_entry(&self) -> bool {
-        self.own.get_capacity().is_slow_entry && {
-            let capacities = self.get_view().list_capacities();
-            2 * capacities.iter().filter(|capacity| capacity.is_slow_entry).count()
-                < capacities.len()
-        }
-    }
-
-    pub(crate) fn get_takeover_time(&self) -> Option<Duration> {
-        *self.takeover_time.lock()
     }
 
     /// Returns `None` if the incarnation is sealed.
@@ -165,9 +142,6 @@ impl Directory {
         let now = self.runtime.get_monotonic_time();
         let Some(shard_count) = self.view.write().record_seal(incarnation, now) else { return };
         tracing::info!(%incarnation, shard_count, "a member is sealed");
-        if shard_count > 0 {
-            *self.takeover_time.lock() = Some(now);
-        }
         self.signal_change();
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flotilla_log::Log;
 use flotilla_runtime::{Pool, Runtime};
-use flotilla_store::{Method, Progress, Store};
+use flotilla_store::{MIN_PROBE_BYTES, Progress, Store};
 use futures::future::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -41,10 +41,11 @@ struct Check {
 pub(crate) struct HealthMonitor {
     pub store: Store,
     pub prober: Arc<Prober>,
-    pub heartbeat_times: Arc<Mutex<HeartbeatTimes>>,
-    runtime: Runtime,
-    log: Arc<Log>,
-    directory: Arc<Directory>,
+    heartbeat_times: Arc<Mutex<HeartbeatTimes>>,
+    pub runtime: Runtime,
+    pub log: Arc<Log>,
+    pub directory: Arc<Directory>,
+    announcer: Arc<Announcer>,
     messenger: Arc<Messenger>,
     /// `None` during the pause after a step's check.
     checks: Mutex<BTreeMap<Step, Option<Check>>>,
@@ -66,15 +67,15 @@ impl HealthMonitor {
             store,
             log,
             messenger,
+            announcer,
         });
-        monitor.runtime.spawn(Pool::Log, monitor.clone().watch_steps(announcer));
         monitor.runtime.spawn(Pool::Log, monitor.clone().read_own_record());
         monitor
     }
 
     /// Returns once every step has succeeded, or fails on the peers too.
     pub async fn check_all_steps(self: &Arc<Self>) {
-        Step::list_required().for_each(|step| self.start_check(step));
+        Step::list_required().for_each(|step| self.start_check(step, MIN_PROBE_BYTES));
         while self
             .has_check(|_, check| check.verdict_time.is_some() || !check.peer_tally.is_failing())
         {
@@ -150,7 +151,7 @@ impl HealthMonitor {
     }
 
     /// Returns that of the step's real traffic. The heartbeat shows a node without commits that its writes stall.
-    fn get_progress(&self, step: Step) -> Progress {
+    fn get_progress(&self, step: Step, size: u64) -> Progress {
         match step.get_request_kind() {
             _ if step == COMMIT => {
                 let heartbeat_time = self.heartbeat_times.lock().start_time;
@@ -158,16 +159,15 @@ impl HealthMonitor {
                 let stalled_time =
                     self.log.get_stalled_time().max(heartbeat_age.unwrap_or_default());
                 let is_overdue = stalled_time >= 2 * self.get_round_duration();
-                Progress { is_overdue, success_count: self.log.get_durable_lsn().0 }
+                Progress {
+                    overdue_size: is_overdue.then_some(MIN_PROBE_BYTES),
+                    success_count: self.log.get_durable_lsn().0,
+                }
             }
-            _ if step == Step::Put(Objects::Blobs) => Progress {
-                is_overdue: self.log.get_blob_upload_time() >= MIN_TIMEOUT,
-                success_count: 0,
-            },
-            (Method::Get, objects @ (Objects::Log | Objects::Blobs)) => {
-                self.log.get_download_progress(objects.into())
+            (method, objects @ (Objects::Log | Objects::Blobs)) => {
+                self.log.get_progress(method, objects.into(), size)
             }
-            (method, objects) => self.store.get_progress(method, objects.into()),
+            (method, objects) => self.store.get_progress(method, objects.into(), size),
         }
     }
 
@@ -179,30 +179,32 @@ impl HealthMonitor {
         }
     }
 
-    async fn watch_steps(self: Arc<Self>, announcer: Arc<Announcer>) {
-        loop {
-            self.runtime.sleep(MIN_ROUND_DURATION).await;
-            for step in Step::list_required().filter(|step| self.get_progress(*step).is_overdue) {
-                self.start_check(step);
-            }
-            // Without a peer that takes shards, even an impaired node serves what it can.
-            if self.has_check(|_, check| check.verdict_time.is_some())
-                && self.list_accepting_peers().is_empty()
-            {
-                for check in self.checks.lock().values_mut().flatten() {
-                    (check.peer_tally, check.verdict_time) = Default::default();
-                }
-            }
-            announcer.set_suspended(self.has_check(|step, check| {
-                check.verdict_time.is_some() && step.get_hand_over_timeout() != Some(Duration::ZERO)
-            }));
+    pub fn start_due_checks(self: &Arc<Self>) {
+        for step in Step::list_required() {
+            self.get_progress(step, 0).overdue_size.inspect(|size| self.start_check(step, *size));
         }
+        // Without a peer that takes shards, even an impaired node serves what it can.
+        if self.has_check(|_, check| check.verdict_time.is_some())
+            && self.list_accepting_peers().is_empty()
+        {
+            for check in self.checks.lock().values_mut().flatten() {
+                (check.peer_tally, check.verdict_time) = Default::default();
+            }
+        }
+        self.update_suspension();
     }
 
-    fn start_check(self: &Arc<Self>, step: Step) {
+    pub fn update_suspension(&self) {
+        let is_impaired = self.has_check(|step, check| {
+            check.verdict_time.is_some() && step.get_hand_over_timeout() != Some(Duration::ZERO)
+        });
+        self.announcer.set_suspended(is_impaired || self.directory.own.is_slow());
+    }
+
+    fn start_check(self: &Arc<Self>, step: Step, size: u64) {
         let monitor = self.clone();
         self.checks.lock().entry(step).or_insert_with(|| {
-            self.runtime.spawn(Pool::Log, monitor.run_checks(step));
+            self.runtime.spawn(Pool::Log, monitor.run_checks(step, size));
             Some(self.create_check())
         });
     }
@@ -218,15 +220,16 @@ impl HealthMonitor {
 
     /// Checks `step` until its real traffic is no longer overdue. A transfer may be late because it is large, paced
     /// or queued, which a successful probe shows. A batch is none of those for long.
-    async fn run_checks(self: Arc<Self>, step: Step) {
-        let (success_count, mut first_pass_time) = (self.get_progress(step).success_count, None);
+    async fn run_checks(self: Arc<Self>, step: Step, size: u64) {
+        let (success_count, mut first_pass_time) =
+            (self.get_progress(step, size).success_count, None);
         loop {
             let trusts_probes = step != COMMIT
                 || self.log.get_stalled_time().is_zero()
                 || first_pass_time.is_none_or(|time| {
                     self.runtime.get_elapsed_time(time) < MAX_TIMEOUT - MIN_TIMEOUT
                 });
-            self.wait_for_success(step, trusts_probes).await;
+            self.wait_for_success(step, size, trusts_probes).await;
             let now = self.runtime.get_monotonic_time();
             let check =
                 self.checks.lock().insert(step, None).flatten().expect("this task runs the check");
@@ -240,8 +243,8 @@ impl HealthMonitor {
                 tracing::info!(?step, "the requests of this node make progress again");
             }
             self.runtime.sleep(CHECK_TIME).await;
-            let progress = self.get_progress(step);
-            if !progress.is_overdue || progress.success_count != success_count {
+            let progress = self.get_progress(step, size);
+            if progress.overdue_size != Some(size) || progress.success_count != success_count {
                 self.checks.lock().remove(&step);
                 return;
             }
@@ -249,22 +252,41 @@ impl HealthMonitor {
         }
     }
 
-    /// In each round, starts a probe of `step` on this node and one on a peer, and counts the peers' results.
-    async fn wait_for_success(&self, step: Step, trusts_probes: bool) {
-        let success_count = self.get_progress(step).success_count;
+    /// In each round, starts a probe of `step` on this node and one on a peer, and counts the peers' results. Each side
+    /// runs only one large probe at a time, since more would fill its link.
+    async fn wait_for_success(&self, step: Step, size: u64, trusts_probes: bool) {
+        let success_count = self.get_progress(step, size).success_count;
         let (mut probes, mut backoff_start_time) =
             (FuturesUnordered::new(), self.runtime.get_monotonic_time());
+        let (mut is_own_idle, mut is_peer_idle) = (true, true);
         for round in 0.. {
-            if trusts_probes {
+            // On a slow link, the probes of several uploads together would stall the log.
+            let is_due = round == 0
+                || !matches!(step, Step::Put(objects) if objects != Objects::Log)
+                || !self.has_check(|other, _| other == COMMIT);
+            if is_due && trusts_probes && is_own_idle {
                 // The first probe stays, in case the step is only slow. The timeout of the others bounds their number.
                 let timeout = if round == 0 { REPORT_TIMEOUT } else { MAX_TIMEOUT };
-                probes.push(self.prober.run_probe(step, timeout).map(ProbeResult::Own).boxed());
+                probes.push(
+                    self.prober
+                        .run_probe(step, size, timeout)
+                        .map(|time| ProbeResult::Own(time.is_some()))
+                        .boxed(),
+                );
+                is_own_idle = size == MIN_PROBE_BYTES;
             }
             // Most checks end in their first round, and need no peer.
-            if round > 0
+            if is_due
+                && round > 0
+                && is_peer_idle
                 && !self.has_check(|other, check| other == step && check.verdict_time.is_some())
             {
-                probes.push(self.run_peer_probe(step, round).map(ProbeResult::Peer).boxed());
+                let peers = self.list_accepting_peers();
+                let peer = peers.get(round % peers.len().max(1)).cloned();
+                let probe =
+                    async move { self.run_peer_probe(&*peer?, step, size, MAX_TIMEOUT).await };
+                probes.push(probe.map(|time| ProbeResult::Peer(time.is_some())).boxed());
+                is_peer_idle = size == MIN_PROBE_BYTES;
             }
             let backoff = compute_backoff(self.runtime.get_elapsed_time(backoff_start_time));
             let round_end = self.runtime.sleep(self.get_round_duration().max(backoff));
@@ -274,14 +296,15 @@ impl HealthMonitor {
                 match result {
                     ProbeResult::Own(true) => return,
                     ProbeResult::Own(false) => {
+                        is_own_idle = true;
                         self.update_check(step, |check| check.has_error = true)
                     }
                     ProbeResult::Peer(is_success) => {
-                        peer_result = peer_result.max(Some(is_success))
+                        (is_peer_idle, peer_result) = (true, peer_result.max(Some(is_success)))
                     }
                 }
             }
-            if self.get_progress(step).success_count != success_count {
+            if self.get_progress(step, size).success_count != success_count {
                 return;
             } else if peer_result == Some(true) {
                 backoff_start_time = self.runtime.get_monotonic_time();
@@ -294,6 +317,7 @@ impl HealthMonitor {
                     check.verdict_time = Some(self.runtime.get_monotonic_time());
                     tracing::error!(
                         ?step,
+                        size,
                         "requests of this node make no progress, but its peers' do"
                     );
                 }
@@ -305,11 +329,16 @@ impl HealthMonitor {
         self.checks.lock().get_mut(&step).and_then(Option::as_mut).map(update);
     }
 
-    async fn run_peer_probe(&self, step: Step, round: usize) -> bool {
-        let peers = self.list_accepting_peers();
-        let Some(peer) = peers.get(round % peers.len().max(1)) else { return false };
-        let call = self.messenger.call_control(peer, ControlRequest::Probe(step));
-        matches!(self.runtime.run_with_timeout(MAX_TIMEOUT, call).await, Some(Ok(true)))
+    /// Like `Prober::run_probe`, on `peer`.
+    pub async fn run_peer_probe(
+        &self,
+        peer: &Member,
+        step: Step,
+        size: u64,
+        timeout: Duration,
+    ) -> Option<Duration> {
+        let call = self.messenger.call_control(peer, ControlRequest::Probe(step, size));
+        self.runtime.run_with_timeout(timeout, call).await?.ok()?
     }
 
     /// The same rule for a member that answers no ping. Returns once this node's successes at `step` are conclusive.
@@ -319,7 +348,9 @@ impl HealthMonitor {
         while !tally.is_conclusive() {
             round_end.await;
             round_end = self.runtime.sleep(MIN_ROUND_DURATION);
-            tally.record_round(self.prober.run_probe(step, MAX_TIMEOUT).await);
+            tally.record_round(
+                self.prober.run_probe(step, MIN_PROBE_BYTES, MAX_TIMEOUT).await.is_some(),
+            );
         }
     }
 }

@@ -17,8 +17,7 @@ use crate::control::{HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_ROUND_DURATION, comput
 pub(crate) struct HeartbeatTimes {
     /// Of the heartbeat that is being written.
     pub start_time: Option<Duration>,
-    /// When the latest one was stored, and how long that took with its repeats.
-    pub end_time: Duration,
+    /// How long the latest one took with its repeats.
     pub latency: Duration,
 }
 
@@ -32,9 +31,8 @@ pub(crate) fn start_heartbeats(store: Store, log: Arc<Log>) -> Arc<Mutex<Heartbe
             let start_time = runtime.get_monotonic_time();
             times.lock().start_time = Some(start_time);
             write_heartbeat(&store, &log, Heartbeat(counter)).await;
-            let end_time = runtime.get_monotonic_time();
-            let latency = end_time.saturating_sub(start_time);
-            *times.lock() = HeartbeatTimes { start_time: None, end_time, latency };
+            *times.lock() =
+                HeartbeatTimes { start_time: None, latency: runtime.get_elapsed_time(start_time) };
             // At most every second heartbeat is early, so that sparse commits add few writes.
             let log_end = async {
                 match is_early {

@@ -4,7 +4,6 @@
 //! log's seal and the manifests' compare-and-swap decide who owns what.
 
 mod announcer;
-mod capacity_monitor;
 mod cluster;
 mod control;
 mod directory;
@@ -14,11 +13,12 @@ mod messenger;
 mod probe;
 mod protocol;
 mod sealer;
+mod slowness;
 mod view;
 mod watcher;
 
 pub use cluster::{Cluster, ClusterServices, Received};
-pub use control::{Capacity, Placement, ShardLoad, ShardRequest, Usage};
+pub use control::{Placement, ShardLoad, ShardRequest, Usage};
 pub use directory::Directory;
 pub use messenger::CallError;
 pub use protocol::encode_reply;

@@ -78,15 +78,15 @@ impl Prober {
         prober
     }
 
-    /// Makes one attempt at `step` with test data, and returns whether it has succeeded within `timeout`.
-    pub async fn run_probe(&self, step: Step, timeout: Duration) -> bool {
+    /// Makes one attempt at `step` with `size` bytes of test data. Returns its duration if it succeeds within `timeout`.
+    pub async fn run_probe(&self, step: Step, size: u64, timeout: Duration) -> Option<Duration> {
         let (store, (method, objects)) = (&self.store, step.get_request_kind());
         let runtime = store.get_runtime();
         let probe = async {
             let (id, incarnation) = (runtime.generate_random_u64(), self.log.get_incarnation());
             let (key, condition) = match objects {
-                Objects::Log => return self.log.probe_slots(method).await,
-                Objects::Blobs => return self.log.probe_blobs(method).await,
+                Objects::Log => return self.log.probe_slots(method, size).await,
+                Objects::Blobs => return self.log.probe_blobs(method, size).await,
                 Objects::Segments => (format_segment_key(incarnation, id), PutCondition::None),
                 Objects::Layers => (format_pack_probe_key(id), PutCondition::None),
                 Objects::Shards => {
@@ -97,10 +97,14 @@ impl Prober {
                     (store.generate_probe_key(HEARTBEAT_PREFIX), PutCondition::None)
                 }
             };
-            store.try_probe(method, &key, condition).await
+            store.try_probe(method, &key, size, condition).await
         };
         self.sweep_signal.notify_one();
-        runtime.run_with_timeout(timeout, probe).await == Some(true)
+        let start_time = runtime.get_monotonic_time();
+        runtime
+            .run_with_timeout(timeout, probe)
+            .await?
+            .then(|| runtime.get_elapsed_time(start_time))
     }
 
     /// Deletes the probes of all nodes some time after each of this node's own. The log's sweep finds the other kinds.

@@ -36,10 +36,7 @@ pub(crate) enum ControlRequest {
         target: IncarnationId,
         address: String,
     },
-    /// The reply is a `PeerReport`.
-    Report,
-    /// The reply is the member's own full announcement, and for a sender that is joining the limited
-    /// capacity of its previous incarnation.
+    /// The reply is the member's own full announcement.
     Exchange(Announcement),
     Announce {
         announcement: Announcement,
@@ -50,8 +47,8 @@ pub(crate) enum ControlRequest {
     Failed(IncarnationId),
     /// Has no effect. Like any request, it is refused unless the member's store has the sender's record.
     CheckSender,
-    /// The reply is whether one attempt at this step has succeeded on the member.
-    Probe(Step),
+    /// The reply is how long one attempt at this step with this many bytes has taken, if it has succeeded.
+    Probe(Step, u64),
     /// The reply has the highest epoch that the member knows for each of these shards.
     FindEpochs(Vec<ShardId>),
 }

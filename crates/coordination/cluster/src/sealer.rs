@@ -130,8 +130,8 @@ impl Sealer {
     ) -> Result<Option<Versioned<NodeRecord>>, ObjectError> {
         let (store, own) = (&self.sealing_store, self.directory.own.incarnation);
         let seal_count = Arc::strong_count(&self.seal_marker) as u32 - 1;
-        if self.directory.own.get_capacity().is_limited() || self.directory.is_suspended() {
-            // A slow or suspended node lets even the busy watchers go first.
+        if self.directory.is_suspended() {
+            // A suspended node lets even the busy watchers go first.
             self.runtime.sleep(CHECK_TIME).await;
         } else if seal_count > 0 {
             self.runtime

@@ -13,9 +13,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::control::{PeerReport, compute_weight_floor, count_spare_members};
+use crate::Usage;
 use crate::messenger::Link;
-use crate::{Capacity, Usage};
 
 /// Each node watches this many responsive members that follow it on the ring.
 pub(crate) const WATCHED_MEMBER_COUNT: usize = 3;
@@ -42,18 +41,33 @@ pub(crate) enum Phase {
     Draining,
 }
 
+/// Why a member is drained for being slow.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Slowness {
+    Store,
+    /// Its processor or its link to the peers also delays the requests that it only forwards.
+    Entry,
+}
+
 /// What a member says of itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct MemberState {
     /// Orders the states of one member, which may arrive in any order.
     pub counter: u64,
     pub phase: Phase,
-    /// Requests executed per second, in all shards and in the busiest.
+    pub request_rate: u32,
+    /// See `ShardLoad`. That of all shards, and of the busiest.
     pub load: u32,
     pub peak_load: u32,
     pub is_saturated: bool,
-    pub capacity: Capacity,
-    pub report: PeerReport,
+    pub slowness: Option<Slowness>,
+    pub log_latency: Duration,
+    /// Of the recent uploads of its log, while the store throttles.
+    pub refused_share: f64,
+    /// How late its latest timer was.
+    pub wake_delay: Duration,
+    /// Of the first reply to its latest round of pings.
+    pub round_trip: Duration,
 }
 
 /// What a member says of itself, and never changes.
@@ -111,12 +125,31 @@ impl Member {
         compute_score(self.address_hash, key)
     }
 
-    pub fn get_load(&self) -> u32 {
+    pub fn get_request_rate(&self) -> u32 {
+        self.state.lock().request_rate
+    }
+
+    pub(crate) fn get_load(&self) -> u32 {
         self.state.lock().load
     }
 
-    pub fn get_capacity(&self) -> Capacity {
-        self.state.lock().capacity
+    pub fn is_slow(&self) -> bool {
+        self.get_slowness().is_some()
+    }
+
+    pub(crate) fn get_slowness(&self) -> Option<Slowness> {
+        self.state.lock().slowness
+    }
+
+    /// Returns what the member adds to a request that it forwards.
+    pub(crate) fn get_entry_delay(&self) -> Duration {
+        let state = self.state.lock();
+        state.wake_delay + state.round_trip
+    }
+
+    /// Returns what the member adds to a commit, whatever the tenant.
+    pub(crate) fn get_delay(&self) -> Duration {
+        self.get_entry_delay() + self.state.lock().log_latency
     }
 
     /// Returns when this node last received the member's state.
@@ -143,8 +176,6 @@ pub struct View {
     orphans: BTreeMap<ShardId, Duration>,
     /// Who should claim the orphans of sealed members.
     assignments: BTreeMap<ShardId, IncarnationId>,
-    /// By address, the capacities of the members that were limited when they were sealed.
-    former_capacities: BTreeMap<String, Capacity>,
 }
 
 impl View {
@@ -157,7 +188,6 @@ impl View {
             owned_shards: BTreeMap::new(),
             orphans: (0..shard_count).map(|shard| (ShardId(shard), now)).collect(),
             assignments: BTreeMap::new(),
-            former_capacities: BTreeMap::new(),
         }
     }
 
@@ -189,48 +219,34 @@ impl View {
 
     /// Returns whether `member` counts toward a majority. One that has never joined does not.
     pub(crate) fn is_voter(&self, member: &Member) -> bool {
-        member.get_phase() != Phase::Joining || self.get_shard_count(member.incarnation) > 0
+        member.get_phase() != Phase::Joining
+            || member.is_slow()
+            || self.get_shard_count(member.incarnation) > 0
     }
 
     /// Returns whether `member` has shards, or may be given some.
     pub(crate) fn is_needed(&self, member: &Member) -> bool {
-        self.get_shard_count(member.incarnation) > 0
-            || member.is_accepting() && member.get_capacity().get_weight() > 0.0
+        self.get_shard_count(member.incarnation) > 0 || member.is_accepting()
     }
 
-    /// Returns the capacity of the previous incarnation at `address`, if it was limited.
-    pub(crate) fn find_former_capacity(&self, address: &str) -> Option<Capacity> {
-        let members = self.get_members().filter(|member| member.address == address);
-        let capacity = members.map(|member| member.get_capacity()).find(Capacity::is_limited);
-        capacity.or_else(|| self.former_capacities.get(address).copied())
-    }
-
-    pub(crate) fn list_capacities(&self) -> Vec<Capacity> {
-        let members = self.get_members().filter(|member| member.is_accepting());
-        members.map(|member| member.get_capacity()).collect()
-    }
-
-    /// Returns the least weight of an accepting member. It is above 0 only if too many are limited, because
-    /// they found themselves slow at the same moment, or because others have left.
-    pub(crate) fn get_weight_floor(&self) -> f64 {
-        compute_weight_floor(self.list_capacities().iter().map(Capacity::get_weight).collect())
-    }
-
-    /// Returns whether one more member may give up load.
-    pub(crate) fn allows_slow_member(&self) -> bool {
-        let capacities = self.list_capacities();
-        let limited_count = capacities.iter().filter(|capacity| capacity.is_limited()).count();
-        limited_count < count_spare_members(capacities.len())
+    /// A tenth of the members may be drained for being slow, or up to three as a minority. Of too many, the last return.
+    pub(crate) fn allows_slowness(&self, own: &Member) -> bool {
+        let is_counted = |member: &&Arc<Member>| {
+            member.is_accepting() || member.is_slow() || member.incarnation == own.incarnation
+        };
+        let member_count = self.get_members().filter(is_counted).count();
+        let preceding = self.get_members().filter(|member| {
+            member.is_slow() && (member.incarnation < own.incarnation || !own.is_slow())
+        });
+        preceding.count() < (member_count.saturating_sub(1) / 2).min(3).max(member_count / 10)
     }
 
     /// Returns those of the accepting members.
     pub fn list_usages(&self) -> Vec<Usage> {
-        let weight_floor = self.get_weight_floor();
         let get_usage = |member: &Arc<Member>| {
             let state = member.state.lock();
             (state.phase == Phase::Accepting).then(|| Usage {
                 member: member.incarnation,
-                weight: state.capacity.get_weight().max(weight_floor),
                 shard_count: self.get_shard_count(member.incarnation),
                 load: state.load.into(),
                 peak_load: state.peak_load.into(),
@@ -257,7 +273,7 @@ impl View {
     pub fn find_preferred_member(&self, shard: ShardId) -> Option<&Arc<Member>> {
         self.find_assigned_member(shard).or_else(|| {
             let members = self.get_members().filter(|member| member.is_accepting());
-            members.max_by_key(|member| compute_rank(member, shard.0.into()))
+            members.max_by_key(|member| member.compute_score(shard.0.into()))
         })
     }
 
@@ -274,7 +290,7 @@ impl View {
         self.get_member(*self.assignments.get(&shard)?).filter(|member| member.is_accepting())
     }
 
-    /// All nodes must agree without a message. So the only inputs are the weights, which are broadcast,
+    /// All nodes must agree without a message. So the only inputs are the phases, which are broadcast,
     /// and not counts and loads, of which their views differ. A shard goes to its first member by rendezvous
     /// hashing that is below its share, so few change their standby when a member or a shard is added.
     /// The members in the owner's zone may fail with it, so they get shards only if no other can.
@@ -289,15 +305,12 @@ impl View {
         let is_in_other_zone = |usage: &Usage| {
             owner_zone.is_none() || self.members[&usage.member].get_zone() != owner_zone
         };
-        if members.iter().any(|usage| usage.weight > 0.0 && is_in_other_zone(usage)) {
+        if members.iter().any(is_in_other_zone) {
             members.retain(is_in_other_zone);
         }
-        let total_weight: f64 = members.iter().map(|usage| usage.weight).sum();
-        let get_share = |usage: &Usage| {
-            let share = if total_weight > 0.0 { usage.weight / total_weight } else { 1.0 };
-            (&self.members[&usage.member], share * shards.len() as f64)
-        };
-        let mut shares: Vec<_> = members.iter().map(get_share).collect();
+        let share = shards.len() as f64 / members.len() as f64;
+        let mut shares: Vec<_> =
+            members.iter().map(|usage| (&self.members[&usage.member], share)).collect();
         let choose_successor = |shard: &ShardId| {
             let (member, share) = shares.iter_mut().max_by_key(|(member, share)| {
                 (*share >= 1.0, *share > 0.0, member.compute_score(shard.0.into()))
@@ -328,9 +341,9 @@ impl View {
 
     /// Returns whether at most `rank` accepting members rank before `incarnation` for `key`.
     pub fn is_within_rank(&self, incarnation: IncarnationId, key: u64, rank: usize) -> bool {
-        let own_rank = self.get_member(incarnation).map(|member| compute_rank(member, key));
+        let own_rank = self.get_member(incarnation).map(|member| member.compute_score(key));
         let mut preceding = (self.get_members())
-            .filter(|member| Some(compute_rank(member, key)) > own_rank && member.is_accepting());
+            .filter(|member| Some(member.compute_score(key)) > own_rank && member.is_accepting());
         preceding.nth(rank).is_none()
     }
 
@@ -368,11 +381,6 @@ impl View {
         let member = self.members.remove(&incarnation);
         if let Some(member) = &member {
             member.sealed.cancel();
-            if member.get_capacity().is_limited() {
-                self.former_capacities.insert(member.address.clone(), member.get_capacity());
-            } else if member.get_phase() != Phase::Joining {
-                self.former_capacities.remove(&member.address);
-            }
         }
         let mut shards = self.owned_shards.remove(&incarnation).unwrap_or_default();
         let shard_count = shards.len();
@@ -409,11 +417,6 @@ impl View {
         let shards = self.owned_shards.get(&owner).into_iter().flatten();
         shards.map(|&shard| (shard, self.get_route(shard).epoch)).collect()
     }
-}
-
-/// A member with a higher rank comes first.
-fn compute_rank(member: &Member, key: u64) -> (bool, u64) {
-    (!member.get_capacity().is_limited(), member.compute_score(key))
 }
 
 pub(crate) fn compute_score(seed: u64, key: u64) -> u64 {

@@ -13,7 +13,6 @@ use futures::future::{join, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::capacity_monitor::CapacityMonitor;
 use crate::control::{
     CHECK_TIME, FailureDetector, HEARTBEAT_INTERVAL, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT,
     PING_INTERVAL, PingResult, ROUND_COUNT, Votes,
@@ -29,9 +28,9 @@ use crate::{CallError, Directory, Member};
 /// The most members that a node watches or polls. The ring order is random, so they are a sample.
 const MAX_SAMPLE_SIZE: usize = 48;
 
-type Watches = BTreeMap<IncarnationId, Arc<Watch>>;
+pub(crate) type Watches = BTreeMap<IncarnationId, Arc<Watch>>;
 
-struct Watch {
+pub(crate) struct Watch {
     member: Arc<Member>,
     detector: Mutex<FailureDetector>,
     is_checking: AtomicBool,
@@ -42,7 +41,6 @@ pub(crate) struct Watcher {
     pub directory: Arc<Directory>,
     pub messenger: Arc<Messenger>,
     pub health_monitor: Arc<HealthMonitor>,
-    pub capacity_monitor: Arc<CapacityMonitor>,
     pub sealer: Arc<Sealer>,
     /// `None` if the last ping got a reply, or no voter is watched.
     pub silence: Mutex<Option<Silence>>,
@@ -72,13 +70,11 @@ impl Watcher {
         })
     }
 
-    pub async fn watch_successors(self: Arc<Self>) {
-        let mut watches = Watches::new();
-        loop {
-            watches = self.select_watches(watches);
-            self.runtime.spawn(Pool::Log, self.clone().ping_watched_members(watches.clone()));
-            self.runtime.sleep(PING_INTERVAL).await;
-        }
+    /// Call it once in each `PING_INTERVAL`, with its previous result.
+    pub fn start_pings(self: &Arc<Self>, previous_watches: Watches) -> Watches {
+        let watches = self.select_watches(previous_watches);
+        self.runtime.spawn(Pool::Log, self.clone().ping_watched_members(watches.clone()));
+        watches
     }
 
     /// Each member that is late widens the set, so that many simultaneous failures are found in a few
@@ -131,7 +127,9 @@ impl Watcher {
             self.start_due_check(&watch);
             if result.is_reply() && !std::mem::replace(&mut has_reply, true) {
                 *self.silence.lock() = None;
-                self.capacity_monitor.record_round_trip(now.saturating_sub(send_time), now);
+                self.directory
+                    .own
+                    .update_state(|state| state.round_trip = now.saturating_sub(send_time));
             }
         }
     }

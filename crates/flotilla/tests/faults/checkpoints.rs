@@ -50,8 +50,7 @@ async fn recover_long_chain(commit_count: usize) -> Result<()> {
     workload.payload_bytes = 16..64;
     let mut fixture = Fixture::start_idle(configure_cluster(3), workload).await?;
     let (victim, survivors) = fixture.select_victim().await?;
-    let layers = build_upload_fault(FaultEffect::Hold, KeyClass::Layers);
-    let layers = fixture.add_fault(layers.with_caller(&victim.access_key_id)).await?;
+    let layers = fixture.hold_snapshots(&victim).await?;
     let client = fixture.create_client(slice::from_ref(&victim));
     let commit = |_| fixture.workload.run_operation_on(&client, OperationKind::Write, 0);
     let outcomes = stream::iter(0..commit_count).map(commit).buffer_unordered(64);

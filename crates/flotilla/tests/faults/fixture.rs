@@ -149,6 +149,18 @@ impl Fixture {
         self.cluster.get_store().add_fault(fault).await
     }
 
+    /// Holds the uploads of packs by `node`. Every node's probes of packs hang too, so `node` keeps its shards.
+    pub async fn hold_snapshots(&self, node: &Node) -> Result<FaultId> {
+        let fault = build_upload_fault(FaultEffect::Hold, KeyClass::Layers);
+        for peer in self.cluster.get_nodes().iter().filter(|peer| peer.index != node.index) {
+            let probes = fault
+                .clone()
+                .with_key_prefix(format!("{}/layers/0/0/", flotilla_testkit::STORE_PREFIX));
+            self.add_fault(probes.with_caller(&peer.access_key_id)).await?;
+        }
+        self.add_fault(fault.with_caller(&node.access_key_id)).await
+    }
+
     /// Waits until the fault has affected `count` requests.
     pub async fn wait_for_triggers(&self, id: FaultId, count: u64) -> Result<()> {
         wait_until("the store fault is triggered", || async {

@@ -99,8 +99,7 @@ async fn h3_paused_node_with_checkpoints_behind_wakes_and_keeps_uploading() -> R
     let mut fixture = Fixture::start(config).await?;
     let (victim, survivors) = fixture.select_victim().await?;
     let incarnation = get_incarnation(&victim).await?;
-    let layers = build_upload_fault(FaultEffect::Hold, KeyClass::Layers);
-    let layers = fixture.add_fault(layers.with_caller(&victim.access_key_id)).await?;
+    let layers = fixture.hold_snapshots(&victim).await?;
 
     // The victim must stop accepting writes, so that its successors have bounded work.
     let client =

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +42,8 @@ pub(crate) struct Balancer {
     leaving_shards: Mutex<BTreeSet<ShardId>>,
     /// Those whose last move has failed, as with an open transaction. Others are tried first.
     failed_shards: Mutex<BTreeSet<ShardId>>,
+    /// Whether this node's last round has asked for shards, and has not been refused.
+    is_filling: AtomicBool,
 }
 
 impl Balancer {
@@ -61,6 +64,7 @@ impl Balancer {
             loads,
             leaving_shards,
             failed_shards,
+            is_filling: AtomicBool::new(false),
         });
         balancer.runtime.spawn(Pool::Background, balancer.clone().measure_loads(store));
         balancer.runtime.spawn(Pool::Background, balancer.clone().balance_shards());
@@ -72,18 +76,20 @@ impl Balancer {
             let start_time = self.runtime.get_monotonic_time();
             self.runtime.sleep(ROUND_INTERVAL).await;
             let shards = self.shards.get_all();
-            let counts = shards.iter().map(|shard| (shard.id, shard.take_request_count()));
+            let works = shards.iter().map(|shard| (shard.id, shard.activity.take_work()));
             let interval = self.runtime.get_elapsed_time(start_time);
-            self.loads.lock().record_counts(counts, interval);
-            self.loads.lock().record_backlog(store.is_backlog_awaited(), interval);
+            let delayed_share = self.cluster.get_delayed_share();
+            self.loads.lock().record_work(works, interval);
+            self.loads.lock().record_pressure(store.is_backlog_awaited(), delayed_share, interval);
             self.publish_load();
         }
     }
 
     fn publish_load(&self) {
         let usage = self.compute_usage(&self.list_shard_loads());
-        self.cluster.publish_usage(&usage);
-        metrics::gauge!("flotilla_load_requests_per_second").set(usage.load);
+        let request_rate = self.loads.lock().get_request_rate();
+        self.cluster.publish_usage(&usage, request_rate as u32);
+        metrics::gauge!("flotilla_load_requests_per_second").set(request_rate);
     }
 
     pub(super) fn list_shard_loads(&self) -> Vec<ShardLoad> {
@@ -95,7 +101,6 @@ impl Balancer {
         let loads = shards.iter().map(|(_, load)| *load);
         Usage {
             member: self.cluster.own.incarnation,
-            weight: self.cluster.get_own_weight(),
             shard_count: shards.len() as u32,
             load: loads.clone().fold(0.0, |sum, load| sum + load),
             peak_load: loads.fold(0.0, f64::max),
@@ -115,13 +120,18 @@ impl Balancer {
         Placement::new(usages, self.shard_count, self.base_load)
     }
 
+    pub(super) fn is_filling(&self) -> bool {
+        self.is_filling.load(Ordering::Relaxed)
+    }
+
     async fn balance_shards(self: Arc<Self>) {
         loop {
             self.runtime.sleep_with_jitter(ROUND_INTERVAL).await;
             let own = self.compute_usage(&self.list_shard_loads());
             let is_recent = |time: &Duration| self.runtime.get_elapsed_time(*time) < CLAIM_TIMEOUT;
             let expects_claims = self.cluster.get_view().get_orphans().values().any(is_recent);
-            if !self.cluster.own.is_accepting() || own.weight == 0.0 || expects_claims {
+            self.is_filling.store(false, Ordering::Relaxed);
+            if !self.cluster.own.is_accepting() || expects_claims {
                 continue;
             }
             let (placement, seed) =
@@ -133,7 +143,11 @@ impl Balancer {
                 self.cluster.exchange_announcements(&receiver).await;
             }
             // A move costs many store requests, and an imbalance can wait.
-            if !self.cluster.is_receiving() || self.cluster.is_store_throttled() {
+            // A node whose commits are late may be about to be drained.
+            if !self.cluster.own.is_accepting()
+                || self.cluster.is_store_throttled()
+                || self.cluster.get_delayed_share() > 0.25
+            {
                 continue;
             }
             let is_fresh = |donor| {
@@ -143,8 +157,10 @@ impl Balancer {
             };
             let requests = placement.plan_requests(&own, is_fresh, seed).into_iter();
             let calls = requests.map(|(donor, request)| self.request_shards(donor, request));
+            self.is_filling.store(calls.len() > 0, Ordering::Relaxed);
             let counts = join_all(calls).await;
             if !counts.is_empty() && counts.iter().all(Option::is_none) {
+                self.is_filling.store(false, Ordering::Relaxed);
                 self.runtime.sleep(REFUSAL_DELAY).await;
             }
         }
@@ -175,8 +191,11 @@ impl Balancer {
         };
         let mut shards = self.select_leaving_shards(&request, &receiver);
         let moves = shards.iter().map(|(shard, _)| (*shard, Some(receiver.clone()))).collect();
-        let reason =
-            if self.loads.lock().is_saturated() { MoveReason::Relief } else { MoveReason::Balance };
+        let reason = if self.loads.lock().has_waiting_writes() {
+            MoveReason::Relief
+        } else {
+            MoveReason::Balance
+        };
         let moved_shards: BTreeSet<_> =
             mover.move_shards(moves, reason).await.into_iter().collect();
         shards.retain(|(shard, _)| {

@@ -42,7 +42,8 @@ impl Node {
             let current_members = self.cluster.get_view().get_failed_members().clone();
             current_members.difference(&failed_members).for_each(|id| self.prepare_orphans(*id));
             failed_members = current_members;
-            if self.cluster.own.is_accepting() && !self.ownership.has_known_all_owners() {
+            let has_joined = self.cluster.own.is_accepting() || self.cluster.is_suspended();
+            if has_joined && !self.ownership.has_known_all_owners() {
                 let view = self.cluster.get_view();
                 let failures = self.ownership.failures.lock();
                 let is_complete =
@@ -228,7 +229,7 @@ impl Node {
         match outcome {
             Ok(ClaimOutcome::Claimed(shard)) => {
                 self.shards.insert(shard.clone());
-                self.cluster.announce_shards(vec![(id, shard.epoch)]);
+                self.cluster.announce_claim(id, shard.epoch, shard.get_backlog_bytes());
                 self.prefetch_claimed_shard(&shard);
             }
             Ok(ClaimOutcome::Owned { owner, epoch }) => {

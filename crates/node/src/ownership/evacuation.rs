@@ -1,4 +1,4 @@
-//! Moves the shards of a node that is shutting down, is suspended, or is slower than its peers, all at once.
+//! Moves the shards of a node that is shutting down or is suspended, all at once.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -50,29 +50,17 @@ impl Balancer {
         }
     }
 
-    /// Gives away what exceeds this node's share once it has found that it is slow. If it has a share
-    /// nevertheless, later changes are left to balancing. A suspended node gives away all.
+    /// Gives away all shards while this node is suspended.
     pub async fn shed_shards(self: Arc<Self>, mover: impl ShardMover) {
-        let mut has_shed = false;
         loop {
             let change = self.cluster.wait_for_change(SHEDDING_RETRY_DELAY);
-            let is_slow = self.cluster.own.is_accepting()
-                && self.cluster.own.get_capacity().get_weight() == 0.0;
-            let is_suspended = self.cluster.is_suspended();
-            if is_suspended || is_slow && (!has_shed || self.cluster.get_own_weight() == 0.0) {
-                let mut surplus = self.list_shard_loads();
-                if !is_suspended {
-                    let own = self.compute_usage(&surplus);
-                    surplus = self.create_placement(&[own]).select_surplus(&own, surplus);
-                }
-                has_shed = surplus.is_empty();
-                if self.move_shards(&mover, surplus, MoveReason::Shed).await {
-                    self.runtime.sleep(RETRY_DELAY).await;
-                    continue;
-                }
+            if self.cluster.is_suspended()
+                && self.move_shards(&mover, self.list_shard_loads(), MoveReason::Shed).await
+            {
+                self.runtime.sleep(RETRY_DELAY).await;
+            } else {
+                change.await;
             }
-            has_shed &= is_slow;
-            change.await;
         }
     }
 
@@ -115,7 +103,7 @@ impl Balancer {
             failed_receivers.push(member);
             self.runtime.sleep(RETRY_DELAY).await;
             let find_receiver =
-                |excluded| self.assign_shards(vec![shard], reason, excluded).remove(&shard.0);
+                |excluded| self.assign_shards(vec![shard], excluded).remove(&shard.0);
             receiver = find_receiver(&failed_receivers).or_else(|| find_receiver(&[]));
         }
         tracing::debug!(shard = %shard.0, ?reason, ?failed_receivers, "no member has taken a shard");
@@ -126,14 +114,11 @@ impl Balancer {
     fn assign_shards(
         &self,
         shards: Vec<ShardLoad>,
-        reason: MoveReason,
         excluded: &[IncarnationId],
     ) -> BTreeMap<ShardId, IncarnationId> {
         let mut usages = self.cluster.get_view().list_usages();
         usages.retain(|usage| {
-            usage.member != self.cluster.own.incarnation
-                && !excluded.contains(&usage.member)
-                && (reason == MoveReason::Drain || usage.weight > 0.0)
+            usage.member != self.cluster.own.incarnation && !excluded.contains(&usage.member)
         });
         self.create_placement_among(usages).assign_shards(shards).into_iter().collect()
     }

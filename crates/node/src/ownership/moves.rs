@@ -29,7 +29,6 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 const SUSPENSION_LOG_LATENCIES: u32 = 10;
 const SUSPENSION_TIME_RANGE: Range<Duration> =
     Duration::from_millis(50)..Duration::from_millis(200);
-const WEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,11 +193,12 @@ impl Node {
         let request = PeerRequest::PrepareShard(Preparation { shard: shard.id, log, is_shedding });
         let call = self.cluster.call::<Option<()>>(target, &request, Bytes::new());
         // A target that turns out to be slow would keep the shard from another one for the whole timeout.
-        let get_weight = || target.get_capacity().get_weight();
-        let (initial_weight, call) = (get_weight(), self.runtime.run_with_timeout(timeout, call));
+        let call = self.runtime.run_with_timeout(timeout, call);
         let slowdown = async {
-            while get_weight() >= initial_weight {
-                self.runtime.sleep(WEIGHT_POLL_INTERVAL).await;
+            while let change = self.cluster.wait_for_change(timeout)
+                && !target.is_slow()
+            {
+                change.await;
             }
         };
         match select(pin!(call), pin!(slowdown)).await {

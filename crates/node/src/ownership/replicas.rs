@@ -23,7 +23,7 @@ pub(super) const MAX_CONCURRENT_PREPARATIONS: usize = 8;
 pub(crate) struct Preparation {
     pub shard: ShardId,
     pub log: InheritedLog,
-    /// The sender sheds its shards, and the receiver may not know its weight yet.
+    /// The sender sheds its shards, and the receiver may have the same fault.
     pub is_shedding: bool,
 }
 
@@ -53,7 +53,7 @@ impl Node {
     /// The receiving side of `prepare_target`. `None` is a refusal.
     pub(crate) async fn prepare_replica(self: &Arc<Self>, preparation: Preparation) -> Option<()> {
         let Preparation { shard: id, log, is_shedding } = preparation;
-        if id.0 >= self.shard_count || !self.cluster.is_receiving() {
+        if id.0 >= self.shard_count || !self.cluster.own.is_accepting() {
             return None;
         }
         let shared = self.ownership.replicas.open_replica(id, self.runtime.get_monotonic_time());
@@ -69,7 +69,7 @@ impl Node {
             Some(_) => None,
         };
         let owner = self.cluster.get_member(log.incarnation);
-        let is_urgent = owner.is_none_or(|owner| owner.get_capacity().is_limited());
+        let is_urgent = is_shedding || owner.is_none();
         let context = self.context.clone();
         let preparation = async move {
             let replay = prepare_shard(&context, id, stored.take(), &log, is_urgent);

@@ -166,6 +166,10 @@ impl Node {
             let WorkingSets { sets, permits } = &node.ownership.working_sets;
             let prefetch = async {
                 let _permit = permits[purpose as usize].0.acquire().await;
+                // The shards that move to this node need its link first.
+                while purpose == Purpose::Standby && node.balancer.is_filling() {
+                    node.runtime.sleep(WARMING_INTERVAL).await;
+                }
                 let (_, set) = sets.lock().get(&id).cloned().unwrap_or_default();
                 node.context.page_store.fetch_working_set(&set, TrafficClass::Deferrable).await;
             };

@@ -1,7 +1,5 @@
 //! Large records, which are uploaded beside the log so that they do not delay its batches.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use flotilla_format::keys::format_blob_keys;
 use flotilla_format::{BlobPart, BlobRef, DatabaseId, LogEntry, Payload, StoredFormat};
@@ -17,18 +15,6 @@ use crate::salvage::find_restored_payload;
 const MAX_INLINE_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_PARTS: usize = 6;
-
-/// Removes its entry of `LogState::blob_uploads`, also if the upload is cancelled.
-struct BlobUpload<'a> {
-    log: &'a Log,
-    key: (Duration, u64),
-}
-
-impl Drop for BlobUpload<'_> {
-    fn drop(&mut self) {
-        self.log.state.lock().blob_uploads.remove(&self.key);
-    }
-}
 
 impl Log {
     /// Returns the payload for an encoded record. If it is a blob, the caller must upload it before
@@ -50,8 +36,6 @@ impl Log {
             .with_class(TrafficClass::Awaited)
             .with_fairness_key(database_id.0 as u64);
         let buckets = &BucketSet::from_current(store).into_blob_buckets();
-        let upload = BlobUpload { log: self, key: (self.runtime.get_monotonic_time(), blob.id) };
-        self.state.lock().blob_uploads.insert(upload.key);
         stream::iter(format_blob_keys(blob).enumerate())
             .for_each_concurrent(MAX_CONCURRENT_PARTS, |(index, key)| {
                 let end = record_bytes.len().min((index + 1) * PART_BYTES);
@@ -59,12 +43,6 @@ impl Log {
                 async move { buckets.put_object(&key, part.encode()).await }
             })
             .await;
-    }
-
-    /// Returns the age of the oldest blob upload in progress.
-    pub fn get_blob_upload_time(&self) -> Duration {
-        let oldest_upload = self.state.lock().blob_uploads.first().copied();
-        oldest_upload.map_or(Duration::ZERO, |(time, _)| self.runtime.get_elapsed_time(time))
     }
 
     /// Leaves `blob` to the sweep for orphans, or with a history to the expiry of the next segments.

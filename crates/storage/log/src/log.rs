@@ -40,8 +40,6 @@ pub(crate) struct LogState {
     pub progress_time: Duration,
     /// The blobs that an upload, an entry or a segment still needs.
     pub live_blob_ids: BTreeSet<u64>,
-    /// The start time and the id of each blob upload in progress.
-    pub blob_uploads: BTreeSet<(Duration, u64)>,
 }
 
 /// Removes the waiters that have left before the vector grows, since an outage wakes none.
@@ -110,7 +108,6 @@ impl Log {
                 locations: Locations::default(),
                 progress_time: Duration::ZERO,
                 live_blob_ids: BTreeSet::new(),
-                blob_uploads: BTreeSet::new(),
             }),
             runtime: runtime.clone(),
             incarnation,

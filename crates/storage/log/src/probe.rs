@@ -5,16 +5,22 @@ use std::time::Duration;
 use flotilla_format::BlobRef;
 use flotilla_format::keys::{LOG_PREFIX, format_blob_keys};
 use flotilla_runtime::Pool;
-use flotilla_store::{Latencies, Method, Progress, PutCondition};
+use flotilla_store::{Latencies, Method, Progress, PutCondition, Store};
 
 use crate::Log;
 use crate::quorum::{BucketSet, Member};
 
 impl BucketSet {
-    async fn try_probe(&self, method: Method, key: String, condition: PutCondition) -> bool {
+    async fn try_probe(
+        &self,
+        method: Method,
+        key: String,
+        size: u64,
+        condition: PutCondition,
+    ) -> bool {
         let probe = |member: &Member| {
             let (store, key, condition) = (member.store.clone(), key.clone(), condition.clone());
-            async move { store.try_probe(method, &key, condition).await }
+            async move { store.try_probe(method, &key, size, condition).await }
         };
         self.request_quorum(self.quorum_size, probe).await
     }
@@ -22,25 +28,41 @@ impl BucketSet {
 
 impl Log {
     /// Makes one attempt to write, and for `Method::Get` also to read, an object like a batch.
-    pub async fn probe_slots(&self, method: Method) -> bool {
+    pub async fn probe_slots(&self, method: Method, size: u64) -> bool {
         let key = self.log_store.generate_probe_key(LOG_PREFIX);
-        self.buckets.try_probe(method, key, PutCondition::Absent).await
+        self.buckets.try_probe(method, key, size, PutCondition::Absent).await
     }
 
     /// Like `probe_slots`, for a blob.
-    pub async fn probe_blobs(&self, method: Method) -> bool {
+    pub async fn probe_blobs(&self, method: Method, size: u64) -> bool {
         let buckets = self.buckets.clone().into_blob_buckets();
-        buckets.try_probe(method, self.generate_unused_blob_key(), PutCondition::None).await
+        buckets.try_probe(method, self.generate_unused_blob_key(), size, PutCondition::None).await
     }
 
-    /// Returns that of the downloads under `prefix` from all buckets, of which any one has the object.
-    pub fn get_download_progress(&self, prefix: &str) -> Progress {
+    /// See `Store::get_progress`. An upload needs a quorum, and a download any bucket that has the object.
+    pub fn get_progress(&self, method: Method, prefix: &str, size: u64) -> Progress {
+        let get_progress = |store: &Store| store.get_progress(method, prefix, size);
+        if method == Method::Put {
+            let overdue_size =
+                self.buckets.select_quorum_value(|store| get_progress(store).overdue_size);
+            return Progress { overdue_size, success_count: 0 };
+        }
         let members = self.buckets.list_with_main_bucket().into_iter();
-        let progresses = members.map(|member| member.store.get_progress(Method::Get, prefix));
-        progresses.fold(Progress::default(), |sum, progress| Progress {
-            is_overdue: sum.is_overdue || progress.is_overdue,
-            success_count: sum.success_count + progress.success_count,
-        })
+        members.map(|member| get_progress(&member.store)).fold(
+            Progress::default(),
+            |sum, progress| Progress {
+                overdue_size: sum.overdue_size.max(progress.overdue_size),
+                success_count: sum.success_count + progress.success_count,
+            },
+        )
+    }
+
+    /// See `Store::get_refused_share`.
+    pub fn get_refused_share(&self) -> f64 {
+        // Positive numbers have the order of their bits.
+        f64::from_bits(
+            self.buckets.select_quorum_value(|store| store.get_refused_share().to_bits()),
+        )
     }
 
     /// Returns those of an upload to a quorum.
@@ -55,7 +77,7 @@ impl Log {
     }
 
     /// Returns the key of a blob that no record refers to. `sweep_orphans` finds any that remains.
-    pub fn generate_unused_blob_key(&self) -> String {
+    fn generate_unused_blob_key(&self) -> String {
         let (incarnation, id) = (self.incarnation, self.runtime.generate_random_u64());
         format_blob_keys(BlobRef { incarnation, id, part_count: 1 }).collect()
     }

@@ -1,7 +1,7 @@
-//! Lets a move find a moment in which a shard runs no SQL request.
+//! Lets a move find a moment in which a shard runs no SQL request, and counts the work for placement.
 
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use tokio::sync::Notify;
 
@@ -12,6 +12,13 @@ pub struct Activity {
     continuation_count: AtomicUsize,
     is_suspended: AtomicBool,
     resume_signal: Notify,
+    request_count: AtomicU64,
+    record_bytes: AtomicU64,
+}
+
+pub struct Work {
+    pub request_count: u64,
+    pub record_bytes: u64,
 }
 
 /// Counts as a running request until it is dropped.
@@ -43,6 +50,21 @@ impl Activity {
             drop(guard);
             resumption.await;
         }
+    }
+
+    pub(crate) fn count_request(&self) {
+        self.request_count.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn count_record(&self, record_bytes: u64) {
+        self.record_bytes.fetch_add(record_bytes, Relaxed);
+    }
+
+    /// Returns that since the last call.
+    pub fn take_work(&self) -> Work {
+        let [request_count, record_bytes] =
+            [&self.request_count, &self.record_bytes].map(|counter| counter.swap(0, Relaxed));
+        Work { request_count, record_bytes }
     }
 
     pub fn suspend_requests(&self) -> SuspensionGuard<'_> {

@@ -179,6 +179,7 @@ impl Shard {
             );
             self.context.new_record_bytes.fetch_add(commit.record_bytes, Ordering::Relaxed);
             database.metadata.record_commit(commit.unix_time_ms, commit.record_bytes);
+            self.activity.count_record(commit.record_bytes);
             database.add_logged_version(lsn, commit.version);
             let page_bytes = contents.backlog.count_pages(database);
             self.context.new_page_bytes.fetch_add(page_bytes, Ordering::Relaxed);

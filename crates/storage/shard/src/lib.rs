@@ -26,7 +26,7 @@ mod snapshot;
 mod snapshot_policy;
 mod watermark;
 
-pub use activity::Activity;
+pub use activity::{Activity, Work};
 pub use catalog::{DatabaseCursor, DatabaseLease};
 pub use claim::{ClaimOutcome, claim_shard, prepare_orphan, prepare_shard};
 pub use collection::collect_sealed_log;

@@ -95,7 +95,6 @@ pub struct Shard {
     pub(crate) compaction: Compaction,
     pub(crate) history: Mutex<HistoryState>,
     pub(crate) snapshot_count: AtomicU64,
-    request_count: AtomicU64,
 }
 
 impl ShardState {
@@ -143,7 +142,6 @@ impl Shard {
             compaction: Compaction::default(),
             history: Mutex::default(),
             snapshot_count: AtomicU64::new(0),
-            request_count: AtomicU64::new(0),
         })
     }
 
@@ -170,13 +168,13 @@ impl Shard {
         self.snapshot_count.load(Ordering::Relaxed)
     }
 
-    pub fn count_request(&self) {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
+    /// Returns the bytes that a snapshot would free.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.state.lock().contents.backlog.get_bytes()
     }
 
-    /// Returns the number of requests since the last call.
-    pub fn take_request_count(&self) -> u64 {
-        self.request_count.swap(0, Ordering::Relaxed)
+    pub fn count_request(&self) {
+        self.activity.count_request();
     }
 
     /// Returns the database, and the LSN of the record that gave it its settings.

@@ -19,8 +19,8 @@ pub(crate) use self::hedging::MAX_RETRY_DELAY;
 use self::hedging::STALL_TIMEOUT;
 pub use self::limits::Method;
 use self::limits::RequestLimits;
-pub use self::progress::Progress;
 use self::progress::ProgressTable;
+pub use self::progress::{MIN_PROBE_BYTES, Progress};
 use self::throttle::Throttle;
 use crate::deletion::DeletionQueue;
 use crate::link::{Backlog, Link};
@@ -149,11 +149,6 @@ impl Store {
         self.shared.link.record_demand(new_bytes, backlog);
     }
 
-    /// Returns the recent bytes per second of `record_upload_demand`.
-    pub fn get_upload_demand(&self) -> u64 {
-        self.shared.link.get_demand()
-    }
-
     /// Stops all paced transfers for `duration`, which shows whether they are what delays the log.
     pub fn suspend_paced_transfers(&self, duration: Duration) {
         self.shared.link.suspend_transfers(duration);
@@ -172,6 +167,11 @@ impl Store {
     /// Returns the minimum time between log uploads, or `None` unless the store is throttling.
     pub fn get_request_spacing(&self) -> Option<Duration> {
         self.shared.throttle.lock().get_spacing(self.runtime.get_monotonic_time())
+    }
+
+    /// Returns the share of the recent requests that were refused, or 0 unless the store is throttling.
+    pub fn get_refused_share(&self) -> f64 {
+        self.get_request_spacing().unwrap_or_default().div_duration_f64(throttle::MAX_SPACING)
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -257,6 +257,7 @@ impl Store {
             && now
                 > std::mem::replace(&mut *self.shared.last_success_time.lock(), now) + STALL_TIMEOUT
         {
+            self.shared.progress.record_outage_end(now);
             self.shared.outage_end_signal.notify_waiters();
         }
         result

@@ -15,7 +15,9 @@ mod traffic;
 pub use backend::{
     ObjectEntry, ObjectVersion, PutCondition, StoreBackend, StoreBackends, StoreError, StoredObject,
 };
-pub use client::{MAX_SMALL_BYTES, Method, Progress, PutOutcome, Store, try_put_if};
+pub use client::{
+    MAX_SMALL_BYTES, MIN_PROBE_BYTES, Method, Progress, PutOutcome, Store, try_put_if,
+};
 pub use latency::Latencies;
 use latency::LatencyTracker;
 pub use link::{Backlog, CompactionDemand};

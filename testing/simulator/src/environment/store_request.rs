@@ -43,6 +43,11 @@ impl StoreRequest {
         self.is_request_for(Method::Put, MANIFEST_PREFIX) && !self.key.contains(PROBE_NAME_PREFIX)
     }
 
+    /// Returns whether it uploads under `prefix`, and not the zeros of a probe.
+    pub fn is_real_upload(&self, prefix: &str) -> bool {
+        self.is_request_for(Method::Put, prefix) && self.body.iter().any(|byte| *byte != 0)
+    }
+
     /// Returns the key's first component, which names the kind of object.
     pub fn get_directory(&self) -> &str {
         self.key.split_once('/').map_or(&self.key, |(directory, _)| directory)

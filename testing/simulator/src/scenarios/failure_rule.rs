@@ -9,11 +9,13 @@ use flotilla_checker::{OperationKind, get_database_name};
 use flotilla_node::Operation;
 use futures::future::join_all;
 
-use super::script::{measure_duration, require_duration, require_success, run_script};
+use super::script::{
+    measure_duration, require_duration, require_success, run_script, wait_for_match,
+};
 use crate::client::{Target, create_request};
 use crate::cluster::{Cluster, ClusterConfig};
 use crate::environment::{Effect, Method, Phase, StoreRequest};
-use crate::executor::{random, sleep, start_task};
+use crate::executor::{random, sleep, start_task, wait_until};
 use crate::failure::{Failure, require};
 
 /// With the standard latency, a request takes 40-60 ms.
@@ -168,6 +170,61 @@ pub async fn run_shared_fault_of_one_kind() -> Result<(), Failure> {
         result.map(drop)
     })
     .await
+}
+
+/// One node's uploads of segments or of packs hang. It must have given away its shards within 3 s.
+pub async fn run_hanging_paced_uploads() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 6, 12);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (owner, prefix) =
+            (cluster.find_owner(0)?, random::choose_item(&["segments/", "layers/"]));
+        let hang = cluster.hold_requests(owner.index, Method::Put, prefix);
+        let writes = start_writes(cluster, Target::Any);
+        wait_for_match(&hang).await?;
+        let is_drained =
+            wait_until(Duration::from_secs(3), || owner.machine.get_shard_count() == 0).await;
+        writes.await?;
+        require(is_drained, || format!("the node has shards after {prefix} has hung for 3 s"))
+    })
+    .await
+}
+
+/// One kind of requests hangs from a size of 16 KiB on, on one node or on all. Only one node alone may lose its shards.
+pub async fn run_hanging_large_requests() -> Result<(), Failure> {
+    let mut config = ClusterConfig::new(3, 6, 12);
+    config.node.snapshot_period = Duration::from_secs(2);
+    run_script(config, async |cluster| {
+        let (owner, incarnations) = (cluster.find_owner(0)?, cluster.list_incarnations());
+        let (index, is_shared) = (owner.index, random::generate_bool(0.3));
+        let prefix = random::choose_item(&["blobs/", "segments/", "layers/"]);
+        let hang = cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            (is_shared || request.machine == index)
+                && request.is_request_for(Method::Put, prefix)
+                && request.body.len() >= 16 << 10
+        });
+        let writes = start_writes(cluster, Target::AnyExcept(index));
+        wait_for_match(&hang).await?;
+        let has_left = || owner.machine.get_shard_count() == 0;
+        let has_left =
+            wait_until(Duration::from_secs(if prefix == "blobs/" { 5 } else { 12 }), has_left)
+                .await;
+        drop(hang);
+        writes.await?;
+        require(
+            has_left != is_shared && (!is_shared || cluster.list_incarnations() == incarnations),
+            || format!("{prefix} hangs with is_shared={is_shared}, and has_left is {has_left}"),
+        )
+    })
+    .await
+}
+
+fn start_writes(
+    cluster: &Rc<Cluster>,
+    target: Target,
+) -> impl Future<Output = Result<Duration, Failure>> + use<> {
+    let cluster = cluster.clone();
+    start_task(async move { measure_writes(&cluster, target, Duration::from_secs(15)).await })
 }
 
 /// An owner's uploads of packs hang in a snapshot that a request waits for. Another node must write it.

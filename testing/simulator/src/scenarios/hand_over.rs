@@ -47,7 +47,7 @@ pub async fn run_giver_without_checkpoints() -> Result<(), Failure> {
     config.workload.mix.retain(|(kind, _)| *kind != OperationKind::FailingBatch);
     run_script(config, async |cluster| {
         let _held_uploads =
-            ["segments/", "layers/"].map(|prefix| cluster.hold_requests(0, Method::Put, prefix));
+            ["segments/", "layers/"].map(|prefix| cluster.hold_real_uploads(0, prefix));
         require_success(
             "an operation",
             cluster.run_burst(Target::Any, 200, Duration::from_secs(4)).await,

@@ -163,7 +163,7 @@ pub async fn run_stalled_snapshots() -> Result<(), Failure> {
     config.workload.payload_bytes = 20_000..30_000;
     run_script(config, async |cluster| {
         let owner = cluster.find_owner(0)?;
-        let _held_snapshots = cluster.hold_requests(owner.index, Method::Put, "layers/");
+        let _held_snapshots = cluster.hold_real_uploads(owner.index, "layers/");
         for _ in 0..60 {
             let writes =
                 cluster.run_on_all_databases(Target::Only(owner.index), OperationKind::Write);

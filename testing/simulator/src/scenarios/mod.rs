@@ -277,6 +277,10 @@ pub enum Scenario {
     SharedFaultOfOneKind,
     /// An owner's uploads hang in a snapshot that a request waits for.
     HangingRequestedSnapshot,
+    /// A node's uploads of segments or of packs hang.
+    HangingPacedUploads,
+    /// Uploads of one kind hang from a size on.
+    HangingLargeRequests,
     /// One of two nodes pauses briefly, and then for good.
     PauseAfterShortPauses,
     /// PUTs take 150 ms, and heartbeats must stay at one a second.
@@ -592,6 +596,8 @@ impl Scenario {
             }
             Self::FaultOfOneKind => failure_rule::run_fault_of_one_kind().await,
             Self::SharedFaultOfOneKind => failure_rule::run_shared_fault_of_one_kind().await,
+            Self::HangingPacedUploads => failure_rule::run_hanging_paced_uploads().await,
+            Self::HangingLargeRequests => failure_rule::run_hanging_large_requests().await,
             Self::HangingRequestedSnapshot => failure_rule::run_hanging_requested_snapshot().await,
             Self::PauseAfterShortPauses => failure_rule::run_pause_after_short_pauses().await,
             Self::HeartbeatsOnSlowStore => failure_rule::run_heartbeats_on_slow_store().await,

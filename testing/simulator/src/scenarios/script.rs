@@ -83,6 +83,13 @@ impl Cluster {
         })
     }
 
+    /// Holds the uploads of `machine` under `prefix`, but not its probes, so that it keeps its shards.
+    pub(super) fn hold_real_uploads(&self, machine: usize, prefix: &'static str) -> Interception {
+        self.intercept_store(Phase::Request, Effect::Hold, move |request| {
+            request.machine == machine && request.is_real_upload(prefix)
+        })
+    }
+
     /// Emulates a bucket with 100,000 packs, whose listing has 100 sequential pages of 100 ms.
     pub(super) fn delay_listing_of_all_packs(&self) -> Interception {
         self.intercept_store(Phase::Request, Effect::Delay(Duration::from_secs(10)), |request| {

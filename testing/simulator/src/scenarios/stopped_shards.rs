@@ -79,7 +79,7 @@ pub async fn run_shutdown_during_snapshot() -> Result<(), Failure> {
         let observed_keys = pack_keys.clone();
         let held_snapshots =
             cluster.intercept_store(Phase::Request, Effect::Hold, move |request| {
-                let is_pack = request.is_request_for(Method::Put, "layers/");
+                let is_pack = request.is_real_upload("layers/");
                 observed_keys.lock().extend(is_pack.then(|| request.key.clone()));
                 is_pack
             });

@@ -13,6 +13,16 @@ fn shared_fault_of_any_kind_of_request_fences_no_node() {
 }
 
 #[test]
+fn node_whose_segments_or_packs_hang_has_no_shard_after_3_s() {
+    assert_seeds_pass(Scenario::HangingPacedUploads, 12);
+}
+
+#[test]
+fn hang_of_large_requests_costs_only_a_single_node_its_shards() {
+    assert_seeds_pass(Scenario::HangingLargeRequests, 24);
+}
+
+#[test]
 fn requested_snapshot_does_not_hide_its_hang() {
     assert_seeds_pass(Scenario::HangingRequestedSnapshot, 4);
 }

@@ -191,15 +191,8 @@ fn backlog_of_a_shared_fault_does_not_count_as_slowness() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backlog of throttling counts as slowness")]
 fn backlog_of_throttling_does_not_count_as_slowness() {
-    let experiment = Experiment { scenario: Scenario::BacklogAfterThrottling, mutation: None };
-    let failures = experiment.run_seeds(0..2, 2, |_, _| true).failures;
-    assert!(
-        failures.values().all(|failure| failure.description.contains("found slow")),
-        "{failures:?}"
-    );
-    assert!(failures.is_empty(), "known issue: the backlog of throttling counts as slowness");
+    assert_seeds_pass(Scenario::BacklogAfterThrottling, 8);
 }
 
 #[test]
@@ -749,10 +742,8 @@ fn shared_loss_of_blob_uploads_fences_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: placement counts requests, not bytes")]
 fn databases_with_large_commits_spread_over_the_nodes() {
-    let failure_count = count_failures(Scenario::UnevenCommitSizes, 2, "large writers by node");
-    assert_eq!(failure_count, 0, "known issue: placement counts requests, not bytes");
+    assert_seeds_pass(Scenario::UnevenCommitSizes, 4);
 }
 
 #[test]

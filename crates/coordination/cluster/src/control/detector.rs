@@ -1,8 +1,7 @@
 //! Decides from pings and votes whether one watched member has failed. See `journal/failure-detection.md`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
-
-use super::delays::DelayWindow;
 
 pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// From one heartbeat's response to the next request. Some stores allow a key one write a second.
@@ -12,6 +11,7 @@ pub(crate) const MIN_TIMEOUT: Duration = Duration::from_millis(600);
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that is late already can stall for much longer, and its takeover would load the next one.
 const TIMEOUT_PER_DELAY: u32 = 24;
+const ROUND_TRIP_COUNT: usize = 80;
 /// The last part of each timeout, in which the failure is confirmed.
 pub(crate) const CHECK_TIME: Duration = Duration::from_millis(300);
 
@@ -50,7 +50,8 @@ impl Votes {
 }
 
 pub(crate) struct FailureDetector {
-    round_trips: DelayWindow,
+    /// The newest is the first.
+    round_trips: VecDeque<Duration>,
     last_reply_time: Duration,
     /// The result of the latest ping that has one, and when that ping was sent.
     last_result: (PingResult, Duration),
@@ -59,12 +60,13 @@ pub(crate) struct FailureDetector {
 impl FailureDetector {
     pub fn new(now: Duration) -> Self {
         let last_result = (PingResult::Healthy, Duration::ZERO);
-        Self { round_trips: DelayWindow::default(), last_reply_time: now, last_result }
+        Self { round_trips: VecDeque::new(), last_reply_time: now, last_result }
     }
 
     pub fn record_ping(&mut self, result: PingResult, send_time: Duration, now: Duration) {
         if result.is_reply() {
-            self.round_trips.record_delay(now.saturating_sub(send_time), now);
+            self.round_trips.truncate(ROUND_TRIP_COUNT - 1);
+            self.round_trips.push_front(now.saturating_sub(send_time));
             self.last_reply_time = now;
         }
         if send_time >= self.last_result.1 && self.last_result.0 != PingResult::Gone {
@@ -72,8 +74,12 @@ impl FailureDetector {
         }
     }
 
+    /// It follows the 95th percentile of the round trips, which of few samples is the second highest.
     pub fn get_timeout(&self) -> Duration {
-        (MIN_TIMEOUT + self.round_trips.get_high_delay() * TIMEOUT_PER_DELAY).min(MAX_TIMEOUT)
+        let mut round_trips = Vec::from(self.round_trips.clone());
+        let Some(last_index) = round_trips.len().checked_sub(1) else { return MIN_TIMEOUT };
+        let round_trip = *round_trips.select_nth_unstable(last_index - last_index.div_ceil(20)).1;
+        (MIN_TIMEOUT + round_trip * TIMEOUT_PER_DELAY).min(MAX_TIMEOUT)
     }
 
     pub fn get_time_since_reply(&self, now: Duration) -> Duration {

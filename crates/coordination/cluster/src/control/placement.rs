@@ -1,6 +1,6 @@
 //! Decides which member gets which shard, for takeover, drain, shedding, joining and balancing.
 //!
-//! A shard costs its load plus a constant, and members share the cost in proportion to their weights.
+//! A shard costs its load plus a constant, and members share the cost equally.
 //! So an idle cluster has even shard counts, and a busy one even load. See `journal/placement.md`.
 
 use std::cmp::Reverse;
@@ -13,48 +13,26 @@ use crate::view::compute_score;
 /// A member's cost may differ from its share by these fractions of the constant part and of the load.
 const COUNT_TOLERANCE: f64 = 0.06;
 const LOAD_TOLERANCE: f64 = 0.15;
+/// The busiest databases keep changing, so a member with its share of the shards has this tolerance for its load.
+const DRIFT_TOLERANCE: f64 = 0.5;
 /// A saturated member gives load if that lowers its own by this fraction.
 const RELIEF_TOLERANCE: f64 = 0.04;
 /// A member gains this fraction of its share as load in a round, whose shards must warm within one timeout.
 const LOAD_PER_ROUND: f64 = 1.0 / 4.0;
 const MAX_REQUESTS_PER_ROUND: usize = 16;
 
-/// A shard and its requests per second.
+/// A shard and its load, in requests per second. Written bytes count as further requests.
 pub type ShardLoad = (ShardId, f64);
 
-/// Returns how many members may give up their load: a tenth, or up to 3 as a minority.
-pub(crate) fn count_spare_members(member_count: usize) -> usize {
-    (member_count.saturating_sub(1) / 2).min(3).max(member_count / 10)
-}
-
-/// Returns the weight that each slow member keeps, so that together they give up no more than that of
-/// `count_spare_members`.
-pub(crate) fn compute_weight_floor(mut weights: Vec<f64>) -> f64 {
-    weights.sort_by(f64::total_cmp);
-    let mut missing_weight =
-        (weights.len() - count_spare_members(weights.len())) as f64 - weights.iter().sum::<f64>();
-    if missing_weight <= 0.0 {
-        return 0.0;
-    }
-    let mut floor: f64 = 1.0;
-    for (index, weight) in weights.iter().enumerate() {
-        missing_weight += weight;
-        floor = floor.min(missing_weight / (index + 1) as f64);
-    }
-    floor
-}
-
-/// What a member has, and how much it takes.
+/// What a member has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Usage {
     pub member: IncarnationId,
-    pub weight: f64,
     pub shard_count: u32,
-    /// Requests per second.
     pub load: f64,
     /// That of the busiest shard, which cannot be divided.
     pub peak_load: f64,
-    /// Its writes wait for its checkpoints.
+    /// Its load delays its commits.
     pub is_saturated: bool,
 }
 
@@ -82,21 +60,16 @@ pub struct Placement {
     members: Vec<Usage>,
     /// The cost of an idle shard, in requests per second.
     shard_cost: f64,
-    /// The shares of a member of weight 1.
+    /// The shares of one member.
     fair_cost: f64,
     fair_shard_count: f64,
 }
 
 impl Placement {
     /// A member's share of `shard_count` idle shards costs as much as `base_load` requests per second.
-    /// Members of weight 0 count only if there are no others.
-    pub fn new(mut members: Vec<Usage>, shard_count: u32, base_load: u32) -> Self {
-        if members.iter().all(|usage| usage.weight == 0.0) {
-            members.iter_mut().for_each(|usage| usage.weight = 1.0);
-        }
-        members.retain(|usage| usage.weight > 0.0);
-        let mut weight: f64 = members.iter().map(|usage| usage.weight).sum();
-        let fair_shard_count = f64::from(shard_count) / weight;
+    pub fn new(members: Vec<Usage>, shard_count: u32, base_load: u32) -> Self {
+        let mut member_count = members.len() as f64;
+        let fair_shard_count = f64::from(shard_count) / member_count;
         let shard_cost = f64::from(base_load.max(1)) / fair_shard_count;
         let mut placement = Self { members, shard_cost, fair_cost: 0.0, fair_shard_count };
         let mut cost: f64 = placement.members.iter().map(|usage| placement.get_cost(usage)).sum();
@@ -104,43 +77,42 @@ impl Placement {
         // They share its remaining shards.
         placement.members.sort_by(|left, right| right.peak_load.total_cmp(&left.peak_load));
         for usage in &placement.members[..placement.members.len().saturating_sub(1)] {
-            if usage.peak_load > usage.weight * cost / weight {
-                (cost, weight) = (cost - usage.peak_load - shard_cost, weight - usage.weight);
+            if usage.peak_load > cost / member_count {
+                (cost, member_count) = (cost - usage.peak_load - shard_cost, member_count - 1.0);
             }
         }
-        Self { fair_cost: cost / weight, ..placement }
+        Self { fair_cost: cost / member_count, ..placement }
     }
 
     fn get_cost(&self, usage: &Usage) -> f64 {
         f64::from(usage.shard_count) * self.shard_cost + usage.load
     }
 
-    /// Returns the cost per weight that the member would have with `added_cost`.
-    fn get_utilization(&self, usage: &Usage, added_cost: f64) -> f64 {
-        (self.get_cost(usage) + added_cost) / usage.weight
-    }
-
     /// Returns the cost above the member's share, which is negative if it is below.
     pub fn get_excess_cost(&self, usage: &Usage) -> f64 {
-        self.get_cost(usage) - (self.fair_cost * usage.weight).max(usage.peak_load)
+        self.get_cost(usage) - self.fair_cost.max(usage.peak_load)
     }
 
     fn get_fair_load(&self) -> f64 {
         (self.fair_cost - self.fair_shard_count * self.shard_cost).max(0.0)
     }
 
+    /// Returns by how much the member's cost may differ from its share.
     fn get_tolerance(&self, usage: &Usage) -> f64 {
-        let count_tolerance = COUNT_TOLERANCE * self.fair_shard_count * self.shard_cost;
-        let tolerance = usage.weight * (count_tolerance + LOAD_TOLERANCE * self.get_fair_load());
+        let count_tolerance = COUNT_TOLERANCE * self.fair_shard_count;
+        let excess_count = f64::from(usage.shard_count) - self.fair_shard_count;
+        let is_count_due = excess_count * self.get_excess_cost(usage).signum() > count_tolerance;
+        let load_tolerance = if is_count_due { LOAD_TOLERANCE } else { DRIFT_TOLERANCE };
+        let tolerance = count_tolerance * self.shard_cost + load_tolerance * self.get_fair_load();
         tolerance.max(0.75 * self.shard_cost)
     }
 
     /// Returns whether moving `cost` narrows the gap between two members enough that no move undoes it.
     fn is_improvement(&self, donor: &Usage, receiver: &Usage, cost: f64) -> bool {
-        self.get_utilization(receiver, cost) <= self.get_utilization(donor, -cost * 2.0 / 3.0)
+        self.get_cost(receiver) + cost <= self.get_cost(donor) - cost * 2.0 / 3.0
     }
 
-    /// Gives each of `shards`, the busiest first, to the member that is then the least utilized.
+    /// Gives each of `shards`, the busiest first, to the member that then has the least cost.
     /// Rendezvous hashing breaks ties, so nodes with the same inputs get the same result.
     ///
     /// A member counts as having at least its share. One that has just joined would otherwise get all.
@@ -153,25 +125,15 @@ impl Placement {
             let index = (0..self.members.len()).min_by_key(|&index| {
                 let usage = &self.members[index];
                 // Positive numbers have the order of their bits.
-                let utilization = self.get_utilization(usage, self.shard_cost + load).to_bits();
-                (utilization, Reverse(compute_score(usage.member.0, shard.0.into())))
+                (
+                    self.get_cost(usage).to_bits(),
+                    Reverse(compute_score(usage.member.0, shard.0.into())),
+                )
             })?;
             self.members[index].add_shard(load);
             Some((shard, self.members[index].member))
         };
         shards.into_iter().filter_map(assign_shard).collect()
-    }
-
-    /// Returns the busiest of `shards` that take `donor` down to its share.
-    pub fn select_surplus(&self, donor: &Usage, mut shards: Vec<ShardLoad>) -> Vec<ShardLoad> {
-        shards.sort_by(|left, right| right.1.total_cmp(&left.1));
-        let mut excess_cost = self.get_cost(donor) - self.fair_cost * donor.weight;
-        shards.retain(|(_, load)| {
-            let is_selected = donor.weight == 0.0 || excess_cost > 0.0;
-            excess_cost -= self.shard_cost + load;
-            is_selected
-        });
-        shards
     }
 
     /// Returns a member that should ask `donor` for shards, if `donor` has too much. `seed` spreads the
@@ -266,13 +228,13 @@ impl Placement {
         if is_relief {
             return select_relief(donor, receiver, shards);
         }
-        let get_count =
-            |usage: &Usage, change| (f64::from(usage.shard_count) + change) / usage.weight;
         // A receiver that is the busier one gets idle shards. Another that lacks shards gets an even sample, first of
         // those that it had or whose standby it is. Any other gets its load in the fewest moves.
-        if receiver.load / receiver.weight > donor.load / donor.weight {
+        if receiver.load > donor.load {
             shards.sort_by(|left, right| left.1.total_cmp(&right.1));
-        } else if get_count(&receiver, 1.0) < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count {
+        } else if f64::from(receiver.shard_count + 1)
+            < (1.0 - LOAD_TOLERANCE) * self.fair_shard_count
+        {
             shards.sort_by_cached_key(|(shard, _)| {
                 let [donor_score, receiver_score] = get_scores(*shard);
                 Reverse((receiver_score > donor_score, receiver_score))
@@ -283,12 +245,10 @@ impl Placement {
         shards.retain(|&(_, load)| {
             let cost = self.shard_cost + load;
             // Idle shards are no relief for a member that has too much load.
-            let is_useful =
-                load >= self.shard_cost || get_count(&receiver, 1.0) < get_count(&donor, 0.0);
+            let is_useful = load >= self.shard_cost || receiver.shard_count + 1 < donor.shard_count;
             // A receiver that is filled beyond its share passes a shard on, unless nobody has more room.
-            let has_more_room = |member: &Usage| {
-                self.get_utilization(member, 1.5 * cost) < self.get_utilization(&receiver, cost)
-            };
+            let has_more_room =
+                |member: &Usage| self.get_cost(member) + cost / 2.0 < self.get_cost(&receiver);
             let is_needed = self.get_excess_cost(&receiver) + cost / 2.0 < 0.0
                 || !self
                     .members
@@ -313,8 +273,7 @@ impl Placement {
 
 /// Returns the load whose move would make both members equal, if `donor` is saturated and clearly busier.
 fn compute_relief_load(donor: &Usage, receiver: &Usage) -> f64 {
-    let excess_load = (donor.load * receiver.weight - receiver.load * donor.weight)
-        / (donor.weight + receiver.weight);
+    let excess_load = (donor.load - receiver.load) / 2.0;
     let is_due =
         donor.is_saturated && !receiver.is_saturated && excess_load > donor.load * RELIEF_TOLERANCE;
     if is_due { excess_load } else { 0.0 }

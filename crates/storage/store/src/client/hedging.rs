@@ -44,7 +44,7 @@ impl Store {
     {
         let limits = self.shared.limits.get_limits(self.class, method);
         let _permit = limits.acquire_operation_permit().await;
-        let mut operation = self.begin_operation(method, key);
+        let mut operation = self.begin_operation(method, key, size);
         let latency = self.get_latency_tracker(method).lock().get_p90();
         let is_awaited = self.class <= TrafficClass::Awaited;
         let min_delay =

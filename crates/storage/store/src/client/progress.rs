@@ -9,31 +9,76 @@ use parking_lot::Mutex;
 use super::{Method, Store, get_if_present};
 use crate::{PutCondition, TrafficClass};
 
-/// An operation is overdue once neither it nor another of its kind has succeeded for this time.
+/// An operation is overdue once no request of its kind has succeeded for this time.
 const AWAITED_TIMEOUT: Duration = Duration::from_millis(500);
-/// No client waits for a paced operation yet, and on a full link it takes seconds.
-const PACED_TIMEOUT: Duration = Duration::from_secs(9);
+/// It is also overdue once none of its size has for this time, in which a paced one can wait for its turn.
+const SIZE_TIMEOUT: Duration = Duration::from_secs(3);
+/// No client waits for a paced operation yet, so it has this multiple of both timeouts.
+const PACED_FACTOR: u32 = 3;
 /// It fills several packets, since a path can lose only the full ones. Larger probes would congest a slow link.
-const PROBE_BYTES: Bytes = Bytes::from_static(&[0; 4 << 10]);
+pub const MIN_PROBE_BYTES: u64 = 4 << 10;
+/// Each size class is twice the previous one, from `MIN_PROBE_BYTES` up to 2 MiB.
+const SIZE_CLASS_COUNT: usize = 10;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Progress {
-    pub is_overdue: bool,
+    /// The size of a probe that would show whether an overdue operation can succeed.
+    pub overdue_size: Option<u64>,
     pub success_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Operation {
+    start_time: Duration,
+    size: u64,
+    timeout_factor: u32,
 }
 
 #[derive(Default)]
 struct KindState {
-    /// The start time and the timeout of each operation in progress.
-    operations: Vec<(Duration, Duration)>,
-    last_success_time: Duration,
-    success_count: u64,
+    operations: Vec<Operation>,
+    /// For each size class, the time of the last success of that size or above, and their number.
+    successes: [(Duration, u64); SIZE_CLASS_COUNT],
+}
+
+impl KindState {
+    fn record_success(&mut self, size: u64, now: Duration) {
+        for (time, count) in &mut self.successes[..=get_size_class(size)] {
+            (*time, *count) = (now, *count + 1);
+        }
+    }
+
+    fn find_overdue_size(&self, now: Duration) -> Option<u64> {
+        let sizes = self.operations.iter().flat_map(|operation| {
+            let timeouts = [(MIN_PROBE_BYTES, AWAITED_TIMEOUT), (operation.size, SIZE_TIMEOUT)];
+            timeouts.into_iter().filter_map(move |(size, timeout)| {
+                let progress_time =
+                    self.successes[get_size_class(size)].0.max(operation.start_time);
+                (now >= progress_time + timeout * operation.timeout_factor).then_some(size)
+            })
+        });
+        sizes.min()
+    }
+}
+
+fn get_size_class(size: u64) -> usize {
+    (limit_probe_size(size) / MIN_PROBE_BYTES).ilog2() as usize
+}
+
+fn limit_probe_size(size: u64) -> u64 {
+    size.clamp(MIN_PROBE_BYTES, MIN_PROBE_BYTES << (SIZE_CLASS_COUNT - 1))
 }
 
 #[derive(Default)]
 pub(super) struct ProgressTable(Mutex<Vec<(Method, String, KindState)>>);
 
 impl ProgressTable {
+    /// The operations that have waited during an outage get their full timeouts again.
+    pub fn record_outage_end(&self, now: Duration) {
+        let mut kinds = self.0.lock();
+        kinds.iter_mut().flat_map(|kind| &mut kind.2.successes).for_each(|(time, _)| *time = now);
+    }
+
     fn update_kind<T>(
         &self,
         method: Method,
@@ -56,19 +101,18 @@ pub(super) struct OperationGuard<'a> {
     store: &'a Store,
     method: Method,
     key: &'a str,
-    times: (Duration, Duration),
+    operation: Operation,
     pub has_succeeded: bool,
 }
 
 impl Drop for OperationGuard<'_> {
     fn drop(&mut self) {
         self.store.shared.progress.update_kind(self.method, self.key, |kind| {
-            if let Some(index) = kind.operations.iter().position(|times| *times == self.times) {
+            if let Some(index) = kind.operations.iter().position(|other| *other == self.operation) {
                 kind.operations.swap_remove(index);
             }
             if self.has_succeeded {
-                kind.last_success_time = self.store.runtime.get_monotonic_time();
-                kind.success_count += 1;
+                kind.record_success(self.operation.size, self.store.runtime.get_monotonic_time());
             }
         });
     }
@@ -89,31 +133,46 @@ impl Store {
         &'a self,
         method: Method,
         key: &'a str,
+        size: u64,
     ) -> OperationGuard<'a> {
-        let is_awaited = self.class <= TrafficClass::Awaited;
-        let timeout = if is_awaited { AWAITED_TIMEOUT } else { PACED_TIMEOUT };
-        let times = (self.runtime.get_monotonic_time(), timeout);
-        self.shared.progress.update_kind(method, key, |kind| kind.operations.push(times));
-        OperationGuard { store: self, method, key, times, has_succeeded: false }
+        let operation = Operation {
+            start_time: self.runtime.get_monotonic_time(),
+            size: limit_probe_size(size),
+            timeout_factor: if self.class <= TrafficClass::Awaited { 1 } else { PACED_FACTOR },
+        };
+        self.shared.progress.update_kind(method, key, |kind| kind.operations.push(operation));
+        OperationGuard { store: self, method, key, operation, has_succeeded: false }
     }
 
-    /// Returns that of the repeated operations with `method` in the directory `prefix`.
-    pub fn get_progress(&self, method: Method, prefix: &str) -> Progress {
+    /// Returns that of the repeated operations with `method` in the directory `prefix`. It counts the successes
+    /// that are about as large as `size`, or larger.
+    pub fn get_progress(&self, method: Method, prefix: &str, size: u64) -> Progress {
         let now = self.runtime.get_monotonic_time();
         self.shared.progress.update_kind(method, prefix, |kind| Progress {
-            is_overdue: (kind.operations.iter())
-                .any(|(time, timeout)| now >= kind.last_success_time.max(*time) + *timeout),
-            success_count: kind.success_count,
+            overdue_size: kind.find_overdue_size(now),
+            success_count: kind.successes[get_size_class(size)].1,
         })
     }
 
-    /// Makes one attempt to write test data at the new `key`, and for `Method::Get` to read it. Returns whether
-    /// that has succeeded.
-    pub async fn try_probe(&self, method: Method, key: &str, condition: PutCondition) -> bool {
+    /// Makes one attempt to write `size` bytes at the new `key`, and for `Method::Get` to read them. Returns whether
+    /// that has succeeded, which counts as progress.
+    pub async fn try_probe(
+        &self,
+        method: Method,
+        key: &str,
+        size: u64,
+        condition: PutCondition,
+    ) -> bool {
         let (backend, _deletion) = (&**self.get_backend(), ProbeGuard(self, key));
-        self.record_response(backend.put(key, PROBE_BYTES, condition)).await.is_ok()
+        let bytes = Bytes::from(vec![0; limit_probe_size(size) as usize]);
+        let is_success = self.record_response(backend.put(key, bytes, condition)).await.is_ok()
             && (method != Method::Get
-                || self.record_response(get_if_present(backend, key, None)).await.is_ok())
+                || self.record_response(get_if_present(backend, key, None)).await.is_ok());
+        if is_success {
+            let now = self.runtime.get_monotonic_time();
+            self.shared.progress.update_kind(method, key, |kind| kind.record_success(size, now));
+        }
+        is_success
     }
 
     /// Returns a new key for a probe in the directory `prefix`. It sorts after all other keys there.

@@ -62,10 +62,6 @@ impl Link {
         pacer.backlog = backlog;
     }
 
-    pub fn get_demand(&self) -> u64 {
-        self.pacer.lock().demand.get_rate(self.runtime.get_monotonic_time()) as u64
-    }
-
     pub fn has_burst(&self) -> bool {
         let (pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());
         pacer.awaited_uploads.get_rate(now).max(pacer.move_downloads.get_rate(now))

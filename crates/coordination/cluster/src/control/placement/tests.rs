@@ -2,25 +2,24 @@ use super::*;
 
 const BASE_LOAD: u32 = 1000;
 
-/// The weight and the shards of each member, whose index is its incarnation.
-struct Model(Vec<(f64, Vec<ShardLoad>)>);
+/// The shards of each member, whose index is its incarnation.
+struct Model(Vec<Vec<ShardLoad>>);
 
 impl Model {
     /// Deals the shards to the first `owner_count` members.
-    fn new(weights: &[f64], owner_count: usize, loads: impl IntoIterator<Item = f64>) -> Self {
-        let mut members: Vec<_> = weights.iter().map(|weight| (*weight, Vec::new())).collect();
+    fn new(member_count: usize, owner_count: usize, loads: impl IntoIterator<Item = f64>) -> Self {
+        let mut members = vec![Vec::new(); member_count];
         for (index, load) in loads.into_iter().enumerate() {
-            members[index % owner_count].1.push((ShardId(index as u32), load));
+            members[index % owner_count].push((ShardId(index as u32), load));
         }
         Self(members)
     }
 
     fn get_usage(&self, index: usize) -> Usage {
-        let (weight, shards) = &self.0[index];
+        let shards = &self.0[index];
         let loads = shards.iter().map(|(_, load)| *load);
         Usage {
             member: IncarnationId(index as u64),
-            weight: *weight,
             shard_count: shards.len() as u32,
             load: loads.clone().sum(),
             peak_load: loads.fold(0.0, f64::max),
@@ -33,7 +32,7 @@ impl Model {
     }
 
     fn create_placement(&self) -> Placement {
-        let shard_count = self.0.iter().map(|(_, shards)| shards.len() as u32).sum();
+        let shard_count = self.0.iter().map(|shards| shards.len() as u32).sum();
         Placement::new(self.list_usages(), shard_count, BASE_LOAD)
     }
 
@@ -44,16 +43,16 @@ impl Model {
             for (donor, request) in placement.plan_requests(receiver, |_| true, seed + index as u64)
             {
                 let donor = donor.0 as usize;
-                let shards = self.0[donor].1.clone();
+                let shards = self.0[donor].clone();
                 let usage = self.get_usage(donor);
                 let get_scores = |shard: ShardId| {
                     [usage, request.receiver]
                         .map(|usage| compute_score(usage.member.0, shard.0.into()))
                 };
                 let selected = placement.select_shards(usage, shards, &request, get_scores);
-                self.0[donor].1.retain(|shard| !selected.contains(shard));
+                self.0[donor].retain(|shard| !selected.contains(shard));
                 move_count += selected.len();
-                self.0[index].1.extend(selected);
+                self.0[index].extend(selected);
             }
         }
         move_count
@@ -67,7 +66,7 @@ impl Model {
     }
 
     fn list_shard_counts(&self) -> Vec<usize> {
-        self.0.iter().map(|(_, shards)| shards.len()).collect()
+        self.0.iter().map(|shards| shards.len()).collect()
     }
 }
 
@@ -82,10 +81,10 @@ fn generate_skewed_loads(member_count: u64, seed: u64) -> Vec<f64> {
 }
 
 #[test]
-fn idle_shards_follow_the_weights_with_no_extra_move() {
-    let mut model = Model::new(&[1.0, 1.0, 1.0, 0.25, 0.0], 1, [0.0; 130]);
+fn idle_shards_spread_with_no_extra_move() {
+    let mut model = Model::new(4, 1, [0.0; 120]);
     assert_eq!(model.balance_shards(), 90);
-    assert_eq!(model.list_shard_counts(), [40, 40, 40, 10, 0]);
+    assert_eq!(model.list_shard_counts(), [30; 4]);
 }
 
 #[test]
@@ -94,12 +93,14 @@ fn joining_member_gets_its_share_of_skewed_load_and_of_the_shards() {
     {
         let loads = generate_skewed_loads(member_count as u64, seed);
         let mean_load = loads.iter().sum::<f64>() / member_count as f64;
-        let mut model = Model::new(&vec![1.0; member_count], member_count - 1, loads);
+        let mut model = Model::new(member_count, member_count - 1, loads);
         let move_count = model.balance_shards();
         assert!(move_count < 1024 / member_count + 80, "{move_count} moves");
         for usage in model.list_usages() {
             let count_share = f64::from(usage.shard_count) * member_count as f64 / 1024.0;
-            assert!((0.65..1.35).contains(&(usage.load / mean_load)), "{usage:?}");
+            let is_joining = usage.member.0 == member_count as u64 - 1;
+            let tolerance = if is_joining { 0.35 } else { DRIFT_TOLERANCE + 0.05 };
+            assert!((usage.load / mean_load - 1.0).abs() < tolerance, "{usage:?}");
             assert!((0.6..1.4).contains(&count_share), "{usage:?}");
         }
     }
@@ -108,7 +109,7 @@ fn joining_member_gets_its_share_of_skewed_load_and_of_the_shards() {
 #[test]
 fn busy_shards_of_one_member_spread_in_the_fewest_moves() {
     let loads = (0..64).map(|index| if index % 16 == 0 { 2000.0 } else { 0.0 });
-    let mut model = Model::new(&[1.0; 4], 4, loads);
+    let mut model = Model::new(4, 4, loads);
     assert_eq!(model.balance_shards(), 3);
     assert!(model.list_usages().iter().all(|usage| usage.load == 2000.0));
 }
@@ -116,15 +117,15 @@ fn busy_shards_of_one_member_spread_in_the_fewest_moves() {
 #[test]
 fn dominant_shard_stays_and_the_others_share_the_rest() {
     let loads = (0..60).map(|index| if index == 0 { 50_000.0 } else { 100.0 });
-    let mut model = Model::new(&[1.0; 4], 3, loads);
+    let mut model = Model::new(4, 3, loads);
     model.balance_shards();
     assert!((50_000.0..=50_100.0).contains(&model.get_usage(0).load));
     assert!(model.list_shard_counts()[1..].iter().all(|count| (17..=22).contains(count)));
 }
 
 #[test]
-fn assignment_fills_the_least_utilized_members_and_skips_those_without_weight() {
-    let model = Model::new(&[1.0, 1.0, 1.0 / 32.0, 0.0], 2, [3000.0, 0.0]);
+fn assignment_fills_the_least_utilized_members() {
+    let model = Model::new(2, 2, [3000.0, 0.0]);
     let shards = vec![(ShardId(2), 10.0), (ShardId(3), 4000.0)];
     let assignment = model.create_placement().assign_shards(shards);
     assert_eq!(assignment, [(ShardId(3), IncarnationId(1)), (ShardId(2), IncarnationId(0))]);
@@ -132,50 +133,35 @@ fn assignment_fills_the_least_utilized_members_and_skips_those_without_weight() 
 
 #[test]
 fn assignment_does_not_fill_a_member_that_has_just_joined() {
-    let placement = Model::new(&[1.0; 10], 9, [10.0; 900]).create_placement();
+    let placement = Model::new(10, 9, [10.0; 900]).create_placement();
     let assignment = placement.assign_shards((900..1000).map(|id| (ShardId(id), 10.0)).collect());
     assert!(assignment.iter().filter(|(_, member)| member.0 == 9).count() <= 20);
 }
 
 #[test]
-fn slow_member_gives_its_busiest_shards_until_it_has_its_share() {
-    let model = Model::new(&[0.25, 1.0, 1.0], 3, (0..12).map(|index| f64::from(index * 100)));
-    let surplus =
-        model.create_placement().select_surplus(&model.get_usage(0), model.0[0].1.clone());
-    assert_eq!(surplus, [(ShardId(9), 900.0), (ShardId(6), 600.0)]);
-}
-
-#[test]
-fn slow_members_keep_load_once_they_are_too_many() {
-    let get_floor = |healthy_count, slow_weights: &[f64]| {
-        compute_weight_floor([&vec![1.0; healthy_count], slow_weights].concat())
-    };
-    assert_eq!(get_floor(4, &[0.0; 3]), 0.0);
-    assert_eq!(get_floor(3, &[0.0; 4]), 0.25);
-    assert_eq!(get_floor(1, &[0.0]), 1.0);
-    assert_eq!(get_floor(36, &[0.0; 4]), 0.0);
-    assert_eq!(get_floor(30, &[0.0; 10]), 0.6);
-    assert_eq!(get_floor(34, &[0.0, 0.5, 0.0, 0.5, 0.0, 0.0]), 0.25);
-}
-
-#[test]
-fn members_without_weight_take_shards_if_no_other_does() {
-    let placement = Model::new(&[0.0], 1, [0.0]).create_placement();
-    assert_eq!(placement.assign_shards(vec![(ShardId(1), 0.0)]), [(ShardId(1), IncarnationId(0))]);
+fn assignment_without_members_is_empty() {
     assert_eq!(Placement::new(Vec::new(), 1, BASE_LOAD).assign_shards(vec![(ShardId(0), 0.0)]), []);
+}
+
+#[test]
+fn drift_of_skewed_load_moves_no_shard() {
+    for seed in 0..200 {
+        let mut model = Model::new(3, 3, generate_skewed_loads(3, seed));
+        assert_eq!(model.balance_shards(), 0, "seed {seed}");
+    }
 }
 
 #[test]
 fn saturated_member_gives_load_within_the_tolerance_until_it_is_no_busier() {
     let loads = [60.0, 10.0, 25.0, 10.0, 10.0, 10.0, 5.0, 5.0].into_iter().chain([5.0; 40]);
-    let model = Model::new(&[1.0; 2], 2, loads);
+    let model = Model::new(2, 2, loads);
     let (busy, idle) = (model.get_usage(0), model.get_usage(1));
     let select_loads = |is_donor_saturated, is_receiver_saturated| {
         let donor = Usage { is_saturated: is_donor_saturated, ..busy };
         let receiver = Usage { is_saturated: is_receiver_saturated, ..idle };
         let placement = Placement::new(vec![donor, receiver], 48, BASE_LOAD);
         let (_, request) = placement.plan_requests(&receiver, |_| true, 0).pop()?;
-        let shards = placement.select_shards(donor, model.0[0].1.clone(), &request, |_| [0; 2]);
+        let shards = placement.select_shards(donor, model.0[0].clone(), &request, |_| [0; 2]);
         Some(shards.into_iter().map(|(_, load)| load).collect::<Vec<_>>())
     };
     assert_eq!(select_loads(true, false), Some(vec![25.0, 5.0]));

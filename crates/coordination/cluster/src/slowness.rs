@@ -1,0 +1,272 @@
+//! The failure rule for a node that works, but slowly: it is drained if a probe takes it much longer than a peer,
+//! round after round. See `journal/slow-nodes.md`.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_runtime::{Pool, Runtime};
+use futures::future::{pending, ready, select};
+use futures::stream::{FuturesUnordered, StreamExt};
+use metrics::gauge;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::control::{CHECK_TIME, MAX_TIMEOUT, MIN_ROUND_DURATION, MIN_TIMEOUT, PING_INTERVAL};
+use crate::health::HealthMonitor;
+use crate::probe::{Objects, Step};
+use crate::view::{Slowness, WATCHED_MEMBER_COUNT};
+use crate::{Directory, Member};
+
+/// A node is slow once its delay has been above this multiple of a peer's for this time.
+const SLOW_FACTOR: u32 = 3;
+const SLOW_DURATION: Duration = Duration::from_secs(1);
+/// It shows a link with a low rate even while that is idle.
+const LINK_PROBE_BYTES: u64 = 64 << 10;
+/// A backlog, from a stall or from new shards, loads a link for up to this long.
+const RECOVERY_DURATION: Duration = Duration::from_secs(60);
+/// A drained node returns after this many checks, times 4 for each of up to three relapses.
+const MIN_PASS_COUNT: u32 = 5;
+const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct History {
+    /// No check starts before this time.
+    recovery_end: Duration,
+    /// A bit for each of the latest samples in which this node was behind a peer.
+    delayed_samples: u8,
+}
+
+pub(crate) struct SlownessMonitor {
+    runtime: Runtime,
+    directory: Arc<Directory>,
+    health: Arc<HealthMonitor>,
+    min_shedding_load: u32,
+    history: Mutex<History>,
+    suspicion_signal: Notify,
+    /// A probe keeps it beyond its round, since abandoned ones would fill a slow link.
+    probe_permit: Arc<Semaphore>,
+    /// The time and the result of the last `has_fast_link`.
+    link_test: tokio::sync::Mutex<Option<(Duration, bool)>>,
+}
+
+impl SlownessMonitor {
+    pub fn new(health: Arc<HealthMonitor>, min_shedding_load: u32) -> Self {
+        Self {
+            runtime: health.runtime.clone(),
+            directory: health.directory.clone(),
+            health,
+            min_shedding_load,
+            history: Mutex::default(),
+            suspicion_signal: Notify::new(),
+            probe_permit: Semaphore::new(1).into(),
+            link_test: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Call it once in each `PING_INTERVAL`, from a timer that was `wake_delay` late.
+    pub fn record_sample(&self, wake_delay: Duration) {
+        let (log, own, peers) = (&self.health.log, &self.directory.own, self.list_peers());
+        let log_latency = log.get_latency().max(self.health.get_write_stall_time());
+        let refused_share = log.get_refused_share();
+        let is_allowed = self.directory.get_view().allows_slowness(own);
+        own.update_state(|state| {
+            (state.log_latency, state.wake_delay, state.refused_share) =
+                (log_latency, wake_delay, refused_share);
+            state.slowness.take_if(|_| !is_allowed);
+        });
+        // The last node to upload the backlog of a shared stall or of throttling is not slow. A stall of
+        // `MAX_TIMEOUT / 2` has the full recovery time, and the refusal of a few requests has none.
+        let is_shared_stall = peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT);
+        let refused_shares = peers.iter().map(|peer| peer.state.lock().refused_share);
+        let lost_share = refused_shares.fold(refused_share.max(is_shared_stall.into()), f64::max);
+        let added_time =
+            RECOVERY_DURATION.mul_f64(lost_share * PING_INTERVAL.div_duration_f64(MAX_TIMEOUT / 2));
+        let (now, mut history) = (self.runtime.get_monotonic_time(), self.history.lock());
+        history.recovery_end =
+            (now.max(history.recovery_end) + added_time).min(now + RECOVERY_DURATION);
+        let is_behind = peers.iter().any(|peer| own.get_delay() > SLOW_FACTOR * peer.get_delay());
+        history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
+        if is_behind && history.delayed_samples.count_ones() > 1 {
+            self.suspicion_signal.notify_waiters();
+        }
+    }
+
+    /// This node has claimed a shard, and must upload `backlog_bytes` of it in addition to its commits.
+    pub fn record_claim(&self, backlog_bytes: u64) {
+        if backlog_bytes > LINK_PROBE_BYTES {
+            self.history.lock().recovery_end =
+                self.runtime.get_monotonic_time() + RECOVERY_DURATION;
+        }
+    }
+
+    /// Returns the share of the latest samples in which this node's delay was slow, unless it has a transient cause.
+    pub fn get_delayed_share(&self) -> f64 {
+        let delayed_count = self.history.lock().delayed_samples.count_ones();
+        f64::from(delayed_count * u32::from(self.is_steady())) / f64::from(u8::BITS)
+    }
+
+    fn list_peers(&self) -> Vec<Arc<Member>> {
+        let view = self.directory.get_view();
+        let peers = view.get_successors(self.directory.own.incarnation);
+        peers.take(WATCHED_MEMBER_COUNT).filter(|peer| peer.is_accepting()).cloned().collect()
+    }
+
+    /// Imports, scans, moves and recoveries fill any link.
+    fn is_steady(&self) -> bool {
+        let is_sealing = !self.directory.get_view().get_failed_members().is_empty();
+        self.runtime.get_monotonic_time() >= self.history.lock().recovery_end
+            && !is_sealing
+            && !self.health.store.has_transfer_burst()
+    }
+
+    /// An idle cluster gains nothing from a drain.
+    fn may_drain(&self) -> bool {
+        let (is_steady, view) = (self.is_steady(), self.directory.get_view());
+        let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
+        total_load >= u64::from(self.min_shedding_load) * view.get_members().count() as u64
+            && view.allows_slowness(&self.directory.own)
+            && is_steady
+            && !self.directory.is_draining()
+    }
+
+    /// Returns after a first check, so that a node that starts on a slow machine takes no shard.
+    pub async fn start_checks(self: &Arc<Self>) {
+        self.drain_if_slow().await;
+        self.runtime.spawn(Pool::Log, self.clone().repeat_checks());
+    }
+
+    async fn repeat_checks(self: Arc<Self>) {
+        let (own, mut relapse_count, mut relapse_end) = (&self.directory.own, 0, Duration::ZERO);
+        loop {
+            while !own.is_slow() {
+                self.suspicion_signal.notified().await;
+                self.drain_if_slow().await;
+            }
+            let is_relapse = self.runtime.get_monotonic_time() < relapse_end;
+            relapse_count = if is_relapse { (relapse_count + 1).min(3) } else { 0 };
+            let mut pass_count = 0;
+            while own.is_slow() && pass_count < MIN_PASS_COUNT << (2 * relapse_count) {
+                self.runtime.sleep(RETURN_CHECK_INTERVAL).await;
+                let slowness = self.run_check(2 * PING_INTERVAL, || true).await;
+                pass_count = if slowness.is_none() { pass_count + 1 } else { pass_count / 2 };
+            }
+            own.update_state(|state| state.slowness = None);
+            tracing::info!(pass_count, "this node no longer counts as slow");
+            relapse_end = self.runtime.get_monotonic_time() + 10 * RECOVERY_DURATION;
+        }
+    }
+
+    async fn drain_if_slow(&self) {
+        let Some(slowness) = self.run_check(SLOW_DURATION, || self.may_drain()).await else {
+            return;
+        };
+        self.directory.own.update_state(|state| state.slowness = Some(slowness));
+        self.health.update_suspension();
+        // The shards' last records need the link.
+        self.health.store.suspend_paced_transfers(MAX_TIMEOUT);
+        let delay = self.directory.own.get_delay();
+        tracing::warn!(
+            ?slowness,
+            ?delay,
+            "this node is slower than its peers, and gives away its shards"
+        );
+        metrics::counter!("flotilla_capacity_reductions_total").increment(1);
+    }
+
+    /// Runs rounds until the slow ones lead by `duration`, or no longer lead.
+    async fn run_check(
+        &self,
+        duration: Duration,
+        may_continue: impl Fn() -> bool,
+    ) -> Option<Slowness> {
+        let (mut lead, mut entry_lead, mut pause) = (Duration::ZERO, 0, Duration::ZERO);
+        while may_continue() && lead < duration {
+            let start_time = self.runtime.get_monotonic_time();
+            let slowness = self.run_round(pause).await;
+            // One long round is a pause of the process or a stall of one request.
+            let round_time = self.runtime.get_elapsed_time(start_time).min(PING_INTERVAL);
+            lead = if slowness.is_some() {
+                lead + round_time
+            } else {
+                lead.checked_sub(PING_INTERVAL)?
+            };
+            entry_lead += if slowness == Some(Slowness::Entry) { 2 } else { -1 };
+            // A fixed pause could stay in phase with the period of a CPU quota.
+            pause =
+                MIN_ROUND_DURATION * (50 + (self.runtime.generate_random_u64() % 100) as u32) / 100;
+        }
+        may_continue().then_some(if entry_lead > 0 { Slowness::Entry } else { Slowness::Store })
+    }
+
+    async fn run_round(&self, pause: Duration) -> Option<Slowness> {
+        let mut peers = self.list_peers();
+        let max_delay = SLOW_FACTOR * peers.iter().map(|peer| peer.get_delay()).min()?;
+        peers.retain(|peer| peer.get_delay() <= max_delay);
+        // A queue shows a worse link only if this node sends no more than a fast peer.
+        let is_busier = peers.iter().all(|peer| self.directory.own.get_load() > peer.get_load());
+        let suspension = async {
+            while is_busier && !pause.is_zero() {
+                self.health.store.suspend_paced_transfers(PING_INTERVAL);
+                self.runtime.sleep(MIN_ROUND_DURATION).await;
+            }
+            pending().await
+        };
+        select(pin!(self.compare_with_peers(&peers, pause)), pin!(suspension))
+            .await
+            .factor_first()
+            .0
+    }
+
+    /// After `pause`, compares this node with the first of `peers` that completes a probe.
+    async fn compare_with_peers(&self, peers: &[Arc<Member>], pause: Duration) -> Option<Slowness> {
+        let (start_time, step) = (self.runtime.get_monotonic_time(), Step::Put(Objects::Blobs));
+        self.runtime.sleep(pause).await;
+        let probes = peers.iter().map(|peer| async move {
+            Some((
+                peer,
+                self.health.run_peer_probe(peer, step, LINK_PROBE_BYTES, MIN_TIMEOUT).await?,
+            ))
+        });
+        let (peer, peer_latency) =
+            probes.collect::<FuturesUnordered<_>>().filter_map(ready).next().await?;
+        // This is the late wake-up and the call's round trip, which a forwarded request has too.
+        let entry_delay =
+            self.runtime.get_elapsed_time(start_time).saturating_sub(pause + peer_latency);
+        let limit = SLOW_FACTOR * (peer_latency + peer.get_entry_delay());
+        let timeout = limit.saturating_sub(entry_delay);
+        // A probe would only lengthen a queue that the log already shows.
+        let is_slow = self.health.log.get_latency() > timeout
+            || self.probe_link(step, timeout).await.is_none();
+        is_slow.then_some(if entry_delay > limit / 2 { Slowness::Entry } else { Slowness::Store })
+    }
+
+    /// Returns `None` if the probe takes longer than `timeout`, or the previous one has not ended.
+    async fn probe_link(&self, step: Step, timeout: Duration) -> Option<Duration> {
+        let (permit, prober) =
+            (self.probe_permit.clone().try_acquire_owned().ok()?, self.health.prober.clone());
+        let probe = self.runtime.run_on(Pool::Log, async move {
+            (prober.run_probe(step, LINK_PROBE_BYTES, MIN_TIMEOUT).await, permit).0
+        });
+        self.runtime.run_with_timeout(timeout, probe).await?.filter(|latency| *latency <= timeout)
+    }
+
+    /// Returns whether one round is fast. The callers for all shards of a slow node share it.
+    pub async fn has_fast_link(&self) -> bool {
+        let (mut link_test, now) = (self.link_test.lock().await, self.runtime.get_monotonic_time());
+        if link_test.is_none_or(|(time, _)| now >= time + CHECK_TIME) {
+            let is_fast = self.run_round(Duration::ZERO).await.is_none();
+            *link_test = Some((self.runtime.get_monotonic_time(), is_fast));
+        }
+        link_test.is_some_and(|(_, is_fast)| is_fast)
+    }
+
+    pub fn export_gauges(&self) {
+        let state = *self.directory.own.state.lock();
+        gauge!("flotilla_weight").set(u8::from(state.slowness.is_none()));
+        gauge!("flotilla_slow_entry").set(u8::from(state.slowness == Some(Slowness::Entry)));
+        gauge!("flotilla_delay_seconds", "resource" => "store").set(state.log_latency);
+        gauge!("flotilla_delay_seconds", "resource" => "processor").set(state.wake_delay);
+        gauge!("flotilla_delay_seconds", "resource" => "network").set(state.round_trip);
+    }
+}
