@@ -25,6 +25,7 @@ const SLOW_DURATION: Duration = Duration::from_secs(1);
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A backlog, from a stall or from new shards, loads a link for up to this long.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
+const LIGHT_REFUSED_SHARE: f64 = 0.15;
 /// A drained node returns after this many checks, times 4 for each of up to three relapses.
 const MIN_PASS_COUNT: u32 = 5;
 const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -68,23 +69,21 @@ impl SlownessMonitor {
     pub fn record_sample(&self, wake_delay: Duration) {
         let (log, own, peers) = (&self.health.log, &self.directory.own, self.list_peers());
         let log_latency = log.get_latency().max(self.health.get_write_stall_time());
-        let refused_share = log.get_refused_share();
         let is_allowed = self.directory.get_view().allows_slowness(own);
         own.update_state(|state| {
-            (state.log_latency, state.wake_delay, state.refused_share) =
-                (log_latency, wake_delay, refused_share);
+            (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
             state.slowness.take_if(|_| !is_allowed);
         });
-        // The last node to upload the backlog of a shared stall or of throttling is not slow. A stall of
-        // `MAX_TIMEOUT / 2` has the full recovery time, and the refusal of a few requests has none.
-        let is_shared_stall = peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT);
-        let refused_shares = peers.iter().map(|peer| peer.state.lock().refused_share);
-        let lost_share = refused_shares.fold(refused_share.max(is_shared_stall.into()), f64::max);
-        let added_time =
-            RECOVERY_DURATION.mul_f64(lost_share * PING_INTERVAL.div_duration_f64(MAX_TIMEOUT / 2));
+        // The last node to upload the backlog of a shared stall or of throttling is not slow. Light throttling
+        // may never end, so it leaves time for a check between two recoveries.
         let (now, mut history) = (self.runtime.get_monotonic_time(), self.history.lock());
-        history.recovery_end =
-            (now.max(history.recovery_end) + added_time).min(now + RECOVERY_DURATION);
+        let is_renewable = now >= history.recovery_end + RETURN_CHECK_INTERVAL;
+        let is_shared_stall = peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT);
+        if is_shared_stall
+            || log.get_refused_share() > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
+        {
+            history.recovery_end = now + RECOVERY_DURATION;
+        }
         let is_behind = peers.iter().any(|peer| own.get_delay() > SLOW_FACTOR * peer.get_delay());
         history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
         if is_behind && history.delayed_samples.count_ones() > 1 {

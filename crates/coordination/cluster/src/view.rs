@@ -62,8 +62,6 @@ pub(crate) struct MemberState {
     pub is_saturated: bool,
     pub slowness: Option<Slowness>,
     pub log_latency: Duration,
-    /// Of the recent uploads of its log, while the store throttles.
-    pub refused_share: f64,
     /// How late its latest timer was.
     pub wake_delay: Duration,
     /// Of the first reply to its latest round of pings.

@@ -200,6 +200,21 @@ pub async fn run_throttled_node() -> Result<(), Failure> {
     .await
 }
 
+/// The store refuses a few of all requests for good. A slow node must still give away its shards.
+pub async fn run_slow_node_during_light_throttling() -> Result<(), Failure> {
+    run_script(configure_cluster(3), async |cluster| {
+        cluster.store.profile.lock().refusal_probability = 0.03;
+        cluster.measure_p99(PERIOD).await?;
+        cluster.store.get_link(0).profile.lock().added_delay = 3 * ADDED_DELAY;
+        cluster.measure_p99(6 * PERIOD).await?;
+        cluster.store.profile.lock().refusal_probability = 0.0;
+        cluster.store.get_link(0).profile.lock().added_delay = Duration::ZERO;
+        let shard_count = cluster.machines[0].get_shard_count();
+        require(shard_count == 0, || format!("the slow node has {shard_count} shards"))
+    })
+    .await
+}
+
 /// After a stall or throttling of all nodes, one has a queue for 13 s longer. It must keep its shards.
 pub async fn run_backlog_after_shared_fault(is_stall: bool) -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {

@@ -381,6 +381,8 @@ pub enum Scenario {
     StallBesideIdlePeers,
     /// One node has a queue for longer than the others after a stall.
     BacklogAfterStall,
+    /// One node is slow while the store refuses 3% of all requests.
+    SlowNodeDuringLightThrottling,
     /// The same after throttling.
     BacklogAfterThrottling,
     /// One of three nodes is briefly slow, on links of 1.4 times the demand.
@@ -699,6 +701,9 @@ impl Scenario {
             }
             Self::ResetAfterStall => impairments::run_reset_after_stall().await,
             Self::StallBesideIdlePeers => degradation::run_stall_beside_idle_peers().await,
+            Self::SlowNodeDuringLightThrottling => {
+                degradation::run_slow_node_during_light_throttling().await
+            }
             Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
             Self::BacklogAfterThrottling => {
                 degradation::run_backlog_after_shared_fault(false).await

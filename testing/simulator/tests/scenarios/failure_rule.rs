@@ -23,6 +23,11 @@ fn hang_of_large_requests_costs_only_a_single_node_its_shards() {
 }
 
 #[test]
+fn light_throttling_does_not_hide_a_slow_node() {
+    assert_seeds_pass(Scenario::SlowNodeDuringLightThrottling, 2);
+}
+
+#[test]
 fn requested_snapshot_does_not_hide_its_hang() {
     assert_seeds_pass(Scenario::HangingRequestedSnapshot, 4);
 }
