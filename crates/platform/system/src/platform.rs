@@ -30,7 +30,7 @@ impl SystemPlatform {
     pub fn with_core_count(core_count: usize) -> io::Result<Arc<Self>> {
         let background_thread_count = (core_count / 2).clamp(2, 16);
         // A further log thread adds wake-ups to every batch: see journal/commit-path.md.
-        let log_thread_count = 1 + core_count / 32;
+        let log_thread_count = 1 + core_count / 64;
         Ok(Arc::new(Self {
             foreground: ForegroundPool::start(core_count)?,
             log: start_pool("log", log_thread_count, SchedulingClass::Interactive)?,

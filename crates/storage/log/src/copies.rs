@@ -46,12 +46,10 @@ impl BucketSet {
         preferred_index: Option<usize>,
         read_copy: impl Fn(Member) -> F,
     ) -> Result<T, ObjectError> {
-        let own_zone = self.main_store.get_log_buckets().and_then(|known| known.get_zone());
         let mut unasked: Vec<_> = self.list_voters().collect();
         unasked.sort_by_key(|(index, member)| {
-            let zone = member.bucket.as_ref().and_then(|bucket| bucket.url.zone.as_ref());
             let is_up = member.get_state() == LogBucketState::Up;
-            (Some(*index) == preferred_index, is_up, zone == own_zone)
+            (Some(*index) == preferred_index, is_up, member.is_in_zone_of(&self.main_store))
         });
         let (mut reads, mut asked) = (FuturesUnordered::new(), BTreeMap::new());
         let (mut error, mut error_count) = (ObjectError::Missing(key.to_owned()), 0);

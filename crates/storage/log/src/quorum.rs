@@ -40,6 +40,12 @@ impl Member {
         self.get_state() == LogBucketState::Lost
     }
 
+    /// `main_store` knows the zone of this process.
+    pub fn is_in_zone_of(&self, main_store: &Store) -> bool {
+        let own_zone = main_store.get_log_buckets().and_then(|known| known.get_zone());
+        self.bucket.as_ref().and_then(|bucket| bucket.url.zone.as_ref()) == own_zone
+    }
+
     fn is_lagging(&self) -> bool {
         self.bucket.as_ref().is_some_and(|b| b.late_request_permits.available_permits() == 0)
     }
@@ -98,6 +104,8 @@ impl BucketSet {
                 Some(LogBucketRef::Unknown) | None => {}
             }
         }
+        // Requests are sent in this order, and a quorum waits for those to other zones.
+        members.sort_by_key(|member| member.is_in_zone_of(store));
         members.extend(ids.is_empty().then(|| Member { store: store.clone(), bucket: None }));
         let quorum_size = (ids.len() / 2 + 1).min(ids.len().max(1) - abandoned_count);
         Self { main_store: store.clone(), ids: ids.to_vec(), members, quorum_size }

@@ -150,8 +150,10 @@ impl Client {
             let first_choice = (route.random_value % self.pools.len() as u64) as usize;
             if !self.balancer.nodes[first_choice].is_healthy() {
                 self.balancer.rerouted_count.fetch_add(1, Relaxed);
-                // A node that lost power has not closed these.
-                self.pools[first_choice].close_idle_connections();
+                // A node that lost power has not closed these. If no node is healthy, they are still in use.
+                if self.balancer.nodes.iter().any(|node| node.is_healthy()) {
+                    self.pools[first_choice].close_idle_connections();
+                }
             }
             for _ in 0..self.pools.len() {
                 let is_usable = |&index: &usize| {
