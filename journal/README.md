@@ -6,6 +6,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 ## The log and fencing
 
 - [Group commit](group-commit.md)
+- [The S3 client](store-client.md)
 - [Fencing and ownership](fencing.md)
 - [A log on two of three zonal buckets](zones.md)
 - [Exactly-once requests](exactly-once.md)

@@ -23,7 +23,7 @@ Refused deletions do not count towards the share. A bulk deletion can exceed a l
 
 ## Measurements
 
-`docs/stores.md` has the commands. One run each, on a busy machine. A period includes the 15 s after the event.
+The last section has the commands. One run each, on a busy machine. A period includes the 15 s after the event.
 
 | Case | Commits | Failed | p50, p99 (ms) | Fenced | Moves |
 |---|---|---|---|---|---|
@@ -38,3 +38,27 @@ both near the end; the cause was not found. The steps after it had 36, 28 and 21
 
 A repetition of the 300 s on ten idle cores, at 518 of 2,074 requests/s, had 1,416,789 commits with a p50 of 14 ms and a p99 of 38 ms, and no failure, fence or
 move. No step had a p99 above 46 ms. The first step after it had 14.7 ms, as before it.
+
+## What is spaced, and the commands
+
+A node spaces its requests by 60 ms times the refused share.
+
+| Work | While the store throttles |
+|---|---|
+| Log batches | One per spacing, or per 512 KiB. Each repeats the records that were refused |
+| Read confirmations | Log uploads confirm reads. Without commits, one GET per spacing |
+| Snapshots; prefetches and compaction | One request of each method per 2 spacings; per 8 |
+| Deletions | About one key per spacing. Garbage can grow until the throttling ends |
+| Heartbeats, takeovers, segments, blobs, page fetches | Not delayed |
+| Balancing and shedding | Paused, so a new node gets no share yet. Drains continue |
+| Failure detection | A node reports stalled store requests only after 30 s without any success. Pings are unchanged |
+
+Three nodes, one run each, on a 32-vCPU virtual machine that was also compiling. No commit failed and no node was fenced.
+
+| `flotilla-load faults --local 3 --duration 20s --interval 15s` with | Store | Commit p50, p99 |
+|---|---|---|
+| `--events throttle --throttle-duration 300s` | 564 requests/s instead of 2,257 | 18, 52 ms |
+| `--events random-throttle --throttle-duration 45s --databases 3000` | Refuses a random 30% | 20, 100 ms |
+| `--events throttle --throttle-duration 45s --throttle-rate 100 --databases 300 --commit-rate 77 --read-rate 8 --import-concurrency 0` | 100 requests/s for 230 commits/s | 26, 189 ms |
+
+The percentiles include the 15 s after the event.
