@@ -10,7 +10,7 @@ use flotilla_store::TrafficClass::{self, Awaited};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::blocks::{BLOCK_BYTES, Block, get_block_count, list_blocks};
 use crate::cache::PackPosition;
@@ -25,10 +25,11 @@ pub(crate) const WHOLE_FETCH_BYTES: usize = 1536 << 10;
 const MIN_WHOLE_FETCH_BYTES: usize = MAX_BLOCKS_PER_REQUEST * BLOCK_BYTES;
 /// For a scan: about 170 MB/s at a round trip of 12 ms.
 const MAX_READ_AHEAD_BLOCKS: usize = 64;
-/// The limits on the requests of prefetches that are paced, and that a scan awaits (up to 1 GB/s).
-pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 2] = [8, 48];
+/// The limits on the blocks in flight of paced prefetches, and on the requests that scans await (up to 1 GB/s). Most
+/// layers have one block, so a limit on requests would keep standbys behind on a regional bucket.
+pub(crate) const MAX_CONCURRENT_PREFETCHES: [usize; 2] = [8 * MAX_BLOCKS_PER_REQUEST, 48];
 /// The same for one caller. The layers of a shard may be in one slow part of the store.
-const MAX_PREFETCHES_PER_CALL: [usize; 2] = [4, 48];
+const MAX_PREFETCHES_PER_CALL: [usize; 2] = [4 * MAX_BLOCKS_PER_REQUEST, 48];
 /// The limit on the blocks of first requests, from their fetch until the request has run. Thousands of
 /// first requests follow a takeover. All at once, they would evict each other's blocks from memory, and
 /// would queue ahead of the requests for warm databases.
@@ -158,13 +159,18 @@ impl PageStore {
     pub(crate) async fn prefetch_blocks(self: &Arc<Self>, blocks: Vec<Block>, class: TrafficClass) {
         let queue_index = usize::from(class == Awaited);
         let store = &self.store.with_class(class);
+        let call_permits = &Semaphore::new(MAX_PREFETCHES_PER_CALL[queue_index]);
         let prefetch = |blocks: Vec<Block>| async move {
+            let block_count = blocks.len().min(MAX_BLOCKS_PER_REQUEST) as u32;
+            let permit_count = if class == Awaited { 1 } else { block_count };
+            let _call_permit = call_permits.acquire_many(permit_count).await;
             let blocks = self.remove_cached_blocks(blocks);
             if !blocks.is_empty() {
                 let size: usize = blocks.iter().map(Block::get_length).sum();
                 store.pace_download(size as u64).await;
             }
-            let permit = self.prefetch_permits[queue_index].clone().acquire_owned().await.ok();
+            let permits = self.prefetch_permits[queue_index].clone();
+            let permit = permits.acquire_many_owned(permit_count).await.ok();
             join_all(self.fetch_blocks(self.remove_cached_blocks(blocks), class, permit)).await;
         };
         stream::iter(split_into_requests(self.remove_cached_blocks(blocks), |block| block))

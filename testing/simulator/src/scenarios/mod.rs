@@ -85,6 +85,8 @@ pub enum Scenario {
     DamagedCopies,
     /// A log bucket is down under load, and returns.
     BucketOutageUnderLoad,
+    /// Under load, a zone returns with empty disks, and then another is lost.
+    ZoneLossAfterReturn,
     /// A node that starts slowly, with outdated log stores, must not undo a later change.
     SlowStartWithOutdatedBuckets,
     /// Writers that repeat after a short request timeout offer more than the write budget admits.
@@ -478,6 +480,7 @@ impl Scenario {
             Self::QueueBeyondRequestTimeout => {
                 write_budget::run_queue_beyond_request_timeout().await
             }
+            Self::ZoneLossAfterReturn => limited_links::run_zone_loss_after_return().await,
             Self::FaultsBesideSpills => large_transactions::run_faults_beside_spills().await,
             Self::KilledLargeTransactions => {
                 large_transactions::run_killed_large_transactions().await

@@ -33,3 +33,9 @@ fn six_nodes_on_nearly_full_links_recover_in_time() {
     let failures = list_failures(&[(FaultsOnLimitedLinks, 30), (FaultsWithDefaultBaseLoad, 30)]);
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+fn standbys_on_a_regional_bucket_are_warm_for_the_loss_of_a_second_zone() {
+    let failures = list_failures(&[(Scenario::ZoneLossAfterReturn, 0)]);
+    assert!(failures.is_empty(), "{failures:#?}");
+}

@@ -1,6 +1,7 @@
 //! A continuing open-loop load with the byte rates of the standard workload, on nodes with limited links.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ const IMPORT_BYTES: usize = 10_000_000;
 const IMPORT_PERIOD_SECONDS: usize = 10;
 /// A node's demand on its link is this multiple of its payload.
 const UPLOADED_BYTES_PER_PAYLOAD_BYTE: f64 = 3.3;
+pub const SLOW_COMMIT_TIME: Duration = Duration::from_millis(40);
+const MAIN_BUCKET_DELAY: Range<Duration> = Duration::from_millis(35)..Duration::from_millis(50);
 pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +41,8 @@ pub struct LoadConfig {
     pub scales_base_load: bool,
     /// The rate of each link as a multiple of a node's demand.
     pub link_ratio: f64,
+    /// Three log buckets, and a main bucket of 40-60 ms.
+    pub has_zones: bool,
 }
 
 impl LoadConfig {
@@ -60,7 +65,7 @@ impl LoadConfig {
         if self.scales_base_load {
             config.node.base_load /= self.scale_divisor as u32;
         }
-        config
+        if self.has_zones { config.with_zones() } else { config }
     }
 }
 
@@ -71,6 +76,8 @@ pub struct Outcomes {
     pub failure_count: u64,
     pub last_error: Option<String>,
     pub longest_commit: Duration,
+    /// Those that took over `SLOW_COMMIT_TIME`.
+    pub slow_commit_count: u64,
 }
 
 pub struct Load {
@@ -95,6 +102,9 @@ pub async fn run_under_load(
         // The set-up writes faster than the links could, so its checkpoints and their effects end first.
         sleep(3 * cluster.config.node.snapshot_period).await;
         *cluster.store.profile.lock() = StoreProfile::default();
+        if config.has_zones {
+            cluster.store.profile.lock().main_bucket_delay = MAIN_BUCKET_DELAY;
+        }
         cluster.set_link_profiles(LinkProfile::new_limited(config.get_link_rate() as u64));
         cluster.client_timeout.set(CLIENT_TIMEOUT);
         let load = Rc::new(Load {
@@ -175,6 +185,7 @@ impl Load {
         let mut outcomes = self.outcomes.borrow_mut();
         outcomes.commit_count += 1;
         outcomes.longest_commit = outcomes.longest_commit.max(duration);
+        outcomes.slow_commit_count += u64::from(duration > SLOW_COMMIT_TIME);
         count_events("load.commits", 1);
         count_events("load.failed_commits", result.is_err().into());
         if let Err(error) = result {

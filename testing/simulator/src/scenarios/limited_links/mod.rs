@@ -9,7 +9,7 @@ use std::time::Duration;
 
 pub use self::aging::run_aged_load;
 pub use self::fault_sequence::run_fault_sequence;
-use self::load::{CLIENT_TIMEOUT, LoadConfig, run_under_load};
+use self::load::{CLIENT_TIMEOUT, LoadConfig, SLOW_COMMIT_TIME, run_under_load};
 use super::script::{require_duration, wait_for_condition};
 use crate::cluster::Cluster;
 use crate::executor::{random, sleep};
@@ -26,6 +26,7 @@ const SCALED_LOAD: LoadConfig = LoadConfig {
     scale_divisor: 5,
     scales_base_load: true,
     link_ratio: 2.0,
+    has_zones: false,
 };
 /// Most of a snapshot period, so that the backlog is near its steady size.
 const TIME_BEFORE_FAULT: Duration = Duration::from_secs(35);
@@ -122,6 +123,39 @@ pub async fn run_shared_download_limit() -> Result<(), Failure> {
         load.require_no_failure()?;
         let longest_commit = load.outcomes.borrow().longest_commit;
         require_duration("the longest commit", longest_commit, Duration::from_secs(5))
+    })
+    .await
+}
+
+/// A zone returns with empty disks, and then another is lost. On the slow main bucket, the returned standbys must
+/// have caught up, or over 1% of the commits wait for pages.
+pub async fn run_zone_loss_after_return() -> Result<(), Failure> {
+    let config = LoadConfig {
+        databases_per_node: 1500,
+        database_bytes: 10_000,
+        link_ratio: 10.0,
+        has_zones: true,
+        ..SCALED_LOAD
+    };
+    run_under_load(config, async |load| {
+        let cluster = &load.cluster;
+        sleep(2 * TIME_BEFORE_FAULT).await;
+        cluster.machines[0].kill();
+        cluster.machines[0].disk.erase();
+        sleep(Duration::from_secs(5)).await;
+        cluster.machines[0].start();
+        sleep(TIME_BEFORE_FAULT).await;
+        cluster.machines[1].kill();
+        cluster.destroy_bucket(1, true);
+        sleep(Duration::from_secs(5)).await;
+        let earlier = load.outcomes.take();
+        sleep(Duration::from_secs(10)).await;
+        require_duration("the longest commit", earlier.longest_commit, Duration::from_secs(5))?;
+        require(earlier.failure_count == 0, || format!("commits have failed: {earlier:?}"))?;
+        let outcomes = load.outcomes.borrow();
+        require(100 * outcomes.slow_commit_count < outcomes.commit_count, || {
+            format!("over 1% of the commits took more than {SLOW_COMMIT_TIME:?}: {outcomes:?}")
+        })
     })
     .await
 }
