@@ -5,6 +5,7 @@ mod connection;
 mod dial;
 mod frame;
 mod key;
+mod send_queue;
 mod server;
 mod transport;
 
