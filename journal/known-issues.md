@@ -15,7 +15,7 @@
 | Delayed refusals; WebSockets | [delayed-refusals-and-drains.md](bugs/delayed-refusals-and-drains.md), [websocket-commit-behind-waiting-requests.md](bugs/websocket-commit-behind-waiting-requests.md) |
 | A `DELETE` at the size limit; bursts of transactions | [delete-at-the-size-limit.md](bugs/delete-at-the-size-limit.md), [burst-of-transactions.md](bugs/burst-of-transactions.md) |
 | `ALTER COLUMN` and stored columns; a search in a subquery | [alter-column-changes-stored-columns.md](bugs/alter-column-changes-stored-columns.md), [correlated-vector-search.md](bugs/correlated-vector-search.md) |
-| A late baton under overload; a revoked token's cursors | [shedding-of-a-large-statement.md](bugs/shedding-of-a-large-statement.md), [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
+| A revoked token's cursors | [revoked-tokens-on-idle-sockets.md](bugs/revoked-tokens-on-idle-sockets.md) |
 
 One commit in a million once failed outside a kill, on three nodes with links of 60 MB/s. Its cause is unknown, and it has not been reproduced.
 

@@ -6,11 +6,11 @@
 
 **Cause.** A body over 32 KiB waits for its decoding in a queue that could shed it, whatever its baton.
 
-**Fix.** A body whose first 32 KiB have the baton of a transaction is not shed there.
+**Fix.** A body whose first or last 32 KiB have the baton of a transaction is not shed there.
 
 **Test.** `large_request_of_a_transaction_is_not_shed_before_decoding` failed before.
 
 **Cost.** Up to 32 KiB of such a body are parsed twice.
 
-**Open.** A body whose baton comes later is still shed, and `large_request_that_ends_with_its_baton_is_not_shed` is expected to fail. Parsing up to 32 MiB would block a thread that serves all databases.
+**Options.** A body has two fields, so its baton is at one end. `large_request_that_ends_with_its_baton_is_not_shed` failed with a search of the start alone. Parsing up to 32 MiB would block a thread that serves all databases.
 Exempting each body that may have a baton, as `check_overload` does, would also exempt streams without a transaction.

@@ -24,7 +24,7 @@ use crate::expiry::{ExpiryGuard, run_expiry};
 use crate::interruption::{AdmittedJob, ThreadPermits};
 use crate::job::Job;
 use crate::plan::Plan;
-use crate::refusal::continues_transaction;
+use crate::refusal::{continues_transaction, ends_with_transaction_baton};
 use crate::stream::{Stream, Transaction};
 use crate::{
     Access, Committer, Endpoint, EngineConfig, SessionState, SqlError, SqlOutcome, SqlRequest,
@@ -239,8 +239,9 @@ impl Engine {
         }
         reservation.resize(body.len())?;
         let deadline = arrival_time + self.config.queue_timeout;
-        // A search of the whole body would block this thread, and clients send the baton first.
-        let may_be_shed = !continues_transaction(&body[..MAX_INLINE_BODY_BYTES]);
+        // A search of the whole body would block this thread, and the baton is its first or its last field.
+        let may_be_shed = !continues_transaction(&body[..MAX_INLINE_BODY_BYTES])
+            && !ends_with_transaction_baton(&body[body.len() - MAX_INLINE_BODY_BYTES..]);
         let _permit = database
             .acquire_permit(&database.decoder_queue, may_be_shed, deadline, "a thread")
             .await?;

@@ -87,6 +87,12 @@ pub fn continues_transaction(body: &[u8]) -> bool {
     find_transaction_baton(body).is_some()
 }
 
+/// Like `continues_transaction`, for the end of a body. A string has its quotes escaped, so only a key can match.
+pub(crate) fn ends_with_transaction_baton(suffix: &[u8]) -> bool {
+    memchr::memmem::rfind(suffix, br#""baton""#)
+        .is_some_and(|index| continues_transaction(&[b"{", &suffix[index..]].concat()))
+}
+
 /// Returns the baton of the request `body`, if it is inside a transaction.
 pub fn find_transaction_baton(body: &[u8]) -> Option<String> {
     if !may_have_baton(body) {

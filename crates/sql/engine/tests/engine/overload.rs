@@ -157,12 +157,11 @@ fn large_request_of_a_transaction_is_not_shed_before_decoding() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a baton after 32 KiB is not found")]
 fn large_request_that_ends_with_its_baton_is_not_shed() {
     let is_shed = is_large_continuation_shed(|baton, requests| {
         format!(r#"{{"requests":{requests},"baton":{baton}}}"#)
     });
-    assert!(!is_shed, "known issue: a baton after 32 KiB is not found");
+    assert!(!is_shed);
 }
 
 #[test]
