@@ -9,14 +9,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use flotilla_runtime::Runtime;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::{ConnectionKind, FrameReader, run_connection};
 use crate::dial::Dialer;
 use crate::frame::{
     Frame, FrameKind, MAX_MESSAGE_BYTES, MAX_SMALL_MESSAGE_BYTES, check_length, get_message_length,
 };
-use crate::send_queue::SendQueue;
 use crate::{Lane, Message, PeerKey, Transport, TransportError};
 
 type CallResult = Result<Frame, TransportError>;
@@ -34,7 +33,7 @@ struct Client {
 }
 
 struct Connection {
-    send_queue: SendQueue,
+    send_queue: mpsc::Sender<Frame>,
     calls: Mutex<CallTable>,
 }
 
@@ -103,8 +102,7 @@ impl Client {
         let (reply_sender, reply_receiver) = oneshot::channel();
         let call = self.register_call(address, connection_kind, reply_sender);
         // If the queue is closed, the cause arrives as the reply.
-        let frame = Frame { kind, call_id: call.id, message };
-        call.connection.send_queue.send_frame(frame, connection_kind == ConnectionKind::Data).await;
+        let _ = call.connection.send_queue.send(Frame { kind, call_id: call.id, message }).await;
         reply_receiver.await.unwrap_or_else(|_| Err(create_stopped_error()))
     }
 
@@ -118,7 +116,7 @@ impl Client {
         if let Some(connection) = connections.get(address) {
             return connection.add_call(reply_sender);
         }
-        let send_queue = SendQueue::new(kind);
+        let (send_queue, queued_frames) = kind.create_send_queue();
         let connection = Arc::new(Connection { send_queue, calls: Mutex::default() });
         let call = connection.add_call(reply_sender);
         connections.insert(address.to_owned(), connection.clone());
@@ -130,7 +128,7 @@ impl Client {
             connection,
             error: create_stopped_error(),
         };
-        self.runtime.spawn(kind.get_pool(), task.run());
+        self.runtime.spawn(kind.get_pool(), task.run(queued_frames));
         call
     }
 }
@@ -156,7 +154,7 @@ impl Connection {
                 drop(reply_sender.send(Ok(frame)));
             } else if frame.kind == FrameKind::DeferredReply {
                 // If the queue is full, the server discards the reply after a timeout.
-                self.send_queue.try_send_frame(Frame { kind: FrameKind::DiscardReply, ..frame });
+                drop(self.send_queue.try_send(Frame { kind: FrameKind::DiscardReply, ..frame }));
             }
         }
     }
@@ -184,13 +182,12 @@ struct ConnectionTask {
 }
 
 impl ConnectionTask {
-    async fn run(mut self) {
+    async fn run(mut self, mut queued_frames: mpsc::Receiver<Frame>) {
         self.error = match self.client.dialer.connect(&self.address, self.kind).await {
             Ok(stream) => {
                 let receive_frames = |reader| self.connection.receive_replies(reader);
                 let error =
-                    run_connection(stream, self.kind, &self.connection.send_queue, receive_frames)
-                        .await;
+                    run_connection(stream, self.kind, &mut queued_frames, receive_frames).await;
                 TransportError::Failed(format!("{}: {error}", self.address))
             }
             Err(error) => error,
@@ -201,7 +198,6 @@ impl ConnectionTask {
 impl Drop for ConnectionTask {
     fn drop(&mut self) {
         self.client.connections[self.kind as usize].lock().remove(&self.address);
-        self.connection.send_queue.close();
         let calls = std::mem::take(&mut self.connection.calls.lock().reply_senders);
         for reply_sender in calls.into_values() {
             drop(reply_sender.send(Err(self.error.clone())));

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use flotilla_runtime::Pool;
-use tokio::io::{AsyncReadExt, BufReader, ReadHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_rustls::TlsStream;
 
@@ -15,7 +16,6 @@ use crate::Message;
 use crate::frame::{
     Frame, FrameKind, FramePrefix, MAX_MESSAGE_BYTES, MAX_SMALL_MESSAGE_BYTES, PREFIX_BYTES,
 };
-use crate::send_queue::SendQueue;
 
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_millis(250);
 const BUFFER_BYTES: usize = 64 << 10;
@@ -52,6 +52,10 @@ impl ConnectionKind {
         if self == Self::Bulk { MAX_MESSAGE_BYTES } else { MAX_SMALL_MESSAGE_BYTES }
     }
 
+    pub fn create_send_queue(self) -> (mpsc::Sender<Frame>, mpsc::Receiver<Frame>) {
+        mpsc::channel(if self == Self::Bulk { 2 } else { 512 })
+    }
+
     /// Returns the silence after which the connection is closed, in `KEEP_ALIVE_PERIOD`s. Background
     /// tasks may wait longer for a core.
     fn get_max_silent_periods(self) -> u32 {
@@ -69,22 +73,14 @@ pub fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
 pub async fn run_connection<F: Future<Output = io::Result<Infallible>>>(
     stream: Stream,
     kind: ConnectionKind,
-    send_queue: &SendQueue,
+    send_queue: &mut mpsc::Receiver<Frame>,
     receive_frames: impl FnOnce(FrameReader) -> F,
 ) -> io::Error {
     let (input, output) = tokio::io::split(stream);
-    let send_keep_alives = async {
-        let mut timer = create_keep_alive_timer();
-        loop {
-            timer.tick().await;
-            send_queue.try_send_frame(Frame::with_body(FrameKind::KeepAlive, 0, ""));
-        }
-    };
     let reader = FrameReader { input, kind, timer: create_keep_alive_timer() };
     let Err(error) = tokio::select! {
         result = receive_frames(reader) => result,
-        result = send_queue.run_writer(output) => result,
-        result = send_keep_alives => result,
+        result = send_frames(output, send_queue) => result,
     };
     error
 }
@@ -94,6 +90,28 @@ fn create_keep_alive_timer() -> Interval {
     let mut timer = interval_at(Instant::now() + KEEP_ALIVE_PERIOD, KEEP_ALIVE_PERIOD);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     timer
+}
+
+async fn send_frames(
+    output: WriteHalf<Stream>,
+    send_queue: &mut mpsc::Receiver<Frame>,
+) -> io::Result<Infallible> {
+    let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
+    let mut timer = create_keep_alive_timer();
+    loop {
+        let frame = tokio::select! {
+            biased;
+            frame = send_queue.recv() => frame.ok_or(io::ErrorKind::ConnectionAborted)?,
+            _ = timer.tick() => Frame::with_body(FrameKind::KeepAlive, 0, ""),
+        };
+        output.write_all(&frame.encode_prefix()).await?;
+        output.write_all(&frame.message.header).await?;
+        output.write_all(&frame.message.body).await?;
+        // Frames that are already queued share one system call.
+        if send_queue.is_empty() {
+            output.flush().await?;
+        }
+    }
 }
 
 pub struct FrameReader {

@@ -5,7 +5,6 @@ mod connection;
 mod dial;
 mod frame;
 mod key;
-mod send_queue;
 mod server;
 mod transport;
 

@@ -11,13 +11,12 @@ use flotilla_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::{ConnectionKind, FrameReader, prepare_socket, run_connection};
 use crate::frame::{Frame, FrameKind, MAX_MESSAGE_BYTES, check_length, get_message_length};
 use crate::key::require_version;
-use crate::send_queue::SendQueue;
 use crate::{Message, MessageHandler, PeerKey};
 
 /// Three connections from each of 1,000 nodes, with room for their replacements.
@@ -62,15 +61,6 @@ struct Server {
     deferred_replies: Mutex<HashMap<Bytes, (Message, oneshot::Sender<Infallible>)>>,
 }
 
-/// Closes the queue, which running handlers share, when the connection ends or is cancelled.
-struct ClosingQueue(Arc<SendQueue>);
-
-impl Drop for ClosingQueue {
-    fn drop(&mut self) {
-        self.0.close();
-    }
-}
-
 impl Server {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
         let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
@@ -110,16 +100,16 @@ impl Server {
         let socket = prepare_socket(TcpStream::from_std(socket)?)?;
         let stream = timeout(HANDSHAKE_TIMEOUT, self.key.acceptor.accept(socket)).await??;
         require_version(stream.get_ref().1)?;
-        let connection = ClosingQueue(Arc::new(SendQueue::new(kind)));
-        let receive_frames = |reader| self.receive_requests(reader, kind, &connection.0);
-        Err(run_connection(stream.into(), kind, &connection.0, receive_frames).await)
+        let (send_queue, mut queued_frames) = kind.create_send_queue();
+        let receive_frames = |reader| self.receive_requests(reader, kind, send_queue);
+        Err(run_connection(stream.into(), kind, &mut queued_frames, receive_frames).await)
     }
 
     async fn receive_requests(
         self: &Arc<Self>,
         mut reader: FrameReader,
         kind: ConnectionKind,
-        send_queue: &Arc<SendQueue>,
+        send_queue: mpsc::Sender<Frame>,
     ) -> io::Result<Infallible> {
         let pending_bytes = Arc::new(Semaphore::new(MAX_PENDING_BYTES));
         let handler_pool =
@@ -136,7 +126,12 @@ impl Server {
         }
     }
 
-    async fn answer_frame(&self, frame: Frame, kind: ConnectionKind, send_queue: &SendQueue) {
+    async fn answer_frame(
+        &self,
+        frame: Frame,
+        kind: ConnectionKind,
+        send_queue: &mpsc::Sender<Frame>,
+    ) {
         let call_id = frame.call_id;
         let result = match frame.kind {
             FrameKind::Request => {
@@ -156,16 +151,16 @@ impl Server {
             Err(cause) => Frame::with_body(FrameKind::Failure, call_id, cause),
         };
         // The queue is closed if the connection has ended, and the client then fails the call.
-        send_queue.send_frame(answer, kind == ConnectionKind::Data).await;
+        drop(send_queue.send(answer).await);
     }
 
-    async fn defer_reply(&self, call_id: u64, reply: Message, send_queue: &SendQueue) {
+    async fn defer_reply(&self, call_id: u64, reply: Message, send_queue: &mpsc::Sender<Frame>) {
         // Random, so that a ticket of a previous process at this address matches nothing.
         let ticket = Bytes::copy_from_slice(&self.runtime.generate_random_u64().to_be_bytes());
         let (removal_sender, removal) = oneshot::channel();
         self.deferred_replies.lock().insert(ticket.clone(), (reply, removal_sender));
         let frame = Frame::with_body(FrameKind::DeferredReply, call_id, ticket.clone());
-        if send_queue.send_frame(frame, false).await {
+        if send_queue.send(frame).await.is_ok() {
             drop(timeout(DEFERRED_REPLY_TIMEOUT, removal).await);
         }
         self.take_deferred_reply(&ticket);
