@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use strum::{EnumCount, IntoEnumIterator};
 use tokio::sync::watch;
 
-use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, CHUNK_TIME, PACED_DOWNLOADS, Pacer};
+use self::pacer::{BASE_UPLOAD_RATE, BURST_RATE, PACED_DOWNLOADS, Pacer, compute_chunk_bytes};
 pub use self::pacer::{Backlog, CompactionDemand};
 use self::transfer_queue::{TransferPermit, TransferQueue};
 use crate::{Store, TrafficClass};
@@ -127,7 +127,7 @@ impl Link {
         let _guard = self.uploads[class as usize].chunk_lock.lock().await;
         self.wait_for_resumption(|pacer| pacer.upload_resume_time).await;
         let (rate, first_class) = self.get_upload_rate(class);
-        let max_size = ((rate * CHUNK_TIME.as_secs_f64()) as u64).max(4 << 10);
+        let max_size = compute_chunk_bytes(rate);
         let size = remaining_bytes.min(max_size * class.get_weight() / first_class.get_weight());
         let delay = {
             let (mut pacer, now) = (self.pacer.lock(), self.runtime.get_monotonic_time());

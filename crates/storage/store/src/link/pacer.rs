@@ -21,8 +21,10 @@ const MERGE_INPUT_FACTOR: f64 = 2.5;
 pub(super) const PACED_DOWNLOADS: [TrafficClass; 3] = [Deferrable, Move, Compaction];
 /// The rate of all paced uploads while a client awaits one, at first, and the least rate of the downloads of moves.
 pub(super) const BURST_RATE: f64 = 32e6;
-/// A chunk has at most the bytes of this time at the paced rate. A log upload can wait behind one chunk.
-pub(super) const CHUNK_TIME: Duration = Duration::from_millis(1);
+/// A log upload can wait behind one chunk, and each chunk costs a timer, a wake-up and a write. So a chunk has the bytes
+/// of the longer time at the paced rate, and above `LARGE_CHUNK_BYTES` only those of the shorter one.
+const CHUNK_TIMES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(4)];
+const LARGE_CHUNK_BYTES: u64 = 64 << 10;
 /// Other downloads delay a deferrable one by at most this time.
 const MAX_DEBT_TIME: Duration = Duration::from_millis(500);
 
@@ -79,10 +81,15 @@ pub(super) struct Pacer {
     pub download_end_times: [Duration; PACED_DOWNLOADS.len()],
 }
 
+pub(super) fn compute_chunk_bytes(rate: f64) -> u64 {
+    let [min_bytes, max_bytes] = CHUNK_TIMES.map(|time| (rate * time.as_secs_f64()) as u64);
+    LARGE_CHUNK_BYTES.clamp(min_bytes, max_bytes)
+}
+
 /// Returns the delay until the bytes may be transferred.
 fn reserve_time(end_time: &mut Duration, byte_count: u64, rate: f64, now: Duration) -> Duration {
-    // A late wake-up is made up for, by two chunks at most.
-    let start_time = now.saturating_sub(2 * CHUNK_TIME).max(*end_time);
+    // A late wake-up is made up for, by two short chunks at most.
+    let start_time = now.saturating_sub(2 * CHUNK_TIMES[0]).max(*end_time);
     *end_time = start_time + Duration::from_secs_f64(byte_count as f64 / rate);
     start_time.saturating_sub(now)
 }
