@@ -44,9 +44,15 @@ pub async fn check_databases(
     is_json: bool,
 ) -> Result<()> {
     let (names, mut report) = (fleet.select_databases(client).await?, Report::default());
-    let check = async |name: &DatabaseName| find_problems(client, name).await;
-    report.problems = fleet.run_on_all("checking", &names, &mut report.failures, check).await;
-    report.intact_count = report.problems.extract_if(.., |_, problems| problems.is_empty()).count();
+    let inputs = names.read_items()?.map(|name| Ok((name?, ())));
+    let check = async |name: &DatabaseName, _: &()| find_problems(client, name).await;
+    let record_problems = |name, problems: Vec<_>| {
+        report.problems.extend((!problems.is_empty()).then_some((name, problems)));
+        Ok(())
+    };
+    let checked_count =
+        fleet.run_on_all("checking", inputs, &mut report.failures, check, record_problems).await?;
+    report.intact_count = checked_count - report.problems.len();
     print_result(is_json, &report, format_report)?;
     ensure!(report.problems.is_empty(), Failure::DatabasesDamaged(report.problems.len()));
     ensure!(

@@ -20,7 +20,7 @@ use super::output::{format_columns, format_size, format_time, print_change, prin
 use super::restore::{RestoreArguments, UndeleteArguments, restore_database, undelete_database};
 use super::run_until_signal;
 
-const LIST_PAGE_SIZE: u32 = 10_000;
+pub const LIST_PAGE_SIZE: u32 = 10_000;
 
 #[derive(clap::Subcommand)]
 pub enum DatabaseCommand {
@@ -185,7 +185,7 @@ pub async fn run_database_command(command: DatabaseCommand, api: &ApiArguments) 
     }
 }
 
-pub async fn list_databases(client: &ApiClient, is_deleted: bool) -> Result<NamespaceList> {
+async fn list_databases(client: &ApiClient, is_deleted: bool) -> Result<NamespaceList> {
     let mut list = NamespaceList::default();
     loop {
         let request = client

@@ -1,18 +1,21 @@
 //! Runs SQL on many databases, with bounded concurrency and retries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use flotilla_format::DatabaseName;
-use futures::{StreamExt, stream};
+use flotilla_server::responses::NamespaceList;
+use futures::stream::{FuturesUnordered, StreamExt};
+use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::api::{ApiClient, ApiError, BrokenConnection, ConnectError};
-use super::database::list_databases;
-use super::output::start_count;
+use super::database::LIST_PAGE_SIZE;
+use super::output::{start_count, start_spinner};
+use super::spool::Spool;
 
 /// How long an operation on one database is repeated after transient errors.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,56 +61,80 @@ pub struct BatchResult {
 }
 
 impl FleetArguments {
-    pub async fn select_databases(&self, client: &ApiClient) -> Result<Vec<DatabaseName>> {
+    pub async fn select_databases(&self, client: &ApiClient) -> Result<Spool<DatabaseName>> {
         let prefix = &self.prefix;
         // A wrong URL is reported at once.
         let is_retryable = |error: &anyhow::Error| {
             error.is::<BrokenConnection>() || error.is::<ApiError>() && is_transient(error)
         };
-        let list =
-            run_with_retries(async || list_databases(client, false).await, is_retryable).await?;
-        let databases = list.namespaces.into_iter();
-        let names: Vec<_> = databases
-            .map(|database| database.name)
-            .filter(|name| name.as_str().starts_with(prefix))
-            .collect();
-        ensure!(prefix.is_empty() || !names.is_empty(), "no database has the prefix {prefix:?}");
+        let (mut names, mut after, progress) = (Spool::new(), None, start_spinner("listing"));
+        loop {
+            let fetch_page = async || {
+                let request = client.build_request(Method::GET, "v1/namespaces");
+                let request =
+                    request.query(&[("limit", LIST_PAGE_SIZE)]).query(&[("after", &after)]);
+                client.fetch_json(request.query(&[("prefix", prefix)])).await
+            };
+            let page: NamespaceList = run_with_retries(fetch_page, is_retryable).await?;
+            page.namespaces.iter().try_for_each(|database| names.push_item(&database.name))?;
+            progress.set_message(format!("listing: {} databases,", names.get_count()));
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        ensure!(
+            prefix.is_empty() || names.get_count() > 0,
+            "no database has the prefix {prefix:?}"
+        );
         Ok(names)
     }
 
-    /// Returns the results of `operation`, and adds its errors to `failures`.
-    pub async fn run_on_all<T>(
+    /// Runs `operation` on each database of `inputs`, passes its results to `consume`, and adds its errors to
+    /// `failures`. Returns the number of results.
+    pub async fn run_on_all<I, T>(
         &self,
         message: &'static str,
-        names: &[DatabaseName],
+        mut inputs: impl ExactSizeIterator<Item = Result<(DatabaseName, I)>>,
         failures: &mut Failures,
-        operation: impl AsyncFn(&DatabaseName) -> Result<T>,
-    ) -> BTreeMap<DatabaseName, T> {
-        let progress = start_count(names.len() as u64, message);
-        let run_operation = async |name| {
-            (name, run_with_retries(async || operation(name).await, is_transient).await)
+        operation: impl AsyncFn(&DatabaseName, &I) -> Result<T>,
+        mut consume: impl FnMut(DatabaseName, T) -> Result<()>,
+    ) -> Result<usize> {
+        let progress = start_count(inputs.len() as u64, message);
+        let run_operation = async |(name, input)| {
+            let result =
+                run_with_retries(async || operation(&name, &input).await, is_transient).await;
+            (name, result)
         };
-        let mut results =
-            stream::iter(names).map(run_operation).buffer_unordered(self.concurrency.get());
-        let mut outputs = BTreeMap::new();
-        while let Some((name, result)) = results.next().await {
+        let (mut operations, mut running_names) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut success_count = 0;
+        loop {
+            for input in inputs.by_ref().take(self.concurrency.get() - operations.len()) {
+                let (name, input) = input?;
+                running_names.insert(name.clone());
+                operations.push(run_operation((name, input)));
+            }
+            let Some((name, result)) = operations.next().await else { return Ok(success_count) };
             progress.inc(1);
-            match result {
-                Ok(output) => drop(outputs.insert(name.clone(), output)),
-                Err(error) => {
-                    let is_disconnected = error.is::<ConnectError>();
-                    failures.insert(name.clone(), format!("{error:#}"));
-                    // Each of the others would wait for `RETRY_TIMEOUT` too.
-                    if is_disconnected {
-                        for name in names.iter().filter(|name| !outputs.contains_key(*name)) {
-                            failures.entry(name.clone()).or_insert(format!("{error:#}"));
-                        }
-                        break;
-                    }
+            running_names.remove(&name);
+            let error = match result {
+                Ok(output) => {
+                    success_count += 1;
+                    consume(name, output)?;
+                    continue;
                 }
+                Err(error) => error,
+            };
+            failures.insert(name, format!("{error:#}"));
+            // Each of the others would wait for `RETRY_TIMEOUT` too.
+            if error.is::<ConnectError>() {
+                let other_names = inputs.map(|input| input.map(|(name, _)| name));
+                for name in running_names.into_iter().map(Ok).chain(other_names) {
+                    failures.insert(name?, format!("{error:#}"));
+                }
+                return Ok(success_count);
             }
         }
-        outputs
     }
 }
 

@@ -13,6 +13,7 @@ mod migrate;
 mod output;
 mod restore;
 mod shell;
+mod spool;
 mod token;
 mod top;
 

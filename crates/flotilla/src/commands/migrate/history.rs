@@ -23,7 +23,7 @@ struct Record {
 }
 
 /// What a database has, and what it needs. Most databases have equal values.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct History {
     /// The result of `RECORDS_QUERY`.
     records_json: String,

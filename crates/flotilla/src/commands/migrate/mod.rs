@@ -15,9 +15,8 @@ mod steps;
 mod versions;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use flotilla_format::DatabaseName;
@@ -32,6 +31,7 @@ use super::api::ApiClient;
 use super::exit::Failure;
 use super::fleet::{FleetArguments, PermanentError, execute_batch, is_refusal};
 use super::output::print_result;
+use super::spool::Spool;
 
 /// `VERIFY` fails if a `COMMIT` would, on a deferred key. `RELEASE` first makes the node correct its count of violations.
 const DRY_RUN_ENDING: [&str; 4] = [
@@ -70,8 +70,6 @@ struct Migrator<'a> {
     migrations: Vec<Migration>,
     baseline_count: Option<usize>,
     is_dry_run: bool,
-    /// Each distinct value once, since there can be millions of databases.
-    histories: RefCell<BTreeSet<Rc<History>>>,
     /// The databases in which an attempt may have committed.
     unconfirmed_names: RefCell<BTreeSet<DatabaseName>>,
 }
@@ -91,39 +89,56 @@ pub async fn migrate_databases(
         migrations,
         baseline_count,
         is_dry_run: dry_run,
-        histories: RefCell::default(),
         unconfirmed_names: RefCell::default(),
     };
     let names = fleet.select_databases(client).await?;
 
-    let mut report = Report::default();
-    let check = async |name: &DatabaseName| migrator.read_history(name).await;
-    let mut histories = fleet.run_on_all("checking", &names, &mut report.failures, check).await;
-    report.up_to_date_count = histories.extract_if(.., |_, history| history.is_complete()).count();
-    (histories.values().flat_map(|history| history.list_pending(&migrator.migrations)))
+    let plans = (status || dry_run).then(BTreeMap::new);
+    let mut report = Report { plans, ..Report::default() };
+    // There can be millions of databases, so each has only the index of its history among the distinct ones.
+    let mut histories = Vec::<History>::new();
+    let mut history_indexes = BTreeMap::<History, usize>::new();
+    let (mut trial_inputs, mut other_inputs) = (BTreeMap::new(), Spool::new());
+    let record_history = |name: DatabaseName, history: History| {
+        if history.is_complete() {
+            report.up_to_date_count += 1;
+            return Ok(());
+        }
+        if let Some(plans) = &mut report.plans {
+            plans.insert(name.clone(), Plan::new(&history, &migrator.migrations));
+        }
+        let index = history_indexes.entry(history).or_insert_with_key(|history| {
+            histories.push(history.clone());
+            histories.len() - 1
+        });
+        trial_inputs.insert(name, *index);
+        let is_full = status || trial_inputs.len() > trial;
+        let surplus = is_full.then(|| trial_inputs.pop_last()).flatten();
+        surplus.map_or(Ok(()), |input| other_inputs.push_item(&input))
+    };
+    let inputs = names.read_items()?.map(|name| Ok((name?, ())));
+    let check = async |name: &DatabaseName, _: &()| migrator.read_history(name).await;
+    fleet.run_on_all("checking", inputs, &mut report.failures, check, record_history).await?;
+    (histories.iter().flat_map(|history| history.list_pending(&migrator.migrations)))
         .try_for_each(|migration| get_steps(migration).map(drop))?;
 
-    let names: Vec<_> = histories.keys().cloned().collect();
-    let (trial_names, other_names) =
-        names.split_at(if status { 0 } else { trial.min(names.len()) });
-    let migrate =
-        async |name: &DatabaseName| migrator.migrate_database(name, histories[name].clone()).await;
+    let migrate = async |name: &DatabaseName, index: &usize| {
+        migrator.migrate_database(name, histories[*index].clone()).await
+    };
+    let (failures, trial_count) = (&mut report.failures, trial_inputs.len());
+    let inputs = trial_inputs.into_iter().map(Ok);
     let mut success_count =
-        fleet.run_on_all("trial", trial_names, &mut report.failures, migrate).await.len();
-    if status || trial_only || success_count < trial_names.len() {
-        report.pending_count = other_names.len();
+        fleet.run_on_all("trial", inputs, failures, migrate, |_, ()| Ok(())).await?;
+    if status || trial_only || success_count < trial_count {
+        report.pending_count = other_inputs.get_count();
     } else {
+        let inputs = other_inputs.read_items()?;
         success_count +=
-            fleet.run_on_all("migrating", other_names, &mut report.failures, migrate).await.len();
+            fleet.run_on_all("migrating", inputs, failures, migrate, |_, ()| Ok(())).await?;
     }
     match dry_run {
         true => report.dry_run_count = Some(success_count),
         false => report.migrated_count = success_count,
-    }
-    if status || dry_run {
-        let create_plan =
-            |(name, history): (_, Rc<History>)| (name, Plan::new(&history, &migrator.migrations));
-        report.plans = Some(histories.into_iter().map(create_plan).collect());
     }
     let mut has_unknown_outcome = false;
     for name in migrator.unconfirmed_names.take() {
@@ -144,17 +159,11 @@ fn get_steps(migration: &Migration) -> Result<&[Step], PermanentError> {
 }
 
 impl Migrator<'_> {
-    async fn read_history(&self, name: &DatabaseName) -> Result<Rc<History>> {
-        let history =
-            History::read_from_database(self.client, name, &self.migrations, self.baseline_count)
-                .await?;
-        let mut histories = self.histories.borrow_mut();
-        let history = histories.get(&history).cloned().unwrap_or_else(|| Rc::new(history));
-        histories.insert(history.clone());
-        Ok(history)
+    async fn read_history(&self, name: &DatabaseName) -> Result<History> {
+        History::read_from_database(self.client, name, &self.migrations, self.baseline_count).await
     }
 
-    async fn migrate_database(&self, name: &DatabaseName, mut history: Rc<History>) -> Result<()> {
+    async fn migrate_database(&self, name: &DatabaseName, mut history: History) -> Result<()> {
         while !history.is_complete() {
             let Err(error) = self.apply_migrations(name, &history).await? else { break };
             // An attempt with an unknown outcome, another process or a restore may have changed it.
@@ -164,6 +173,7 @@ impl Migrator<'_> {
                 return Err(error);
             }
         }
+        self.unconfirmed_names.borrow_mut().remove(name);
         Ok(())
     }
 
