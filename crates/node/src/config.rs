@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub max_receipt_bytes: u64,
     /// The size of a catalog block. A manifest also keeps about a third of this in idle databases.
     pub catalog_block_bytes: usize,
+    /// The memory of the databases that are loaded from the catalog and unchanged since.
+    pub max_idle_database_bytes: u64,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// How long a request waits for its owner and for the store.
@@ -61,6 +63,7 @@ impl NodeConfig {
             max_backlog_bytes: 768 << 20,
             max_receipt_bytes: 4 << 30,
             catalog_block_bytes: 8 << 10,
+            max_idle_database_bytes: 32 << 20,
             memory_cache_bytes: 256 << 20,
             disk_cache_bytes: 8 << 30,
             request_timeout: Duration::from_secs(60),

@@ -79,6 +79,7 @@ impl Node {
             max_backlog_bytes,
             max_receipt_bytes,
             catalog_block_bytes: config.catalog_block_bytes,
+            max_idle_database_bytes: config.max_idle_database_bytes,
             admission_timeout: config.get_engine_config().queue_timeout,
         };
         let sealing_store = store.with_runtime(services.runtime).with_class(TrafficClass::Recovery);

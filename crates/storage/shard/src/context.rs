@@ -27,6 +27,7 @@ pub struct ShardConfig {
     pub max_backlog_bytes: u64,
     pub max_receipt_bytes: u64,
     pub catalog_block_bytes: usize,
+    pub max_idle_database_bytes: u64,
     /// A commit waits with its thread, its write lock and its SQL memory for at most this time.
     pub admission_timeout: Duration,
 }

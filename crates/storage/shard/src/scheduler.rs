@@ -28,6 +28,8 @@ const LOW_SHARE_DIVISOR: u64 = 12;
 const CATCH_UP_TIME: Duration = Duration::from_secs(2);
 /// The search for pins to revoke visits every shard.
 const REVOCATION_INTERVAL: Duration = Duration::from_millis(500);
+/// So does the sum of the idle databases' memory.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct OwnedShards {
     context: Arc<ShardContext>,
@@ -56,6 +58,7 @@ impl OwnedShards {
         let shards = Arc::new(Self { context, shards: RwLock::default(), schedule });
         // It takes every shard's lock, which a thread of a low priority could hold for long.
         shards.context.runtime.spawn(Pool::Foreground, shards.clone().schedule_snapshots());
+        shards.context.runtime.spawn(Pool::Foreground, shards.clone().evict_idle_databases());
         shards
     }
 
@@ -124,6 +127,31 @@ impl OwnedShards {
             if is_blocked && now >= revocation_time {
                 revocation_time = now + REVOCATION_INTERVAL;
                 revoke_largest_pins(&self.get_all(), now);
+            }
+        }
+    }
+
+    /// Once the idle databases exceed their budget, each shard keeps its equal share of three quarters of it.
+    async fn evict_idle_databases(self: Arc<Self>) {
+        let ShardContext { runtime, config, .. } = &*self.context;
+        loop {
+            runtime.sleep(EVICTION_INTERVAL.min(config.snapshot_period)).await;
+            let shards = self.get_all();
+            let sizes =
+                shards.iter().map(|shard| shard.state.lock().contents.estimate_idle_bytes());
+            let sizes: Vec<_> = sizes.collect();
+            let total_bytes: u64 = sizes.iter().sum();
+            metrics::gauge!("flotilla_idle_database_bytes").set(total_bytes as f64);
+            let max_bytes = match get_memory_pressure() {
+                MemoryPressure::Normal => config.max_idle_database_bytes,
+                _ => 0,
+            };
+            if total_bytes > max_bytes {
+                let share_bytes = max_bytes / 4 * 3 / shards.len() as u64;
+                for (shard, _) in shards.iter().zip(sizes).filter(|(_, size)| *size > share_bytes) {
+                    shard.evict_databases(share_bytes);
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }

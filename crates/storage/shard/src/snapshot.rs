@@ -109,6 +109,7 @@ impl Shard {
     async fn maintain_snapshot(self: &Arc<Self>, stored: &mut StoredSnapshot, is_forced: bool) {
         let remove_receipts = |shard: &Self| {
             let mut state = shard.lock_if_serving()?;
+            state.contents.remove_unused_leases();
             Ok::<_, ShardError>(state.contents.receipts.remove_finished(&shard.context))
         };
         let Ok(stale_senders) = self.run_in_foreground(remove_receipts).await else {
@@ -118,7 +119,6 @@ impl Shard {
             self.context.senders.check_sender_is_live(&self.context.checkpoint_store, sender).await;
         }
         self.write_snapshot(stored, is_forced || self.has_expiring_step(&stored.manifest)).await;
-        drop(self.run_in_foreground(|shard| shard.state.lock().contents.evict_databases()).await);
         self.delete_unused_packs(stored);
         self.start_history_collection(&stored.manifest);
         self.start_compaction().await;

@@ -139,6 +139,7 @@ mod tests {
         max_backlog_bytes: 1600,
         max_receipt_bytes: 0,
         catalog_block_bytes: 0,
+        max_idle_database_bytes: 0,
         admission_timeout: Duration::ZERO,
     };
 

@@ -42,6 +42,7 @@ pub async fn run_catalog_under_faults() -> Result<(), Failure> {
     config.node = NodeConfig {
         snapshot_period: Duration::from_millis(choose_item(&[60, 150, 400])),
         catalog_block_bytes: choose_item(&[100, 400, 1000]),
+        max_idle_database_bytes: choose_item(&[0, 0, 10_000]),
         disk_cache_bytes: choose_item(&[0, 64 << 20]),
         ..config.node
     };

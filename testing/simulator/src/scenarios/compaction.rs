@@ -61,6 +61,7 @@ pub async fn run_merges_under_faults() -> Result<(), Failure> {
         memory_cache_bytes: choose_item(&[1 << 20, 256 << 20]),
         disk_cache_bytes: choose_item(&[0, 256 << 10, 64 << 20]),
         catalog_block_bytes: choose_item(&[100, 8 << 10]),
+        max_idle_database_bytes: choose_item(&[0, 0, 10_000]),
         ..config.node
     };
     let cluster = Cluster::new(config);

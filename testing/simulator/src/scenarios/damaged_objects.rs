@@ -94,6 +94,7 @@ fn draw_cluster_config() -> ClusterConfig {
         segment_period: Duration::from_millis(choose_item(&[100, 1000, 10_000])),
         snapshot_period: Duration::from_millis(choose_item(&[400, 2000, 10_000, 40_000])),
         catalog_block_bytes: choose_item(&[100, 8 << 10]),
+        max_idle_database_bytes: choose_item(&[0, 0, 10_000]),
         ..config.node
     };
     config

@@ -14,6 +14,7 @@ mod hand_over;
 mod hazards;
 mod history;
 mod idempotency;
+mod idle_databases;
 mod impairments;
 mod large_transactions;
 mod limited_links;
@@ -203,6 +204,12 @@ pub enum Scenario {
     CatalogUnderFaults,
     /// A pack with catalog blocks is lost and restored.
     LostCatalogBlock,
+    /// One catalog block is corrupt while the databases of the others change.
+    CorruptCatalogBlock,
+    /// A drain's repair of a lost manifest outlasts its timeout, and the node writes another snapshot.
+    SlowRepairDuringDrain,
+    /// Reads visit more idle databases than memory keeps.
+    ScanOfIdleDatabases,
     /// Merges stall during a database's last writes.
     IdleAfterStalledMerges,
     /// The same, and its owner is killed.
@@ -537,6 +544,9 @@ impl Scenario {
             Self::BurstAboveBudget => write_budget::run_burst_above_budget().await,
             Self::MergesUnderFaults => compaction::run_merges_under_faults().await,
             Self::CatalogUnderFaults => catalog::run_catalog_under_faults().await,
+            Self::CorruptCatalogBlock => idle_databases::run_corrupt_catalog_block().await,
+            Self::SlowRepairDuringDrain => idle_databases::run_slow_repair_during_drain().await,
+            Self::ScanOfIdleDatabases => idle_databases::run_scan_of_idle_databases().await,
             Self::LostCatalogBlock => catalog::run_lost_catalog_block().await,
             Self::StopDuringManifestWrite => compaction::run_stop_during_manifest_write().await,
             Self::AgedLoad => limited_links::run_aged_load().await,

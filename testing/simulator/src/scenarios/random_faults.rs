@@ -120,6 +120,7 @@ pub(super) fn draw_cluster_config() -> ClusterConfig {
         request_timeout: choose_item(&[short_timeout, Duration::from_secs(60)]),
         base_load: choose_item(&[1, 1000]),
         catalog_block_bytes: choose_item(&[100, 300, 8 << 10]),
+        max_idle_database_bytes: choose_item(&[0, 0, 10_000]),
         history_retention: Duration::from_secs(choose_item(&[0, 0, 1, 86_400])),
         ..config.node
     };

@@ -112,6 +112,21 @@ fn lost_catalog_block_is_an_error() {
 }
 
 #[test]
+fn corrupt_catalog_block_fails_only_its_databases() {
+    assert_seeds_pass(Scenario::CorruptCatalogBlock, 8);
+}
+
+#[test]
+fn slow_repair_during_a_drain_keeps_the_packs_of_idle_databases() {
+    assert_seeds_pass(Scenario::SlowRepairDuringDrain, 8);
+}
+
+#[test]
+fn idle_databases_are_evicted_by_their_budget() {
+    assert_seeds_pass(Scenario::ScanOfIdleDatabases, 2);
+}
+
+#[test]
 fn stopped_shard_deletes_no_pack_of_a_manifest_in_flight() {
     assert_seeds_pass(Scenario::StopDuringManifestWrite, 32);
 }

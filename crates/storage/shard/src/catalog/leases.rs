@@ -1,10 +1,10 @@
-//! Loads a database for a request, and evicts those that nothing has used for a snapshot period.
+//! Loads a database for a request, and evicts the least recently used ones that the catalog has.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use flotilla_format::DatabaseName;
+use flotilla_format::{DatabaseEntry, DatabaseName};
 use flotilla_pages::PageError;
 use flotilla_runtime::Pool;
 use flotilla_store::TrafficClass;
@@ -14,7 +14,11 @@ use crate::contents::ShardContents;
 use crate::database::Database;
 use crate::{Shard, ShardError};
 
-/// While it exists, the database of its name is not evicted. Its flags change only under the shard's lock.
+/// An estimate of the memory of a loaded database apart from its layers, and of that of each layer.
+const DATABASE_BYTES: u64 = 1000;
+const LAYER_BYTES: u64 = 500;
+
+/// While it exists, the database of its name is not evicted. Its fields change only under the shard's lock.
 #[derive(Clone, Default)]
 pub struct DatabaseLease(Arc<LeaseState>);
 
@@ -22,8 +26,18 @@ pub struct DatabaseLease(Arc<LeaseState>);
 struct LeaseState {
     /// Whether the database is loaded if it exists.
     is_resolved: AtomicBool,
-    /// Since the last eviction.
-    is_used: AtomicBool,
+    /// The `LoadedCatalog::use_count` of its last acquisition.
+    last_use: AtomicU64,
+}
+
+impl DatabaseLease {
+    fn is_held(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}
+
+fn estimate_loaded_bytes(entry: &DatabaseEntry) -> u64 {
+    DATABASE_BYTES + LAYER_BYTES * entry.layers.len() as u64
 }
 
 impl ShardContents {
@@ -34,7 +48,8 @@ impl ShardContents {
             Some(lease) => lease.clone(),
             None => self.catalog.leases.entry(name.clone()).or_default().clone(),
         };
-        lease.0.is_used.store(true, Relaxed);
+        self.catalog.use_count += 1;
+        lease.0.last_use.store(self.catalog.use_count, Relaxed);
         let block = self.find_unread_block(name, Some(&lease)).cloned();
         lease.0.is_resolved.store(block.is_none(), Relaxed);
         (lease, block)
@@ -60,30 +75,63 @@ impl ShardContents {
         }
     }
 
+    /// Removes the leases of names that are not loaded, which requests for missing databases leave.
+    pub fn remove_unused_leases(&mut self) {
+        self.catalog
+            .leases
+            .retain(|name, lease| lease.is_held() || self.databases.contains_key(name));
+    }
+
+    /// Returns the memory of the loaded databases that the stored catalog has.
+    pub fn estimate_idle_bytes(&self) -> u64 {
+        self.catalog.entries.values().map(estimate_loaded_bytes).sum()
+    }
+
     /// Returns the evicted databases, so that the caller can drop them without its lock. Call it between snapshots.
-    pub fn evict_databases(&mut self) -> Vec<Database> {
+    fn evict_databases(&mut self, max_bytes: u64) -> Vec<Database> {
+        let mut excess_bytes = self.estimate_idle_bytes().saturating_sub(max_bytes);
         let catalog = &mut self.catalog;
-        catalog.leases.retain(|_, DatabaseLease(lease)| {
-            lease.is_used.swap(false, Relaxed) || Arc::strong_count(lease) > 1
-        });
-        // Each open transaction, export and accepted commit refers to the account.
-        let evicted = self.databases.extract_if(.., |name, database| {
-            catalog.has_state(name, database)
-                && !catalog.leases.contains_key(name)
-                && Arc::strong_count(&database.account) == 1
-        });
-        let (names, databases): (Vec<_>, Vec<Database>) = evicted.unzip();
-        names.iter().for_each(|name| drop(catalog.entries.remove(name)));
+        let mut candidates = Vec::from_iter(catalog.entries.keys().filter_map(|name| {
+            let (database, lease) = (self.databases.get(name)?, catalog.leases.get(name));
+            // Each open transaction, export and accepted commit refers to the account.
+            let is_unused = catalog.has_state(name, database)
+                && !lease.is_some_and(DatabaseLease::is_held)
+                && Arc::strong_count(&database.account) == 1;
+            is_unused
+                .then(|| (lease.map_or(0, |lease| lease.0.last_use.load(Relaxed)), name.clone()))
+        }));
+        candidates.sort_by_key(|(last_use, _)| *last_use);
+        let mut databases = Vec::new();
+        for (_, name) in candidates {
+            if excess_bytes == 0 {
+                break;
+            }
+            let bytes = catalog.entries.remove(&name).as_ref().map_or(0, estimate_loaded_bytes);
+            excess_bytes = excess_bytes.saturating_sub(bytes);
+            catalog.leases.remove(&name);
+            databases.extend(self.databases.remove(&name));
+        }
         databases
             .iter()
             .flat_map(|database| &*database.stored.layers)
             .for_each(|layer| layer.retain_cached_blocks());
-        metrics::counter!("flotilla_catalog_evictions_total").increment(names.len() as u64);
+        metrics::counter!("flotilla_catalog_evictions_total").increment(databases.len() as u64);
         databases
     }
 }
 
 impl Shard {
+    /// Lowers `estimate_idle_bytes` to `max_bytes`, unless a snapshot or a move is running.
+    pub(crate) fn evict_databases(&self, max_bytes: u64) {
+        // A scheduled snapshot waits for the first lock, and would be skipped without the second.
+        let Ok(_turn) = self.publication_lock.try_lock() else { return };
+        let Ok(_stored) = self.stored.try_lock() else { return };
+        let Ok(mut state) = self.lock_if_serving() else { return };
+        let databases = state.contents.evict_databases(max_bytes);
+        drop(state);
+        self.context.runtime.spawn(Pool::Background, async move { drop(databases) });
+    }
+
     /// Call it before any other method with `name`, and keep the result until the request has ended.
     pub async fn load_database(
         self: &Arc<Self>,

@@ -77,6 +77,8 @@ pub(crate) struct LoadedCatalog {
     /// As of the last logged record. It has every deleted name that a block or a running rewrite may have.
     pub deleted: BTreeSet<DatabaseName>,
     leases: BTreeMap<DatabaseName, DatabaseLease>,
+    /// The number of acquisitions of leases, which orders them for eviction.
+    use_count: u64,
 }
 
 impl LoadedCatalog {
@@ -90,6 +92,7 @@ impl LoadedCatalog {
             entries: BTreeMap::new(),
             deleted: catalog.deleted.iter().cloned().collect(),
             leases: BTreeMap::new(),
+            use_count: 0,
         }
     }
 
