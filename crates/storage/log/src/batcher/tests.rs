@@ -1,9 +1,11 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use flotilla_format::{Payload, Sequence, ShardId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 
@@ -171,6 +173,58 @@ fn batches_keep_the_mean_interval_with_a_shorter_wait() {
     assert!((245..=255).contains(&batch_count), "{batch_count} batches in 3 s, expected 250");
     assert!(max_wait_ms < 12, "an entry waited {max_wait_ms} ms");
     assert_eq!(measure_steady_load(50), (60, 0));
+}
+
+/// Returns the p99 and p99.9 in ms, and the batches per entry, on the standard store. It pauses once for `pause`.
+fn simulate_store(rate: u32, pause: Duration) -> ([f64; 2], f64) {
+    let (mut batcher, mut rng) = (create_batcher(INTERVAL, 0), StdRng::seed_from_u64(1));
+    let (mut uploads, mut append_times, mut latencies) =
+        (BTreeMap::new(), VecDeque::new(), Vec::new());
+    let (source, mut arrival_time) = (Bytes::from(vec![0; 8192]), Duration::ZERO);
+    let pause_times = Duration::from_secs(1)..Duration::from_secs(1) + pause;
+    for now in (0..200_000).map(|step| step * Duration::from_micros(50)) {
+        while arrival_time <= now {
+            let payload = Payload::Inline(source.slice(..rng.random_range(1024..8192)));
+            batcher.append(LogEntry { shard: ShardId(0), sequence: Sequence(0), payload }, now);
+            append_times.push_back(now);
+            arrival_time += Duration::from_secs_f64(-rng.random::<f64>().ln()) / rate;
+        }
+        if pause_times.contains(&now) {
+            continue;
+        }
+        while let Some(upload) =
+            uploads.first_entry().filter(|upload| *upload.key() <= (now, Slot(u64::MAX)))
+        {
+            let ((_, slot), lsns): (_, Vec<_>) = upload.remove_entry();
+            let durable_times = append_times.drain(..batcher.record_upload(slot, &lsns).len());
+            latencies.extend(
+                durable_times.filter(|time| *time > pause_times.end + pause).map(|time| now - time),
+            );
+        }
+        while let Step::Send(Batch { slot, entries }) = batcher.take_step(now) {
+            let size: usize = entries.iter().map(|(_, entry)| entry.get_size()).sum();
+            let stall_us = if rng.random_bool(0.001) { 300_000 } else { 0 };
+            let latency = Duration::from_micros(
+                rng.random_range(5000..10_000) + size as u64 / 100 + stall_us,
+            );
+            uploads.insert((now + latency, slot), entries.iter().map(|(lsn, _)| *lsn).collect());
+        }
+    }
+    latencies.sort();
+    let get_ms = |permille: usize| latencies[latencies.len() * permille / 1000].as_secs_f64() * 1e3;
+    ([990, 999].map(get_ms), batcher.next_slot.0 as f64 / batcher.get_last_lsn().0 as f64)
+}
+
+#[test]
+fn stalls_stay_hidden_at_any_rate_and_after_a_pause() {
+    for (rate, max_batches_per_entry) in [(1500, 0.23), (15_000, 0.065), (50_000, 0.045)] {
+        for pause in [0, 100].map(Duration::from_millis) {
+            let ([p99_ms, p999_ms], batches_per_entry) = simulate_store(rate, pause);
+            let result = format!("{rate}/s, {pause:?}: {p99_ms} {p999_ms} ms, {batches_per_entry}");
+            assert!(p99_ms < 16.5 && p999_ms < 22.0, "{result}");
+            assert!(batches_per_entry < max_batches_per_entry, "{result}");
+        }
+    }
 }
 
 proptest! {
