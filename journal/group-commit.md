@@ -47,6 +47,49 @@ At 15,000 commits/s, batches filled their 128 KB with new records, left no room 
 27-30 ms. With a limit of 64 KB of new records it is 19-21 ms, for 0.087 writes per commit instead of 0.061.
 Both changes were measured together with smaller thread pools (`commit-path.md`), not each by itself.
 
+## The roofline, and closing a batch by its count
+
+A Monte Carlo model has Poisson arrivals, records of 1-8 KB, the standard store, acknowledgment in order and repeats, but no processor time. Each row has 2,000,000 commits at 1,500 a second.
+
+| Policy, one bucket | Batches per commit | p99 (ms) |
+|---|---|---|
+| No wait | 1.0 | 10.1 |
+| Every 3 ms | 0.222 | 12.84 |
+| **A delay after the first record** | 0.223 | 12.48 |
+| The eighth record, or a longer delay | 0.221 | 12.51 |
+| The sixth | 0.221 | 12.64 |
+| The fifth | 0.210 | 13.54 |
+
+So at the standard load a count only harms: it spends requests on bursts, whose records have hardly waited. The roofline for this budget is 12.5 ms on one bucket and 12.7 on three, plus the floor's 0.35 ms.
+Acknowledging in order costs nothing at p99, because a record that waits for an earlier batch arrived after that batch had left.
+
+A count serves high rates. The limit of 64 KB took 0.086 writes per commit at 20,000 commits a second, and never shortened the wait of small records. Now 16 records close a batch, at most six times in an interval, and so do 112 KiB.
+
+| Limit, in the model | 15,000/s: batches per commit | p99 |
+|---|---|---|
+| 64 KB | 0.066 | 12.53 |
+| **16 records** | 0.063 | 12.58 |
+| 128 KB | 0.034 | 14.58 |
+
+The model's records are smaller than real ones, so the real gain is larger: a closed loop at 8,500 commits a second had 0.068 writes per commit in all.
+
+## How early to repeat
+
+A record is repeated in the first batch after a threshold, which is the lower quartile of the uploads. These rows are the real batcher on the model's store with 0.5 ms more latency, for 1,000 s.
+
+| Threshold, one bucket | p99 | p99.9 | Log bytes per new byte |
+|---|---|---|---|
+| **7.0 ms**, with repeats limited to half of the new bytes | 13.05 | 17.25 | 1.44 |
+| 6.0 ms, without that limit | 13.1 | 16.55 | 1.62 |
+| 5.6 ms | 13.1 | 15.9 | 1.75 |
+| 5.0 ms | 13.1 | 14.9 | 1.89 |
+
+The request path adds about 1.5 ms, so a p99.9 under 17 ms needs the last row. That is 0.37 more bytes per payload byte, where long runs already upload 3.17 of the allowed 3.2. The two targets conflict,
+and the default keeps the bytes. `--eager-repeat-count 1` makes the other choice.
+
+With three buckets up, the quorum already hides a stall, and the threshold is the ninth decile. In the model that saves 28% of the log's bytes, lowers the p99 by 0.1 ms, and leaves the p99.9 at 13.6 ms for a stall probability of 0.01.
+With no early repeat at all it is 15.0 ms. With a bucket down, the threshold returns to the quartile, which is worth 3.3 ms at p99.9.
+
 ## Diffs against page images
 
 | Record | p99 | Bytes per payload byte | CPU per commit |

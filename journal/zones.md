@@ -43,7 +43,21 @@ The simulator catches eleven mutations of these rules. A bucket that is emptied 
 
 With all three, a takeover took 2.4 s after a pause and 2.9 s after a kill, and no commit through a survivor failed. On limited links the p99 was 21.06 ms, against 20.42 on one bucket.
 Three later runs of 30 s, with 10,000 databases on each node, had a p99 of 16.45, 16.51 and 17.15 ms. So the targets of 16 ms, and of 20 ms with a zone down, are missed.
-The 60 ms follow the kill. Cold caches on the slow main bucket are an untested guess.
+
+## The delay between zones is 2.2 ms, not 1
+
+The median commit took 12.9 ms where the model has 9.9, and one bucket showed only half of that gap. The test store adds the nominal 1 ms with a timer that rounds up twice. On a store without latency, it moved a GET's
+first, tenth and fiftieth percentiles from 0.12, 0.23 and 0.46 ms to 1.74, 2.17 and 2.90 ms, on a busy machine. Every quorum includes such a request. The store was left as it is, so all figures for zones are about 1 ms pessimistic.
+
+## The 60 ms after a loss were cold standbys
+
+A run with a pause and then a kill of a zone, at half the standard load, counted the downloads. Prefetches stood at about 80 a second on each node from start to end: two shards at a time, four requests each, 50 ms per request.
+That is about what snapshots produce, so standbys never caught up after the first zone's return. In the 6 s after the first loss, commits waited for 444 downloads, and after the second for 2,444.
+
+The limit was meant to bound the bytes in flight, at eight requests of 256 KiB, but most layers have one block of 32 KiB. It now counts blocks. In the scenario `zone-loss-after-return`, the commits above 40 ms fell from 3.3% to 0.23%.
+Scaling the limit with the measured latency was rejected, because more downloads raise that latency.
+
+A database that was idle before the loss is in no standby's cache, and its first request still takes a round trip to the main bucket.
 
 ## An independent check
 

@@ -116,6 +116,22 @@ async fn deletion_fails_if_its_result_has_an_error_for_another_key() {
 }
 
 #[tokio::test]
+async fn success_without_an_e_tag_or_with_another_range_is_an_error() {
+    let web_server =
+        create_backend("s3://bucket", &start_mock(StatusCode::OK, "page".into()).await);
+    assert!(web_server.put("key", CONTENT, PutCondition::Absent).await.is_err());
+    assert!(web_server.get("key", Some(0..4)).await.is_err());
+    let respond =
+        async || (StatusCode::PARTIAL_CONTENT, [("content-range", "bytes 2-4/10")], "234");
+    let backend =
+        create_backend("s3://bucket", &serve_router(Router::new().fallback(respond)).await);
+    assert_eq!(backend.get("key", Some(2..5)).await.unwrap().bytes, "234");
+    for range in [None, Some(1..4), Some(2..4), Some(2..6)] {
+        assert!(backend.get("key", range.clone()).await.is_err(), "{range:?}");
+    }
+}
+
+#[tokio::test]
 async fn conditional_writes_are_enforced() {
     let (_store, backend) = start_store().await;
     let first = backend.put("key", CONTENT, PutCondition::Absent).await.unwrap();
