@@ -62,6 +62,7 @@ A Monte Carlo model has Poisson arrivals, records of 1-8 KB, the standard store,
 
 So at the standard load a count only harms: it spends requests on bursts, whose records have hardly waited. The roofline for this budget is 12.5 ms on one bucket and 12.7 on three, plus the floor's 0.35 ms.
 Acknowledging in order costs nothing at p99, because a record that waits for an earlier batch arrived after that batch had left.
+Timing the delay from a request's arrival at the node, so that slow executions wait less, changed the model's p99 by 0.02 ms, and was not built.
 
 A count serves high rates. The limit of 64 KB took 0.086 writes per commit at 20,000 commits a second, and never shortened the wait of small records. Now 16 records close a batch, at most six times in an interval, and so do 112 KiB.
 
@@ -87,8 +88,16 @@ A record is repeated in the first batch after a threshold, which is the lower qu
 The request path adds about 1.5 ms, so a p99.9 under 17 ms needs the last row. That is 0.37 more bytes per payload byte, where long runs already upload 3.17 of the allowed 3.2. The two targets conflict,
 and the default keeps the bytes. `--eager-repeat-count 1` makes the other choice.
 
-With three buckets up, the quorum already hides a stall, and the threshold is the ninth decile. In the model that saves 28% of the log's bytes, lowers the p99 by 0.1 ms, and leaves the p99.9 at 13.6 ms for a stall probability of 0.01.
-With no early repeat at all it is 15.0 ms. With a bucket down, the threshold returns to the quartile, which is worth 3.3 ms at p99.9.
+With three buckets up, the quorum already hides a stall of one. These rows are the model with 2.2 ms between zones, at a stall probability of 0.01.
+
+| Threshold, three buckets | p99 | p99.9 | Log bytes per new byte |
+|---|---|---|---|
+| A bucket's lower quartile | 14.04 | 14.84 | 1.27 |
+| **Midway to its ninth decile** | 14.00 | 14.89 | 1.05 |
+| Its ninth decile | 13.99 | 16.34 | 1.00 |
+
+With a bucket down, the threshold returns to the quartile, which is worth 4.5 ms at p99.9. Repeating every record then would lower the p99.7 from 19.2 to 14.9 ms, for 36% more log bytes.
+It was not built, because the survivors' links already carry half as much load again, and the p99 does not change.
 
 ## Diffs against page images
 

@@ -15,7 +15,7 @@ S3 also closes a connection after 100 requests. The pool noticed that only when 
 | Keep `object_store`, and replace only `reqwest` | Not built. It keeps the URL parsing, the dates and the key derivation |
 | A second, direct path for the log's two requests | Not built. `object_store` hides its S3 Express session, so sessions, signatures and errors would exist twice |
 | **All four operations on plain hyper connections** | Chosen. The project already parsed listings and deletions itself, to check what `object_store` trusted. That library remains for the credentials of roles |
-| HTTP written by hand on the socket | Not built. hyper has about 5% of what remains |
+| HTTP written by hand on the socket | Not built. hyper and its header maps have 9% of what remains |
 | One checksum for the three copies | Not built. The CRC has 4% of a saturated log thread, so it would save under 3%, for a new argument in every backend |
 
 A connection has no task: the request that holds it polls it, and an idle one is polled once before its next use, which shows a close without a system call. One that the store closes is replaced at once.

@@ -235,8 +235,9 @@ impl Batcher {
         self.adjust_delay(now);
         let mut entries = Vec::with_capacity(self.unsent.len());
         let mut size = 0;
-        let late_delay =
-            if self.has_spare_bucket { self.latencies.p90 } else { self.latencies.p25 };
+        // These are a single bucket's latencies. Few quorums take much longer than their midpoint.
+        let Latencies { p25, p90, .. } = self.latencies;
+        let late_delay = if self.has_spare_bucket { (p25 + p90) / 2 } else { p25 };
         for (lsn, index) in (self.durable_lsn + 1).iterate_upward().zip(0..self.sent.len()) {
             let pending = &self.sent[index];
             if pending.is_stored {

@@ -102,7 +102,7 @@ fn entry_is_repeated_in_a_new_batch_once_it_is_slower_than_the_lower_quartile() 
 }
 
 #[test]
-fn spare_bucket_defers_that_repeat_to_the_ninth_decile() {
+fn spare_bucket_defers_that_repeat() {
     let mut batcher = create_batcher(INTERVAL, 0);
     batcher.has_spare_bucket = true;
     let batches = [0, 8, 10].map(|now_ms| {
