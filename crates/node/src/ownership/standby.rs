@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_cluster::Member;
-use flotilla_format::ShardId;
+use flotilla_format::{Epoch, IncarnationId, ShardId};
 use flotilla_pages::{BlockList, Layer, WorkingSet};
 use flotilla_runtime::Pool;
 use flotilla_shard::Shard;
@@ -25,8 +25,14 @@ use crate::protocol::PeerRequest;
 const ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
 /// The time between updates of the standbys, and the longest wait for the reply to a `Warming`.
 const WARMING_INTERVAL: Duration = Duration::from_secs(1);
-/// For each `Purpose`.
-const MAX_CONCURRENT_SHARDS: usize = 2;
+/// Few, so that the first shards of a move are ready early.
+const MAX_CONCURRENT_MOVES: usize = 2;
+/// For standbys, and again for claimed shards. Each takes a few round trips, which are long on a regional bucket.
+const MAX_CONCURRENT_PREFETCHES: usize = 8;
+/// A successor loads this part of `max_backlog_bytes` on demand. By default that is 0.3 s of a limited link.
+const COLD_BYTES_DIVISOR: u64 = 48;
+/// On a slower store, each cache miss after a takeover would exceed the target for a commit.
+const MAX_COLD_LATENCY: Duration = Duration::from_millis(20);
 /// Enough for about 4 GB. It keeps a `Warming` below 400 KB.
 const MAX_LAYER_COUNT: usize = 8192;
 
@@ -41,7 +47,6 @@ pub(crate) struct Warming {
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
     Standby,
-    Move,
     Claim,
 }
 
@@ -49,29 +54,80 @@ enum Purpose {
 pub(super) struct WorkingSets {
     /// Each with the time of its last update.
     sets: Mutex<BTreeMap<ShardId, (Duration, WorkingSet)>>,
+    move_permits: Permits<MAX_CONCURRENT_MOVES>,
     /// By `Purpose`.
-    permits: [Permits<MAX_CONCURRENT_SHARDS>; 3],
+    permits: [Permits<MAX_CONCURRENT_PREFETCHES>; 2],
+}
+
+/// What an owner knows of one of its shards, as of an epoch and a number of snapshots.
+#[derive(Default)]
+struct StandbyState {
+    version: (Epoch, u64),
+    /// Of the layers of its active databases.
+    active_bytes: u64,
+    /// The standby that has been sent this version.
+    updated_standby: Option<IncarnationId>,
+}
+
+/// Returns the shards whose standbys need their blocks. `shards` has the active bytes and the standby of each.
+/// A standby's smallest shards stay cold, up to `max_cold_bytes` together.
+fn select_warm_shards(
+    mut shards: Vec<(u64, ShardId, IncarnationId)>,
+    max_cold_bytes: u64,
+) -> Vec<(ShardId, IncarnationId)> {
+    shards.sort_unstable();
+    let mut total_bytes = BTreeMap::<_, u64>::new();
+    let select_shard = |(active_bytes, shard, standby)| {
+        let total_bytes = total_bytes.entry(standby).or_default();
+        *total_bytes += active_bytes;
+        (*total_bytes > max_cold_bytes).then_some((shard, standby))
+    };
+    shards.into_iter().filter_map(select_shard).collect()
 }
 
 impl Node {
-    /// Sends each shard's working set to its standby, after a snapshot or a change of the standby.
+    /// Sends the working set of each shard that needs it to its standby, after a snapshot or a change of the standby.
     pub(crate) async fn update_standbys(self: Arc<Self>) {
-        let mut sent_updates = BTreeMap::new();
+        let mut states = BTreeMap::<ShardId, StandbyState>::new();
         while !self.cluster.is_draining() {
-            let successors = self.cluster.get_view().predict_successors(self.incarnation);
-            sent_updates.retain(|id, _| successors.contains_key(id));
-            let updates = successors.into_iter().filter_map(|(id, successor)| {
-                let (shard, member) = (self.shards.get(id)?, self.cluster.get_member(successor)?);
-                let update = (successor, shard.epoch, shard.get_snapshot_count());
+            let standbys = self.cluster.get_view().predict_successors(self.incarnation);
+            states.retain(|id, _| standbys.contains_key(id));
+            let measure_shard = |(id, standby)| {
+                let (shard, state) = (self.shards.get(id)?, states.entry(id).or_default());
+                let version = (shard.epoch, shard.get_snapshot_count());
+                if state.version != version {
+                    let layers = self.list_active_layers(&shard);
+                    let active_bytes =
+                        layers.iter().map(|layer| u64::from(layer.reference.length)).sum();
+                    *state = StandbyState { version, active_bytes, updated_standby: None };
+                }
+                Some((state.active_bytes, id, standby))
+            };
+            let shards = standbys.into_iter().filter_map(measure_shard).collect();
+            let mut updates = select_warm_shards(shards, self.get_max_cold_bytes());
+            updates.retain(|(id, standby)| states[id].updated_standby != Some(*standby));
+            let updates = updates.into_iter().map(|(id, standby)| {
                 let node = self.clone();
-                let send = async move {
-                    node.send_warming(&shard, &member, false).await.map(|_| (id, update))
-                };
-                (sent_updates.get(&id) != Some(&update)).then_some(send)
+                async move {
+                    let (shard, member) = (node.shards.get(id)?, node.cluster.get_member(standby)?);
+                    node.send_warming(&shard, &member, false).await.map(|_| (id, standby))
+                }
             });
-            let updates = stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(16);
-            sent_updates.extend(updates.collect::<Vec<_>>().await.into_iter().flatten());
+            let updates: Vec<_> = stream::iter(updates).buffer_unordered(16).collect().await;
+            for (id, standby) in updates.into_iter().flatten() {
+                states.entry(id).or_default().updated_standby = Some(standby);
+            }
             self.runtime.sleep_with_jitter(WARMING_INTERVAL).await;
+        }
+    }
+
+    /// Returns how much of this node's active databases each successor can load after a takeover. A node fails
+    /// together with its zone, so its successors then have no time for any.
+    fn get_max_cold_bytes(&self) -> u64 {
+        let is_store_fast = self.context.store.get_log_latencies().p25 <= MAX_COLD_LATENCY;
+        match is_store_fast && self.config.zone.is_none() {
+            true => self.config.max_backlog_bytes / COLD_BYTES_DIVISOR,
+            false => 0,
         }
     }
 
@@ -120,8 +176,7 @@ impl Node {
             return Some(false);
         }
         let fetch = async {
-            let _permit =
-                self.ownership.working_sets.permits[Purpose::Move as usize].0.acquire().await;
+            let _permit = self.ownership.working_sets.move_permits.0.acquire().await;
             page_store.fetch_working_set(&working_set, TrafficClass::Move).await;
         };
         Some(self.runtime.run_with_timeout(WARMING_INTERVAL, fetch).await.is_some())
@@ -163,7 +218,7 @@ impl Node {
     fn start_prefetch(self: &Arc<Self>, id: ShardId, purpose: Purpose) {
         let node = self.clone();
         self.runtime.spawn(Pool::Background, async move {
-            let WorkingSets { sets, permits } = &node.ownership.working_sets;
+            let WorkingSets { sets, permits, .. } = &node.ownership.working_sets;
             let prefetch = async {
                 let _permit = permits[purpose as usize].0.acquire().await;
                 // The shards that move to this node need its link first.
@@ -191,5 +246,26 @@ impl Node {
         });
         let size: u64 = sets.values().map(|(_, set)| set.get_size()).sum();
         metrics::gauge!("flotilla_standby_bytes").set(size as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_standby_leaves_its_smallest_shards_cold_up_to_the_limit() {
+        let list_warm_shards = |max_cold_bytes| {
+            let shards = [(60, 0, 1), (30, 1, 1), (20, 2, 1), (90, 3, 2), (0, 4, 2)].map(
+                |(active_bytes, shard, standby)| {
+                    (active_bytes, ShardId(shard), IncarnationId(standby))
+                },
+            );
+            let shards = select_warm_shards(shards.to_vec(), max_cold_bytes).into_iter();
+            shards.map(|(shard, _)| shard.0).collect::<Vec<_>>()
+        };
+        assert_eq!(list_warm_shards(0), [2, 1, 0, 3]);
+        assert_eq!(list_warm_shards(100), [0]);
+        assert!(list_warm_shards(110).is_empty());
     }
 }
