@@ -25,6 +25,8 @@ const SLOW_DURATION: Duration = Duration::from_secs(1);
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A backlog, from a stall or from new shards, loads a link for up to this long.
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
+/// The bytes per second with which even a nearly full link uploads an inherited backlog.
+const MIN_SPARE_RATE: f64 = 500e3;
 const LIGHT_REFUSED_SHARE: f64 = 0.15;
 /// A drained node returns after this many checks, times 4 for each of up to three relapses.
 const MIN_PASS_COUNT: u32 = 5;
@@ -93,10 +95,10 @@ impl SlownessMonitor {
 
     /// This node has claimed a shard, and must upload `backlog_bytes` of it in addition to its commits.
     pub fn record_claim(&self, backlog_bytes: u64) {
-        if backlog_bytes > LINK_PROBE_BYTES {
-            self.history.lock().recovery_end =
-                self.runtime.get_monotonic_time() + RECOVERY_DURATION;
-        }
+        let (now, end_time) =
+            (self.runtime.get_monotonic_time(), &mut self.history.lock().recovery_end);
+        let upload_time = Duration::from_secs_f64(backlog_bytes as f64 / MIN_SPARE_RATE);
+        *end_time = (now.max(*end_time) + upload_time).min(now + RECOVERY_DURATION);
     }
 
     /// Returns the share of the latest samples in which this node's delay was slow, unless it has a transient cause.
@@ -220,6 +222,7 @@ impl SlownessMonitor {
     /// After `pause`, compares this node with the first of `peers` that completes a probe.
     async fn compare_with_peers(&self, peers: &[Arc<Member>], pause: Duration) -> Option<Slowness> {
         let (start_time, step) = (self.runtime.get_monotonic_time(), Step::Put(Objects::Blobs));
+        let (log, durable_lsn) = (&self.health.log, self.health.log.get_durable_lsn());
         self.runtime.sleep(pause).await;
         let probes = peers.iter().map(|peer| async move {
             Some((
@@ -234,8 +237,8 @@ impl SlownessMonitor {
             self.runtime.get_elapsed_time(start_time).saturating_sub(pause + peer_latency);
         let limit = SLOW_FACTOR * (peer_latency + peer.get_entry_delay());
         let timeout = limit.saturating_sub(entry_delay);
-        // A probe would only lengthen a queue that the log already shows.
-        let is_slow = self.health.log.get_latency() > timeout
+        // A probe would only lengthen a queue that the log already shows. The latency of an idle log is seconds old.
+        let is_slow = log.get_last_lsn() > durable_lsn && log.get_latency() > timeout
             || self.probe_link(step, timeout).await.is_none();
         is_slow.then_some(if entry_delay > limit / 2 { Slowness::Entry } else { Slowness::Store })
     }

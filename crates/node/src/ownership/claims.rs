@@ -36,7 +36,8 @@ impl Node {
         self.ownership.first_sweep_time.get_or_init(|| self.runtime.get_monotonic_time());
         let (mut failed_members, mut late_orphans) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            let change = self.cluster.wait_for_change(SWEEP_INTERVAL);
+            // Each new orphan signals a change.
+            let signal = self.cluster.wait_for_change(CLAIM_DELAY_PER_RANK);
             self.claim_orphans(None);
             self.request_late_claims(&mut late_orphans);
             let current_members = self.cluster.get_view().get_failed_members().clone();
@@ -51,7 +52,10 @@ impl Node {
                 self.ownership.has_known_all_owners.store(is_complete, Ordering::Relaxed);
             }
             let orphan_count = self.cluster.get_view().get_orphans().len() as u32;
-            change.await;
+            match orphan_count {
+                0 if self.ownership.has_known_all_owners() => signal.await,
+                _ => drop(self.runtime.run_with_timeout(SWEEP_INTERVAL, signal).await),
+            }
             self.runtime
                 .sleep(MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_ORPHAN * orphan_count))
                 .await;
