@@ -62,6 +62,7 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Wrong answers of SQLite 3.55.0](sqlite-wrong-answers.md)
 - [Sharing connections by schema](schema-sharing.md)
 - [Connections that stay with a busy database](retained-connections.md)
+- [The serial section of one database](hot-database.md)
 - [Tenant isolation](tenant-isolation.md)
 - [The default for foreign keys](foreign-key-default.md)
 - [libSQL's functions and vector indexes](libsql-functions.md)

@@ -26,7 +26,8 @@ The holders already ran on one thread, as a lock chain. Between two jobs that th
 | One record for several requests | Not built. It would also save the diffs of pages that they share, but a record has one receipt |
 | Change the page map in place, and advance a second map for readers | Not built. It is the next 14 µs |
 
-The second job costs a wake-up and cold reads of the pages, so other databases encode their records as before. A store stall also reaches the count, and is harmless.
+On a busy machine, where half of the commits reached that count, the CPU time under the lock fell from 116 to 101 µs for each commit, and the node's rose from 353 to 372 µs
+(two builds at the same time, one run). The second job costs a wake-up and cold reads of the pages, so other databases encode their records as before. A store stall also reaches the count, and is harmless.
 
 ## Lock chains on small nodes
 

@@ -68,5 +68,19 @@ Plain SQLite is 3.40 on a file of the same disk. Flotilla's time includes the up
 | `VACUUM` | 4.7 s | 8.3 s | 42 s |
 | Peak resident size | | 600 MB | 666 MB |
 
+With `bench/large_statements.py`, a release build and default settings; seconds for plain SQLite 3.40, and for Flotilla with its upload:
+
+| Statement | 50 MB, quiet machine, three runs | 500 MB, load average 85 | 5 GB, load average 110 to 220 |
+|---|---|---|---|
+| `CREATE INDEX` | 0.10-0.14; 0.14-0.17 | 1.0; 2.2 | 43; 19 |
+| `UPDATE` of all rows | 0.28-0.34; 0.45-0.52 | 5.0; 7.7 | 57; 76 |
+| `DROP COLUMN` | 0.26-0.32; 0.45-0.48 | 5.3; 7.6 | 76; 73 |
+| Rebuild | 0.19-0.24; 0.41-0.42 | 2.4; 6.2 | 25; 136 |
+| `VACUUM` | 0.37-0.40; 0.45-0.46 | 6.0; 9.3 | 75; 159 |
+| Peak resident size | 396 MB | 559 MB | 896 MB |
+
+The two sides of the last columns ran minutes apart, at different loads, so they show only that the statements end within the memory bound. In the profile of 500 MB,
+`sched_yield` had a fifth of the statements' time. A long job now yields at most every 300 µs, which the column of 5 GB includes.
+
 Under callgrind, the engine's commit of one small insert took 128,400 instructions before, and 132,600 with the first version, mostly for lookups in empty
 overlays. Skipping those left 129,400. That build inlines little.

@@ -47,9 +47,12 @@ The gain is smaller than compilation's share. A shared connection was always in 
 | The VFS no longer clears a buffer before it reads into it (`memset`) | 0.5% | 0.4% |
 | The rollback journal has chunks of 16 KiB instead of 1 KiB | Not separated | |
 
+With 10,000 databases under a uniform load of 4,000 requests/s, where few fit, a request took 303 µs with retention and 299 without. Under the application workload, 221 and 232.
+
 ## Not built
 
 | Option | Why |
 |---|---|
 | `xFetch` instead of copies | SQLite reads up to 256 bytes past a damaged page, and write cursors copy anyway |
+| Touching the heap ahead of its growth | Page faults have 2 to 6% of a node whose backlog grows, mostly under write locks. mimalloc gives each size of block its own chunks, so a background allocation would not touch the ones that pages get |
 | Running the job inside its task's poll | It saves one poll, about 5% of a read. But a job that blocks would keep its connection's task from noticing that the client has left |
