@@ -3,7 +3,7 @@
 **Problem.** A cursor's batch ran to its end into one buffer, so a result over 32 MiB of JSON failed without a row. That is a table of about 6 MB with small values.
 The aim: any result in bounded memory through any node, a slow reader that holds nothing which others need, and no cut result that looks complete.
 
-**Design.** The job keeps its thread and hands chunks of 1 MiB to a queue of two. The entry node pulls them by index with `FetchChunk`, so a forwarded fetch can be repeated.
+**Design.** The job keeps its thread and hands chunks of 96 KiB to a queue of 512 KiB. The entry node pulls them by index with `FetchChunk`, so a forwarded fetch can be repeated.
 The first part passes the output gate for its whole snapshot. Later ones need the token's check and a confirmation of the last 200 ms, as a transaction's later reads do.
 
 | Question | Option | Verdict |
@@ -12,7 +12,8 @@ The first part passes the output gate for its whole snapshot. Later ones need th
 | | A spool on the scratch disk | Not built. It holds disk that others need, and an endless query fills it |
 | | The job's thread | Chosen, with 128 for a node. The job gives up its database's reader permit, and is exempt from eviction because it cannot run again |
 | When does it begin? | At 64 KiB, or after 40 ms | No. A whole response is repeated unseen after a move, and a streamed one is cut. Small slow queries would have lost that |
-| | At 4 MiB | Chosen |
+| | At 4 MiB, with chunks of 1 MiB | Built first. 320 stalled readers on two nodes held all client buffers (298 MB) and SQL memory (430 MB) of each, so a neighbour's response of 10 MB failed. Such chunks also use the bulk connection, whose threads have a low priority |
+| | At 1 MiB, with chunks of 96 KiB | Chosen |
 | The baton precedes the rows, but describes the stream after them | Conservative flags in an early baton | No. They reach `base_url` and the report of a lost transaction |
 | | Stream only where all later steps are queries | Chosen. Every tested client sends its large reads so. A query that writes, such as FTS's `optimize`, ends the option before the first chunk and fails after it |
 | Rust's `libsql` runs statements while it iterates over rows | The next request waits for the reader | It would deadlock a program that worked up to 32 MiB |

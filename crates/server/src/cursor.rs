@@ -57,11 +57,16 @@ impl CursorReader {
 
 impl Drop for CursorReader {
     fn drop(&mut self) {
-        let (state, database) = (self.state.clone(), self.database.clone());
-        let operation = Operation::CloseCursor(self.position);
-        // After a failure, the owner's timeout closes the cursor.
+        self.state.close_cursor(self.database.clone(), self.position);
+    }
+}
+
+impl ServerState {
+    /// Does not wait. After a failure, the owner's timeout closes the cursor.
+    pub fn close_cursor(self: &Arc<Self>, database: DatabaseName, position: CursorPosition) {
+        let (state, operation) = (self.clone(), Operation::CloseCursor(position));
         let close = async move { drop(state.execute_as_admin(database, operation).await) };
-        self.state.runtime.spawn(Pool::Foreground, close);
+        self.runtime.spawn(Pool::Foreground, close);
     }
 }
 

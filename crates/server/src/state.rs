@@ -108,7 +108,7 @@ impl ServerState {
     /// Executes a `Sql` or `FetchChunk` request. The returned body counts against the database's memory budget until
     /// it is dropped. The position is that of the rest of a cursor's response.
     pub async fn execute_sql(
-        &self,
+        self: &Arc<Self>,
         request: Request,
     ) -> Result<(Bytes, Option<CursorPosition>), ApiError> {
         let database = request.database.clone();
@@ -117,6 +117,9 @@ impl ServerState {
             Reply::PartialBody(body, position) => (body, Some(position)),
             _ => return Err(ApiError::from_unexpected_reply()),
         };
-        Ok((self.budget.hold_response(&database, body)?, position))
+        let body = self.budget.hold_response(&database, body).inspect_err(|_| {
+            position.into_iter().for_each(|position| self.close_cursor(database.clone(), position));
+        });
+        Ok((body?, position))
     }
 }

@@ -55,6 +55,11 @@ fn responses_for_keys_stay_out_of_manifests_and_survive_a_change_of_owner() {
 }
 
 #[test]
+fn cursors_stream_each_row_once_and_only_past_the_output_gate() {
+    assert_seeds_pass(Scenario::StreamedCursors, 4);
+}
+
+#[test]
 fn transactions_wait_only_for_the_commits_that_they_read() {
     assert_seeds_pass(Scenario::IndependentTransactions, 4);
 }

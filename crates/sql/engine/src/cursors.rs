@@ -48,6 +48,12 @@ pub(crate) struct CursorState {
     last_fetch_time: Duration,
 }
 
+impl CursorState {
+    pub fn get_unread_bytes(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum()
+    }
+}
+
 pub(crate) struct Cursor {
     id: u64,
     volume_id: VolumeId,

@@ -5,6 +5,7 @@ mod catalog;
 mod compaction;
 mod congestion;
 mod copied_objects;
+mod cursors;
 mod damaged_objects;
 mod degradation;
 mod failure_rule;
@@ -136,6 +137,8 @@ pub enum Scenario {
     TransactionResets,
     /// Interactive transactions on rows in different pages, on a slow store.
     IndependentTransactions,
+    /// Large cursors beside reset peer connections and a stalled store.
+    StreamedCursors,
     /// A request kills each owner that executes it.
     CrashingRequest,
     /// A third of the nodes lose power at once.
@@ -512,6 +515,7 @@ impl Scenario {
             Self::RefusedRepetition => retries::run_refused_repetition().await,
             Self::TransactionResets => retries::run_transaction_resets().await,
             Self::IndependentTransactions => transactions::run_independent_transactions().await,
+            Self::StreamedCursors => cursors::run_streamed_cursors().await,
             Self::CrashingRequest => retries::run_crashing_request().await,
             Self::MassFailure => retries::run_mass_failure().await,
             Self::Revocation => revocation::run_revocation().await,

@@ -1,5 +1,6 @@
 //! What the requests of an interactive write transaction wait for.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,9 +69,9 @@ pub async fn run_independent_transactions() -> Result<(), Failure> {
     .await
 }
 
-fn require_no_response(result: Result<Value, String>) -> Result<(), Failure> {
+pub(super) fn require_no_response(result: Result<impl Debug, String>) -> Result<(), Failure> {
     require(result.as_ref().is_err_and(|message| message == "the client timed out"), || {
-        format!("a request returned {result:?}, expected a timeout")
+        format!("a request returned {:.300}, expected a timeout", format!("{result:?}"))
     })
 }
 

@@ -109,7 +109,7 @@ impl Output<'_> {
 
     /// Removes the lines of a cursor, with their reservation, and makes room for `next_bytes` and a last row.
     pub fn take_lines(&mut self, next_bytes: usize) -> Bytes {
-        let body = self.writer.take_lines(next_bytes + CHUNK_BYTES);
+        let body = self.writer.take_lines(next_bytes + next_bytes / 4);
         let reservation = self.reservation.get_account().create_reservation();
         attach_reservation(body, std::mem::replace(&mut self.reservation, reservation))
     }

@@ -24,10 +24,11 @@ use crate::{
 };
 
 /// A smaller result is sent whole, so that its request can be repeated if its database moves.
-const MIN_STREAMED_BYTES: usize = 4 << 20;
-const CHUNK_BYTES: usize = 1 << 20;
-/// The chunk that is being sent, and the next.
-const MAX_QUEUED_CHUNK_COUNT: usize = 2;
+const MIN_STREAMED_BYTES: usize = 1 << 20;
+/// With its last row, a chunk is usually a small message between nodes, which needs one round trip.
+const CHUNK_BYTES: usize = 96 << 10;
+/// A job waits while its reader is this far behind.
+const MAX_UNREAD_BYTES: usize = 512 << 10;
 /// The interval at which a job that waits for its reader checks its transaction's timeouts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -157,7 +158,7 @@ impl Streamer<'_> {
             database.runtime.set_job_interruption(None);
             self.begin_response(cursor, output, connection);
         } else {
-            self.chunk_bytes += CHUNK_BYTES;
+            self.chunk_bytes += MIN_STREAMED_BYTES;
             return Ok(());
         }
         let timeout = job.volume.get_statement_timeout(engine.config.statement_timeout);
@@ -201,7 +202,7 @@ impl Streamer<'_> {
         let Self { engine: Engine { config, .. }, database, .. } = *self;
         let (runtime, mut receiver) = (&database.runtime, cursor.state.subscribe());
         let is_ready = |state: &CursorState| {
-            state.chunks.len() < MAX_QUEUED_CHUNK_COUNT || state.is_closed || state.is_awaited
+            state.get_unread_bytes() < MAX_UNREAD_BYTES || state.is_closed || state.is_awaited
         };
         loop {
             let now = runtime.get_monotonic_time();
@@ -217,7 +218,7 @@ impl Streamer<'_> {
                 return Err(Error::new(code, "the cursor was closed").into());
             }
             let max_bytes = config.max_response_bytes;
-            if state.is_awaited && state.chunks.iter().map(Bytes::len).sum::<usize>() > max_bytes {
+            if state.is_awaited && state.get_unread_bytes() > max_bytes {
                 let message = format!(
                     "the stream's next request arrived while over {max_bytes} bytes of its cursor were unread"
                 );

@@ -83,7 +83,7 @@ fn result_beyond_the_response_limit_arrives_whole_in_bounded_memory() {
     assert_eq!(reader.outcome.condition.confirmation, Confirmation::Fresh);
     assert_eq!(reader.outcome.condition.transaction_id, 1);
     while reader.position.is_some() {
-        assert!(client.engine.get_memory_bytes() < 6 << 20);
+        assert!(client.engine.get_memory_bytes() < 2 << 20);
         reader.fetch_chunk().unwrap();
     }
     assert!(reader.get_first_values().into_iter().eq(1..=5001));
@@ -93,7 +93,7 @@ fn result_beyond_the_response_limit_arrives_whole_in_bounded_memory() {
 #[test]
 fn small_result_and_batch_that_commits_or_ends_in_a_write_are_sent_whole() {
     let (mut client, query) = (Client::with_table(), build_query(600));
-    for statements in [&[&*build_query(300)][..], &[INSERT, &query], &[&query, INSERT]] {
+    for statements in [&[&*build_query(90)][..], &[INSERT, &query], &[&query, INSERT]] {
         let reader = Reader::open(&mut client, statements);
         assert_eq!((reader.position, reader.get_end()), (None, "step_end"));
     }
@@ -154,7 +154,7 @@ fn statement_timeout_applies_to_each_chunk() {
     let mut client = Client::new();
     let mut reader = Reader::open(&mut client, &[&build_query(1500), "SELECT 1"]);
     while reader.position.is_some() {
-        client.platform.advance_clock(Duration::from_secs(2));
+        client.platform.advance_clock(Duration::from_secs(1));
         reader.fetch_chunk().unwrap();
     }
     assert_eq!((reader.get_first_values().len(), reader.get_end()), (1501, "step_end"));
@@ -227,7 +227,7 @@ fn cursor_fails_and_frees_its_memory_after_its_idle_timeout_or_a_move() {
 fn cursor_beyond_the_limit_of_its_database_is_sent_whole_and_a_full_node_makes_room() {
     let client = Client::new();
     let open_reader = |database_id: u128| {
-        let mut reader = Reader::open(&mut client.open_database(database_id), &[&build_query(450)]);
+        let mut reader = Reader::open(&mut client.open_database(database_id), &[&build_query(200)]);
         reader.entries.clear();
         reader
     };
