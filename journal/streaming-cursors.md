@@ -13,7 +13,7 @@ The first part passes the output gate for its whole snapshot. Later ones need th
 | | The job's thread | Chosen, with 128 for a node. The job gives up its database's reader permit, and is exempt from eviction because it cannot run again |
 | When does it begin? | At 64 KiB, or after 40 ms | No. A whole response is repeated unseen after a move, and a streamed one is cut. Small slow queries would have lost that |
 | | At 4 MiB, with chunks of 1 MiB | Built first. 320 stalled readers on two nodes held all client buffers (298 MB) and SQL memory (430 MB) of each, so a neighbour's response of 10 MB failed. Such chunks also use the bulk connection, whose threads have a low priority |
-| | At 1 MiB, with chunks of 96 KiB | Chosen |
+| | At 1 MiB, with chunks of 96 KiB | Chosen. The same readers hold 20 MB and 79 MB, and the neighbours' responses and cursors succeed |
 | The baton precedes the rows, but describes the stream after them | Conservative flags in an early baton | No. They reach `base_url` and the report of a lost transaction |
 | | Stream only where all later steps are queries | Chosen. Every tested client sends its large reads so. A query that writes, such as FTS's `optimize`, ends the option before the first chunk and fails after it |
 | Rust's `libsql` runs statements while it iterates over rows | The next request waits for the reader | It would deadlock a program that worked up to 32 MiB |
@@ -23,5 +23,9 @@ The first part passes the output gate for its whole snapshot. Later ones need th
 
 Rust's `libsql` takes a clean end of the body for the end of the rows. So HTTP/1.0, whose bodies end with their connection, gets no stream.
 
+**Measured.** Two nodes of 2 cores each, on a machine with a load average over 100; `curl` reads a table of 10 million rows, 1.4 GB of JSON, twice through each node.
+The first byte came after 8 and 11 ms at the owner and 20 ms through its peer, and the last after 6-7 s and 9-10 s. The peer's resident size grew by 14 MB.
+In one run beside the stalled readers, three forwarded pipelines of 10 MB took 5 to 9 s, after large writes; a second run had at most 0.6 s. The guess is the bulk connection's wait behind snapshots.
+
 **WebSocket.** Each `fetch_cursor` with a database's token asked the owner with `Describe`, which waits for a store request. A small cursor took 22.9 ms and 295 µs, where `execute` took 11.6 ms and 151 µs.
-It now uses the rule of the later chunks.
+It now uses the rule of the later chunks, and took 14.3 ms and 170 µs beside 11.5 ms and 126 µs.

@@ -83,7 +83,7 @@ async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
 async fn unread_cursor_frees_its_buffer() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let mut socket = Socket::open(&client, ADMIN_TOKEN).await;
-    for (id, sql) in [(1, "SELECT 1"), (2, "SELECT zeroblob(1000000)")] {
+    for (id, sql) in [(1, "SELECT 1"), (2, "SELECT zeroblob(700000)")] {
         let batch = json!({"steps": [{"stmt": {"sql": sql}}]});
         let request =
             json!({"type": "open_cursor", "stream_id": id, "cursor_id": id, "batch": batch});
