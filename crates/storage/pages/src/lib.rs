@@ -5,6 +5,7 @@
 
 mod blocks;
 mod cache;
+mod changed_pages;
 mod device;
 mod disk;
 mod disk_index;

@@ -113,9 +113,9 @@ impl<'a> RegionPages<'a> {
     /// Starts with the pages that changed after `transaction_id`. A replayed page stays a diff unless
     /// its base is cached.
     pub fn add_changed_pages(&mut self, page_store: &Arc<PageStore>, transaction_id: u64) {
-        let changed_pages = self.version.changed_pages.range(self.page_numbers.clone());
-        let new_pages = changed_pages.filter(|(_, page)| page.transaction_id > transaction_id);
-        let pages = new_pages.map(|(&page_number, page)| {
+        let new_pages =
+            self.version.changed_pages.list_pages(self.page_numbers.clone(), transaction_id);
+        let pages = new_pages.into_iter().map(|((page_number, _), page)| {
             let image = match page.content {
                 PageContent::Image(_) => None,
                 PageContent::Diff(_) => page_store.read_cached_page(self.version, page_number),

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use flotilla_budget::{Charge, Kind};
 use flotilla_format::{DatabaseId, FormatError, PageDiff, REGION_BYTES};
-use imbl::OrdMap;
 
 use crate::Layers;
+use crate::changed_pages::{ChangedPages, PageUpdate};
 use crate::prefetch::WHOLE_FETCH_BYTES;
 
 /// The reference count has its own allocation: beside it, a page would take a size class 25% larger.
 pub type Page = Arc<Vec<u8>>;
 
-/// The memory of a changed page apart from its content: its entry, and its part of the map nodes that
-/// a commit copies.
+/// The memory of a changed page apart from its content: its entry, and its part of the table.
 pub const PAGE_OVERHEAD_BYTES: u64 = 256;
 
 #[derive(Clone)]
@@ -36,7 +35,6 @@ impl PageContent {
 }
 
 pub(crate) struct ChangedPage {
-    pub transaction_id: u64,
     pub content: PageContent,
     _charge: Charge,
 }
@@ -51,7 +49,7 @@ pub struct Version {
     pub page_size: u32,
     pub page_count: u32,
     pub layers: Layers,
-    pub(crate) changed_pages: OrdMap<u32, Arc<ChangedPage>>,
+    pub(crate) changed_pages: ChangedPages<ChangedPage>,
 }
 
 /// A version without its changed pages, which a request can keep while it waits.
@@ -77,7 +75,7 @@ impl Version {
         page_count: u32,
         layers: Layers,
     ) -> Self {
-        let changed_pages = OrdMap::new();
+        let changed_pages = ChangedPages::new();
         Self { database_id, transaction_id, page_size, page_count, layers, changed_pages }
     }
 
@@ -97,16 +95,16 @@ impl Version {
 
     /// Returns the memory that pages which are not in layers take at most.
     pub fn get_changed_bytes(&self) -> u64 {
-        self.changed_pages.len() as u64 * (u64::from(self.page_size) + PAGE_OVERHEAD_BYTES)
+        self.changed_pages.get_count() as u64 * (u64::from(self.page_size) + PAGE_OVERHEAD_BYTES)
     }
 
     /// Returns the commit that last changed the page, or 0 if that is in a layer, and so is durable.
     pub fn find_last_change(&self, page_number: u32) -> u64 {
-        self.changed_pages.get(&page_number).map_or(0, |page| page.transaction_id)
+        self.changed_pages.read_page(page_number, |transaction_id, _| transaction_id).unwrap_or(0)
     }
 
     pub(crate) fn find_changed_page(&self, page_number: u32) -> Option<PageContent> {
-        self.changed_pages.get(&page_number).map(|page| page.content.clone())
+        self.changed_pages.read_page(page_number, |_, page| page.content.clone())
     }
 
     pub fn get_region_count(&self) -> u32 {
@@ -128,7 +126,7 @@ impl Version {
     /// Otherwise a layer could show what that page held before a truncation.
     pub fn fill_unwritten_pages(&self, page_count: u32, pages: &mut BTreeMap<u32, Page>) {
         for page_number in self.page_count + 1..=page_count {
-            pages.entry(page_number).or_insert_with(|| self.create_zero_page());
+            pages.entry(page_number).or_insert_with(|| create_zero_page(self.page_size));
         }
     }
 
@@ -139,10 +137,13 @@ impl Version {
         pages: BTreeMap<u32, Page>,
         charge: &mut Charge,
     ) {
-        self.begin_transaction(page_count);
+        let mut update = self.begin_transaction(page_count);
         for (page_number, page) in pages {
             let charge = charge.split_off(Kind::Pages, page.len() as u64 + PAGE_OVERHEAD_BYTES);
-            self.set_page(page_number, PageContent::Image(page), charge);
+            update.insert_page(
+                page_number,
+                ChangedPage { content: PageContent::Image(page), _charge: charge },
+            );
         }
     }
 
@@ -162,12 +163,15 @@ impl Version {
         diffs: Vec<PageDiff>,
         charge: &mut Charge,
     ) -> Result<(), FormatError> {
-        self.begin_transaction(page_count);
+        let page_size = self.page_size;
+        let mut update = self.begin_transaction(page_count);
         for diff in diffs {
             let page_number = diff.page_number;
-            let previous = self.changed_pages.remove(&page_number).map(|page| page.content.clone());
+            let previous = update.remove_page(page_number).map(|page| page.content.clone());
             let content = match previous {
-                _ if !diff.has_base => PageContent::Image(self.create_zero_page()).apply_diff(diff),
+                _ if !diff.has_base => {
+                    PageContent::Image(create_zero_page(page_size)).apply_diff(diff)
+                }
                 Some(content) => content.apply_diff(diff),
                 None => Ok(PageContent::Diff(diff)),
             }?;
@@ -177,35 +181,22 @@ impl Version {
             };
             let charge =
                 charge.split_off(Kind::Inherited, content_bytes as u64 + PAGE_OVERHEAD_BYTES);
-            self.set_page(page_number, content, charge);
+            update.insert_page(page_number, ChangedPage { content, _charge: charge });
         }
         Ok(())
     }
 
     /// Returns the same state on `layers`, which hold all changes up to `transaction_id`.
     pub fn rebase(&self, transaction_id: u64, layers: Layers) -> Self {
-        let mut rebased = Self { layers, changed_pages: OrdMap::new(), ..*self };
-        if self.transaction_id > transaction_id {
-            let later = self.changed_pages.iter().filter(|p| p.1.transaction_id > transaction_id);
-            rebased.changed_pages.extend(later.map(|(number, page)| (*number, page.clone())));
-        }
-        rebased
+        Self { layers, changed_pages: self.changed_pages.copy_later_pages(transaction_id), ..*self }
     }
 
-    fn begin_transaction(&mut self, page_count: u32) {
-        self.transaction_id += 1;
-        if page_count < self.page_count {
-            self.changed_pages = self.changed_pages.split(&(page_count + 1)).0;
-        }
-        self.page_count = page_count;
+    fn begin_transaction(&mut self, page_count: u32) -> PageUpdate<'_, ChangedPage> {
+        (self.transaction_id, self.page_count) = (self.transaction_id + 1, page_count);
+        self.changed_pages.begin_update(self.transaction_id, page_count)
     }
+}
 
-    fn set_page(&mut self, page_number: u32, content: PageContent, charge: Charge) {
-        let page = ChangedPage { transaction_id: self.transaction_id, content, _charge: charge };
-        self.changed_pages.insert(page_number, Arc::new(page));
-    }
-
-    fn create_zero_page(&self) -> Page {
-        Page::new(vec![0; self.page_size as usize])
-    }
+fn create_zero_page(page_size: u32) -> Page {
+    Page::new(vec![0; page_size as usize])
 }
