@@ -21,6 +21,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 
 - [Page capture](page-capture.md)
 - [Page cache](page-cache.md)
+- [The storage layer's share of a commit](storage-cpu.md)
+- [One table for the versions of changed pages](version-map.md)
 - [Checkpoints](checkpoints.md)
 - [Compaction apart from snapshots](compaction.md)
 - [A catalog for idle databases](catalog.md)

@@ -46,14 +46,38 @@ The machine was saturated, so the times are upper bounds, and the latencies (a w
 
 With 2,000,000, a page of 1,000 names took 35-91 ms, and one with a prefix 14-30 ms. Their creation took 353 s, at the end of which the node had 3.0 GB. A takeover at that size was not measured.
 
+A release build, with the whole standard load beside the tail (`long-tail --local 1 --duration 120s`, the same flags and `--core-count 8`), once each on a busy machine:
+
+| `--tail-databases` | 10,000 | 2,000,000 |
+|---|---|---|
+| Until ready, after a kill and with empty caches | 0.23 s | 0.15 s |
+| Peak resident size | 1,279 MB | 1,404 MB |
+| Uploaded bytes per payload byte | 2.91 | 3.02 |
+| p99 of the floor; of a warm commit | 13.3; 25.2 ms | 14.9; 27.4 ms |
+| p99 of a first commit; a first query; a creation | 29; 19; 22 ms | 46; 34; 26 ms |
+
+So the difference between the starts is below this machine's noise. A first commit takes three round trips in a row: the block, the layer and the log.
+
+## Eviction
+
+Idle databases first left memory after a snapshot period without a request. So `db check` at 10,000 a second would have kept up to 800,000 loaded, while a quiet node
+read a block again for each database that is used once in two minutes. They now share a budget of 32 MiB, by an estimate of 1,000 bytes and 500 for each layer.
+
+A list in the order of use across all shards would put one lock in every request. Each lease has its shard's count of acquisitions instead, and twice a second a node
+that is over the budget lowers each shard to an equal share. Names hash evenly, so the shares are near what one list would give.
+
+## Commands
+
+`verify` held the whole catalog of 32 shards. It now checks the live bytes in one pass, and then reads a view for each range of 64 blocks, which replays the shard's records again.
+`db check` and `db migrate` held every description of the listing. Reading each history again in a second pass would need no storage, but a further request
+for each database, so the names go to a temporary file. A migration also kept the name of every database in which it had succeeded.
+
 ## Limits
 
-- Eviction is by time, not by a memory budget: a node holds the databases that were used in the last two snapshot periods, or written in about the last three.
 - A takeover reads a block for each idle database in its records, and decompresses inline records twice to learn their names. Logging the entry with its first record would save both, but changes the log's format.
-- `verify` holds the whole catalog of each of the 32 shards that it is checking.
 
 ## A dropped snapshot
 
 An independent model reviewer found, by reading, that a drain dropped its repair of a lost manifest after 5 s, while the shard still served. Between the manifest's PUT and
 its application, the next manifest would subtract a changed database's live bytes again, and could delete a pack that an unloaded database shares. The repair now runs as
-a task of its own. It was not reproduced, and has no test.
+a task of its own. `slow-repair-during-drain` fails in 8 of 8 seeds without that, with wrong live bytes.

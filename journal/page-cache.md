@@ -62,6 +62,21 @@ databases (p99 14 ms, against 22 ms when they are cold).
 Not built: fetching single pages for first requests. It would move a twentieth of the bytes in the 1 MB run, but needs
 five to eight dependent round trips, each with a blocked thread.
 
+## A scan of a database larger than the cache
+
+A database above half of the disk cache was never loaded in the background, since it would evict itself. A scan then had only the read-ahead within one layer, which starts again at one block in each region.
+It now gets a window ahead of its last miss, once six misses in a row were at most a region apart. Random reads rarely look like that, and load nothing. The window is 1/64 of the disk cache,
+because a full cache evicts a block that nothing has read after 3% of its size.
+
+One scan of 4.35 GB through an empty cache, on a link of 200 MB/s, which needs 21.4 s for its 4.27 GB. Once each, on a saturated machine; no run downloaded more than 4.29 GB.
+
+| | `--disk-cache` | Time |
+|---|---|---|
+| Before | 8 GiB | 105.8 s |
+| With the window | 8 GiB | 37.2 s |
+| With the window, in descending order | 1 GiB | 36.5 s |
+| Loaded whole | 16 GiB | 29.0 s |
+
 ## Bugs found
 
 - A range that starts past the end of a truncated object gets status 416, which was retried forever. It is now an
