@@ -30,6 +30,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The check of a step, from when it was overdue until its first success.
 struct Check {
+    /// Of its probes.
+    size: u64,
     start_time: Duration,
     /// Whether a probe of this node has got an error. Errors that are shared end at the next success.
     has_error: bool,
@@ -88,7 +90,7 @@ impl HealthMonitor {
         self.has_check(|step, check| {
             let impaired_time = check.verdict_time.map(|time| self.runtime.get_elapsed_time(time));
             impaired_time
-                .zip(step.get_hand_over_timeout())
+                .zip(step.get_hand_over_timeout(check.size))
                 .is_some_and(|(time, timeout)| time >= timeout)
         })
     }
@@ -196,7 +198,8 @@ impl HealthMonitor {
 
     pub fn update_suspension(&self) {
         let is_impaired = self.has_check(|step, check| {
-            check.verdict_time.is_some() && step.get_hand_over_timeout() != Some(Duration::ZERO)
+            check.verdict_time.is_some()
+                && step.get_hand_over_timeout(check.size) != Some(Duration::ZERO)
         });
         self.announcer.set_suspended(is_impaired || self.directory.own.is_slow());
     }
@@ -205,12 +208,13 @@ impl HealthMonitor {
         let monitor = self.clone();
         self.checks.lock().entry(step).or_insert_with(|| {
             self.runtime.spawn(Pool::Log, monitor.run_checks(step, size));
-            Some(self.create_check())
+            Some(self.create_check(size))
         });
     }
 
-    fn create_check(&self) -> Check {
+    fn create_check(&self, size: u64) -> Check {
         Check {
+            size,
             start_time: self.runtime.get_monotonic_time(),
             has_error: false,
             peer_tally: Tally::default(),
@@ -248,7 +252,7 @@ impl HealthMonitor {
                 self.checks.lock().remove(&step);
                 return;
             }
-            self.checks.lock().insert(step, Some(self.create_check()));
+            self.checks.lock().insert(step, Some(self.create_check(size)));
         }
     }
 
@@ -267,12 +271,8 @@ impl HealthMonitor {
             if is_due && trusts_probes && is_own_idle {
                 // The first probe stays, in case the step is only slow. The timeout of the others bounds their number.
                 let timeout = if round == 0 { REPORT_TIMEOUT } else { MAX_TIMEOUT };
-                probes.push(
-                    self.prober
-                        .run_probe(step, size, timeout)
-                        .map(|time| ProbeResult::Own(time.is_some()))
-                        .boxed(),
-                );
+                let probe = self.prober.run_probe(step, size, timeout);
+                probes.push(probe.map(|time| ProbeResult::Own(time.is_some())).boxed());
                 is_own_idle = size == MIN_PROBE_BYTES;
             }
             // Most checks end in their first round, and need no peer.

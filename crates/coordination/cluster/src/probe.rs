@@ -9,7 +9,7 @@ use flotilla_format::keys::{
 use flotilla_format::{Epoch, PackId, ShardId};
 use flotilla_log::Log;
 use flotilla_runtime::Pool;
-use flotilla_store::{Method, PutCondition, Store, TrafficClass};
+use flotilla_store::{MIN_PROBE_BYTES, Method, PutCondition, Store, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -49,8 +49,10 @@ impl Step {
 
     /// Returns how long a node that is impaired in this step may hand over its shards before it is fenced. A hand-over
     /// needs durable commits, and ends no request that waits for a download. No request waits for a checkpoint.
-    pub fn get_hand_over_timeout(self) -> Option<Duration> {
+    pub fn get_hand_over_timeout(self, size: u64) -> Option<Duration> {
         match self {
+            // The next incarnation would pass its small probes, and take shards again.
+            Self::Put(Objects::Blobs) if size > MIN_PROBE_BYTES => None,
             Self::Put(Objects::Log | Objects::Blobs) => Some(Duration::ZERO),
             Self::Get(_) => Some(MIN_TIMEOUT),
             Self::Put(_) => None,

@@ -27,6 +27,7 @@ const LINK_PROBE_BYTES: u64 = 64 << 10;
 const RECOVERY_DURATION: Duration = Duration::from_secs(60);
 /// The bytes per second with which even a nearly full link uploads an inherited backlog.
 const MIN_SPARE_RATE: f64 = 500e3;
+/// Throttling is light up to this share of refused requests.
 const LIGHT_REFUSED_SHARE: f64 = 0.15;
 /// A drained node returns after this many checks, times 4 for each of up to three relapses.
 const MIN_PASS_COUNT: u32 = 5;
@@ -71,10 +72,10 @@ impl SlownessMonitor {
     pub fn record_sample(&self, wake_delay: Duration) {
         let (log, own, peers) = (&self.health.log, &self.directory.own, self.list_peers());
         let log_latency = log.get_latency().max(self.health.get_write_stall_time());
-        let is_allowed = self.directory.get_view().allows_slowness(own);
+        let must_return = own.is_slow() && !self.directory.get_view().allows_slowness(own);
         own.update_state(|state| {
             (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
-            state.slowness.take_if(|_| !is_allowed);
+            state.slowness.take_if(|_| must_return);
         });
         // The last node to upload the backlog of a shared stall or of throttling is not slow. Light throttling
         // may never end, so it leaves time for a check between two recoveries.

@@ -190,7 +190,7 @@ pub async fn run_hanging_paced_uploads() -> Result<(), Failure> {
     .await
 }
 
-/// One kind of requests hangs from a size of 16 KiB on, on one node or on all. Only one node alone may lose its shards.
+/// One kind of requests hangs from a size of 16 KiB on, on one node or on all. A single node must lose its shards for good.
 pub async fn run_hanging_large_requests() -> Result<(), Failure> {
     let mut config = ClusterConfig::new(3, 6, 12);
     config.node.snapshot_period = Duration::from_secs(2);
@@ -209,12 +209,14 @@ pub async fn run_hanging_large_requests() -> Result<(), Failure> {
         let has_left =
             wait_until(Duration::from_secs(if prefix == "blobs/" { 5 } else { 12 }), has_left)
                 .await;
+        sleep(Duration::from_secs(if is_shared { 0 } else { 10 })).await;
+        let shard_count = owner.machine.get_shard_count();
         drop(hang);
         writes.await?;
-        require(
-            has_left != is_shared && (!is_shared || cluster.list_incarnations() == incarnations),
-            || format!("{prefix} hangs with is_shared={is_shared}, and has_left is {has_left}"),
-        )
+        require(cluster.list_incarnations() == incarnations, || "a node was fenced".to_owned())?;
+        require(has_left != is_shared && (is_shared || shard_count == 0), || {
+            format!("{prefix} hangs with is_shared={is_shared}: has_left={has_left}, and later shard_count={shard_count}")
+        })
     })
     .await
 }
