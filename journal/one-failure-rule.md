@@ -30,11 +30,14 @@ The store's client reports progress by method and directory, so no caller can hi
 
 | First version | Observation | Change |
 |---|---|---|
-| Probes of 64 KiB, as before | On a link of 270 KB/s the probes filled the link, and the node stayed impaired for good | 4 KiB. A fault that spares that size is now missed, except in the log |
+| Probes of 64 KiB, as before | On a link of 270 KB/s the probes filled the link, and the node stayed impaired for good | 4 KiB. Larger ones follow only if larger requests stay overdue |
 | Every probe had a timeout of 3 s | A node whose packs took 3-6 s never joined | The first probe of a check has 30 s |
 | A node whose downloads hung was fenced at once | Writes that it could have forwarded got an unknown outcome | It first has 0.6 s to hand over its shards |
 | One successful probe started the log's 2.4 s | In 1 of 400 seeds with repeated shared stalls, a log that had backed off was fenced | The end of a stall resets that time, and the log's backoff |
-| A paced upload was overdue after 3 s | The real-process test of H3 never saw a full write budget, since the shards left first | 9 s, which keeps the earlier time. The standard load fills the budget later |
+| A paced upload was overdue after 3 s | The real-process test of H3 never saw a full write budget, since the shards left first | 9 s at first, and now 1.5 s. The tests of H3 keep the shards on the node by sparing its probes, or by holding those of all nodes |
+| Each overdue kind of upload was probed at once | On 270 KB/s three kinds filled the link, and the node was fenced | Other uploads are not probed while the log is |
+| Probes of the size of an overdue request, up to 8 MiB | After a shared stall, every waiting request was overdue, and a seed on full links sent 30 such probes | The end of an outage restarts their time. Up to 2 MiB, and one at a time |
+| A hang of large blobs fences the node | Its next incarnation passed the small probes of a join | It is drained until a large probe succeeds. A hang of large downloads still fences it again and again |
 | The strict health check failed after 4 rounds | With 60% of the PUTs reset, nodes failed it now and then | After an error it takes 3 s |
 
 ## Costs

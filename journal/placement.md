@@ -9,7 +9,7 @@ skipped while any shard had no owner. [Balancing](balancing.md) describes that d
 
 ## Design
 
-`docs/membership.md` has the rules. The reasons:
+[A paired check](slow-nodes.md) has since replaced the weights and the sampling. `docs/membership.md` has the rules of placement. The reasons:
 
 - **Probes, not commit latency.** A tenant with slow SQL would make each of its owners shed in turn.
 - **A node's 90th percentile against its peers' 95th.** When the store slows down for all, the peers' figure rises 0.4 s before a
@@ -87,7 +87,26 @@ With six nodes, that alone was not enough. The saturated node then lacked shards
 Its busiest shard also warmed for 20 s, so the moves of a saturated node wait for 1 s only. And a restarted node found itself slow from the downloads of its incoming shards, so it ignores its samples for 1.2 s after each.
 
 Seed 30 then passed with two of three timings. In the third, a returning node still found itself slow from its downloads, and shed its shards. With the default cost of an idle shard it failed with
-both timings tried: counts outweigh the load there, and moves end after the limit. Both pass after later changes of timing in compaction, so their test now requires that. Neither cause is fixed.
+both timings tried: counts outweigh the load there, and moves end after the limit. Both then passed by a change of timing in compaction.
+
+Two causes were fixed later. A returning node was also the standby of a share of the shards, and spent about a third of its link on them. It now fetches nothing as a standby while it asks for shards: in seed 30 its
+return ended after 18 s, against over 36 s (the limit). And its downloads no longer count as [slowness](slow-nodes.md).
+
+## Drift
+
+At the standard load, three nodes moved 31-38 shards in five of six runs of 20 s. The three busiest databases have 12% of a node's load each, and change every 200 s. So a node's load has a
+standard deviation of 13% of the mean, or 16% among many nodes, and the tolerance was 19%.
+
+| Option | Result |
+|---|---|
+| A longer average | Not built. A database stays busy for longer than a joining node may wait |
+| A tolerance of 50% for all | Not built. A joining node would stop at half of its share |
+| 50% for a node that has its share of the shards, and 15% for one that has not | Chosen. None of 200 random placements of that load on three nodes moves a shard, and a run of 110 s on real processes moved none |
+
+A node with 1.4 times its share may then have a full link. So saturation, which evens out loads within 8%, now also starts when a node's delay is mostly three times a peer's. That signal is ignored for as long as the node
+recovers from its own moves. Without that, a returning node gave back the shards whose downloads had delayed it.
+
+Written bytes count as a request for each 16 KiB. A smaller unit would make one import of 10 MB look like 15% of a node's load for seconds.
 
 ## A dominant shard
 

@@ -53,3 +53,14 @@ get back a twentieth of its shards. While 0.2.0 runs in the same cluster, the tw
 | With [paced moves](pacing.md#cancelled-downloads), one run | 34 | 22 |
 
 Saving the list periodically would also help after a crash. It was not built, since slots are reused, and each stale entry would count as a disk error.
+
+## Cold shards
+
+Standbys download as much as snapshots upload: 2.3 GB for 495,000 commits of the standard load, in 20,000 requests, for 8-10% of a commit's processor time.
+
+| Option | Result |
+|---|---|
+| No standby for a database that one request can load | Not built. Its cost as a standby in one snapshot period is at most about its size. So saving half of the downloads among three nodes leaves 140 MB to a takeover, over a second on limited links. The gaps would also split the remaining requests |
+| Each successor leaves its smallest shards cold, up to 16 MiB | Chosen. That adds at most 0.3 s on 60 MB/s. By arithmetic, three nodes save about a tenth of the downloads, and 40 nearly all, since each successor has a fortieth of a node's data. Neither was measured |
+
+With `--zone`, or on a bucket slower than 20 ms, no shard stays cold. Most of the remaining cost was the wake-up of the disk's thread for each block, which [batches](page-cache.md) have removed.

@@ -18,9 +18,18 @@ use crate::probe::{Objects, Step};
 use crate::view::{Slowness, WATCHED_MEMBER_COUNT};
 use crate::{Directory, Member};
 
-/// A node is slow once its delay has been above this multiple of a peer's for this time.
-const SLOW_FACTOR: u32 = 3;
-const SLOW_DURATION: Duration = Duration::from_secs(1);
+/// A node is slow once its delay has been above `factor` times a peer's for `duration`.
+#[derive(Clone, Copy, PartialEq)]
+struct Limit {
+    factor: u32,
+    duration: Duration,
+}
+
+const STEADY_LIMIT: Limit = Limit { factor: 3, duration: Duration::from_secs(1) };
+/// While its own work may fill its link. Such a delay would fail commits before a recovery has ended.
+const RECOVERY_LIMIT: Limit = Limit { factor: 30, duration: Duration::from_secs(5) };
+/// The commits of the last second exceed those of the last four by this factor soon after their rate has doubled.
+const SURGE_FACTOR: f64 = 1.25;
 /// It shows a link with a low rate even while that is idle.
 const LINK_PROBE_BYTES: u64 = 64 << 10;
 /// A backlog, from a stall or from new shards, loads a link for up to this long.
@@ -35,10 +44,12 @@ const RETURN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct History {
-    /// No check starts before this time.
+    /// `RECOVERY_LIMIT` applies until this time.
     recovery_end: Duration,
     /// A bit for each of the latest samples in which this node was behind a peer.
     delayed_samples: u8,
+    /// Moving averages of the log's last LSN, over 10 and 40 samples.
+    mean_lsns: [f64; 2],
 }
 
 pub(crate) struct SlownessMonitor {
@@ -77,17 +88,25 @@ impl SlownessMonitor {
             (state.log_latency, state.wake_delay) = (log_latency, wake_delay);
             state.slowness.take_if(|_| must_return);
         });
-        // The last node to upload the backlog of a shared stall or of throttling is not slow. Light throttling
-        // may never end, so it leaves time for a check between two recoveries.
+        let is_behind =
+            peers.iter().any(|peer| own.get_delay() > STEADY_LIMIT.factor * peer.get_delay());
         let (now, mut history) = (self.runtime.get_monotonic_time(), self.history.lock());
+        let lsn = log.get_last_lsn().0 as f64;
+        let [recent_rate, usual_rate] = [(0, 10.0), (1, 40.0)].map(|(index, sample_count)| {
+            let rate = (lsn - history.mean_lsns[index]) / sample_count;
+            history.mean_lsns[index] += rate;
+            rate
+        });
+        // The last node to upload the backlog of a surge, of a shared stall or of throttling is not slow. Light
+        // throttling may never end, so it leaves time for a check between two recoveries.
         let is_renewable = now >= history.recovery_end + RETURN_CHECK_INTERVAL;
-        let is_shared_stall = peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT);
-        if is_shared_stall
+        if is_behind && recent_rate > SURGE_FACTOR * usual_rate + 1.0
+            || self.health.store.is_backlog_awaited()
+            || peers.iter().map(|peer| peer.get_delay()).min() >= Some(MIN_TIMEOUT)
             || log.get_refused_share() > if is_renewable { 0.0 } else { LIGHT_REFUSED_SHARE }
         {
             history.recovery_end = now + RECOVERY_DURATION;
         }
-        let is_behind = peers.iter().any(|peer| own.get_delay() > SLOW_FACTOR * peer.get_delay());
         history.delayed_samples = history.delayed_samples << 1 | u8::from(is_behind);
         if is_behind && history.delayed_samples.count_ones() > 1 {
             self.suspicion_signal.notify_waiters();
@@ -122,14 +141,18 @@ impl SlownessMonitor {
             && !self.health.store.has_transfer_burst()
     }
 
-    /// An idle cluster gains nothing from a drain.
-    fn may_drain(&self) -> bool {
-        let (is_steady, view) = (self.is_steady(), self.directory.get_view());
+    /// Returns `None` if this node must not be drained. Throttling delays the nodes unequally, and an idle cluster
+    /// gains nothing.
+    fn get_limit(&self) -> Option<Limit> {
+        let limit = if self.is_steady() { STEADY_LIMIT } else { RECOVERY_LIMIT };
+        let view = self.directory.get_view();
         let total_load: u64 = view.get_members().map(|member| u64::from(member.get_load())).sum();
-        total_load >= u64::from(self.min_shedding_load) * view.get_members().count() as u64
+        let may_drain = total_load
+            >= u64::from(self.min_shedding_load) * view.get_members().count() as u64
             && view.allows_slowness(&self.directory.own)
-            && is_steady
             && !self.directory.is_draining()
+            && (limit == STEADY_LIMIT || !self.health.log.is_throttled());
+        may_drain.then_some(limit)
     }
 
     /// Returns after a first check, so that a node that starts on a slow machine takes no shard.
@@ -143,14 +166,23 @@ impl SlownessMonitor {
         loop {
             while !own.is_slow() {
                 self.suspicion_signal.notified().await;
-                self.drain_if_slow().await;
+                let min_delay = self.list_peers().iter().map(|peer| peer.get_delay()).min();
+                if self
+                    .get_limit()
+                    .zip(min_delay)
+                    .is_some_and(|(limit, delay)| own.get_delay() > limit.factor * delay)
+                {
+                    self.drain_if_slow().await;
+                }
             }
             let is_relapse = self.runtime.get_monotonic_time() < relapse_end;
             relapse_count = if is_relapse { (relapse_count + 1).min(3) } else { 0 };
             let mut pass_count = 0;
             while own.is_slow() && pass_count < MIN_PASS_COUNT << (2 * relapse_count) {
                 self.runtime.sleep(RETURN_CHECK_INTERVAL).await;
-                let slowness = self.run_check(2 * PING_INTERVAL, || true).await;
+                let slowness = self
+                    .run_check(Limit { duration: 2 * PING_INTERVAL, ..STEADY_LIMIT }, || true)
+                    .await;
                 pass_count = if slowness.is_none() { pass_count + 1 } else { pass_count / 2 };
             }
             own.update_state(|state| state.slowness = None);
@@ -160,7 +192,8 @@ impl SlownessMonitor {
     }
 
     async fn drain_if_slow(&self) {
-        let Some(slowness) = self.run_check(SLOW_DURATION, || self.may_drain()).await else {
+        let Some(limit) = self.get_limit() else { return };
+        let Some(slowness) = self.run_check(limit, || self.get_limit() == Some(limit)).await else {
             return;
         };
         self.directory.own.update_state(|state| state.slowness = Some(slowness));
@@ -176,16 +209,12 @@ impl SlownessMonitor {
         metrics::counter!("flotilla_capacity_reductions_total").increment(1);
     }
 
-    /// Runs rounds until the slow ones lead by `duration`, or no longer lead.
-    async fn run_check(
-        &self,
-        duration: Duration,
-        may_continue: impl Fn() -> bool,
-    ) -> Option<Slowness> {
+    /// Runs rounds until the slow ones lead by the duration of `limit`, or no longer lead.
+    async fn run_check(&self, limit: Limit, may_continue: impl Fn() -> bool) -> Option<Slowness> {
         let (mut lead, mut entry_lead, mut pause) = (Duration::ZERO, 0, Duration::ZERO);
-        while may_continue() && lead < duration {
+        while may_continue() && lead < limit.duration {
             let start_time = self.runtime.get_monotonic_time();
-            let slowness = self.run_round(pause).await;
+            let slowness = self.run_round(limit.factor, pause).await;
             // One long round is a pause of the process or a stall of one request.
             let round_time = self.runtime.get_elapsed_time(start_time).min(PING_INTERVAL);
             lead = if slowness.is_some() {
@@ -201,12 +230,13 @@ impl SlownessMonitor {
         may_continue().then_some(if entry_lead > 0 { Slowness::Entry } else { Slowness::Store })
     }
 
-    async fn run_round(&self, pause: Duration) -> Option<Slowness> {
+    async fn run_round(&self, factor: u32, pause: Duration) -> Option<Slowness> {
         let mut peers = self.list_peers();
-        let max_delay = SLOW_FACTOR * peers.iter().map(|peer| peer.get_delay()).min()?;
+        let max_delay = STEADY_LIMIT.factor * peers.iter().map(|peer| peer.get_delay()).min()?;
         peers.retain(|peer| peer.get_delay() <= max_delay);
         // A queue shows a worse link only if this node sends no more than a fast peer.
-        let is_busier = peers.iter().all(|peer| self.directory.own.get_load() > peer.get_load());
+        let is_busier = !self.is_steady()
+            || peers.iter().all(|peer| self.directory.own.get_load() > peer.get_load());
         let suspension = async {
             while is_busier && !pause.is_zero() {
                 self.health.store.suspend_paced_transfers(PING_INTERVAL);
@@ -214,14 +244,19 @@ impl SlownessMonitor {
             }
             pending().await
         };
-        select(pin!(self.compare_with_peers(&peers, pause)), pin!(suspension))
+        select(pin!(self.compare_with_peers(&peers, factor, pause)), pin!(suspension))
             .await
             .factor_first()
             .0
     }
 
     /// After `pause`, compares this node with the first of `peers` that completes a probe.
-    async fn compare_with_peers(&self, peers: &[Arc<Member>], pause: Duration) -> Option<Slowness> {
+    async fn compare_with_peers(
+        &self,
+        peers: &[Arc<Member>],
+        factor: u32,
+        pause: Duration,
+    ) -> Option<Slowness> {
         let (start_time, step) = (self.runtime.get_monotonic_time(), Step::Put(Objects::Blobs));
         let (log, durable_lsn) = (&self.health.log, self.health.log.get_durable_lsn());
         self.runtime.sleep(pause).await;
@@ -236,7 +271,7 @@ impl SlownessMonitor {
         // This is the late wake-up and the call's round trip, which a forwarded request has too.
         let entry_delay =
             self.runtime.get_elapsed_time(start_time).saturating_sub(pause + peer_latency);
-        let limit = SLOW_FACTOR * (peer_latency + peer.get_entry_delay());
+        let limit = factor * (peer_latency + peer.get_entry_delay());
         let timeout = limit.saturating_sub(entry_delay);
         // A probe would only lengthen a queue that the log already shows. The latency of an idle log is seconds old.
         let is_slow = log.get_last_lsn() > durable_lsn && log.get_latency() > timeout
@@ -249,7 +284,7 @@ impl SlownessMonitor {
         let (permit, prober) =
             (self.probe_permit.clone().try_acquire_owned().ok()?, self.health.prober.clone());
         let probe = self.runtime.run_on(Pool::Log, async move {
-            (prober.run_probe(step, LINK_PROBE_BYTES, MIN_TIMEOUT).await, permit).0
+            (prober.run_probe(step, LINK_PROBE_BYTES, MAX_TIMEOUT).await, permit).0
         });
         self.runtime.run_with_timeout(timeout, probe).await?.filter(|latency| *latency <= timeout)
     }
@@ -258,7 +293,7 @@ impl SlownessMonitor {
     pub async fn has_fast_link(&self) -> bool {
         let (mut link_test, now) = (self.link_test.lock().await, self.runtime.get_monotonic_time());
         if link_test.is_none_or(|(time, _)| now >= time + CHECK_TIME) {
-            let is_fast = self.run_round(Duration::ZERO).await.is_none();
+            let is_fast = self.run_round(STEADY_LIMIT.factor, Duration::ZERO).await.is_none();
             *link_test = Some((self.runtime.get_monotonic_time(), is_fast));
         }
         link_test.is_some_and(|(_, is_fast)| is_fast)

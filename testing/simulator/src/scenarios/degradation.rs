@@ -215,6 +215,29 @@ pub async fn run_slow_node_during_light_throttling() -> Result<(), Failure> {
     .await
 }
 
+/// A node's store requests take 800 ms longer just after a stall of all nodes. No backlog explains that for long.
+pub async fn run_very_slow_node_after_stall() -> Result<(), Failure> {
+    run_script(configure_cluster(3), async |cluster| {
+        cluster.measure_p99(PERIOD).await?;
+        let stall = cluster.intercept_store(Phase::Request, Effect::Hold, |_| true);
+        sleep(RECOVERY_TIME).await;
+        drop(stall);
+        sleep(RECOVERY_TIME).await;
+        let link = cluster.store.get_link(0);
+        for delay_ms in [100, 200, 400, 800] {
+            // Gradually, since 800 ms without a response would fence it.
+            link.profile.lock().added_delay = Duration::from_millis(delay_ms);
+            cluster.measure_p99(RECOVERY_TIME).await?;
+        }
+        cluster.measure_p99(PERIOD).await?;
+        link.profile.lock().added_delay = Duration::ZERO;
+        let shard_count = cluster.machines[0].get_shard_count();
+        require(shard_count == 0, || format!("the slow node has {shard_count} shards"))?;
+        cluster.require_no_fencing()
+    })
+    .await
+}
+
 /// After a stall or throttling of all nodes, one has a queue for 13 s longer. It must keep its shards.
 pub async fn run_backlog_after_shared_fault(is_stall: bool) -> Result<(), Failure> {
     run_script(configure_cluster(3), async |cluster| {

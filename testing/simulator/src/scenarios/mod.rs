@@ -393,6 +393,8 @@ pub enum Scenario {
     StallBesideIdlePeers,
     /// One node has a queue for longer than the others after a stall.
     BacklogAfterStall,
+    /// One node becomes very slow while all recover from a stall.
+    VerySlowNodeAfterStall,
     /// One node is slow while the store refuses 3% of all requests.
     SlowNodeDuringLightThrottling,
     /// The same after throttling.
@@ -721,6 +723,7 @@ impl Scenario {
             Self::SlowNodeDuringLightThrottling => {
                 degradation::run_slow_node_during_light_throttling().await
             }
+            Self::VerySlowNodeAfterStall => degradation::run_very_slow_node_after_stall().await,
             Self::BacklogAfterStall => degradation::run_backlog_after_shared_fault(true).await,
             Self::BacklogAfterThrottling => {
                 degradation::run_backlog_after_shared_fault(false).await

@@ -28,6 +28,11 @@ fn light_throttling_does_not_hide_a_slow_node() {
 }
 
 #[test]
+fn recovery_does_not_hide_a_very_slow_node() {
+    assert_seeds_pass(Scenario::VerySlowNodeAfterStall, 2);
+}
+
+#[test]
 fn requested_snapshot_does_not_hide_its_hang() {
     assert_seeds_pass(Scenario::HangingRequestedSnapshot, 4);
 }

@@ -1,0 +1,44 @@
+# Slow nodes
+
+## Problem
+
+Slow-node control had 770 lines and about 20 constants: three windows of samples, a second set for outliers, percentile reports from peers, three
+kinds of probes, six weights with a floor, and a capacity that peers remembered by address. [Placement](placement.md) describes it. Each of its exceptions
+had been added for one seed, and two seeds still passed only by timing.
+
+## Decision
+
+It has the shape of [the failure rule](one-failure-rule.md): the suspect and its peers send **the same probe at the same time**, in rounds.
+A slow node is suspended like an impaired one, so placement has no weights. `docs/membership.md` has the rule.
+
+| Removed | What does its job |
+|---|---|
+| Windows, percentiles and reports | One current delay in each ping reply. It only starts a check |
+| Three probes: of a peer's latency, of a receiver's link, and of a returning node's rate | One round with 64 KiB, also for a receiver and a return |
+| The weights, their floor, and the steps of a return | The whole share returns, by the usual balancing. Of too many slow nodes, the last return at once |
+| The capacity remembered for the next incarnation | A check before each join |
+| Five lengths of slowness, and a margin from three delays | Three times a peer for 1 s, or 30 times for 5 s during a recovery |
+
+Detection and health now have 1,320 lines without tests, against 1,745, and 24 named constants, against 33. The aim of 935 lines and 14 constants is missed. The pings, the vote, the heartbeat
+and the failure rule alone have 1,000 lines, and each of their branches has a scenario.
+
+## What failed
+
+All in the simulator, unless stated.
+
+| Version | Observation | Change |
+|---|---|---|
+| A probe in each round, abandoned at its timeout | On 270 KB/s they filled the link, and the drained node was fenced in 3 of 4 seeds | One probe at a time. A round without one is slow |
+| The log's latency and the ping as the trigger | A process that runs 10 ms in 50 was found after 4 s. The timer of 100 ms stayed in phase with it | The timer's lateness counts, and its interval is random |
+| A comparison with one peer | With three slow nodes that peer was often slow too. Rounds took 600 ms, and a slow receiver passed | The first reply of up to three |
+| Paced transfers are suspended, so no other excuse is needed | Socket buffers and a takeover's downloads outlast a second. Seed 30 on links of 1.3 times the demand drained five healthy nodes | A time of recovery |
+| 60 s of recovery after any claim with records | One small move at the start hid a slow node for a minute, in 5 of 16 seeds | In proportion to the inherited bytes |
+| A recovery in proportion to the share of refused requests | With few requests that share rises slowly: 1 of 8 seeds of `backlog-after-throttling` failed. The maximum over the peers would never end under light throttling | 60 s, which light throttling cannot renew without a gap |
+| No rule for surges | Seed 30 drained a healthy node after the double load | A surge of commits and waiting writes start a recovery |
+| No check during a recovery | A node whose link is so slow that its writes wait would never be drained | The second limit |
+| The log's latency always counts | On SeaweedFS, a joining node was found slow from two old heartbeats | Only while it has commits |
+
+## Costs
+
+- A node that can carry half a share now has none or all. It is tried again after 25 s, 100 s, 7 minutes and then every 27 minutes, and each trial costs the tail a few seconds.
+- The busiest node suspends its paced transfers in a check. So a link that carries its log but not its checkpoints, and is fast for 64 KiB, first makes it give load to others, and is drained only once a peer is busier.
