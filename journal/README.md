@@ -41,7 +41,8 @@ Figures are those of their time. [`bugs/`](bugs/) has one file for each bug that
 - [Takeover](takeover.md)
 - [Hand-over without a checkpoint](hand-over.md)
 - [Cold databases after a takeover](standbys.md)
-- [Placement and slow nodes](placement.md)
+- [Placement](placement.md)
+- [Slow nodes](slow-nodes.md)
 - [Balancing](balancing.md)
 - [Routing to the owner](owner-routing.md)
 
