@@ -80,6 +80,22 @@ async fn holder_of_the_write_lock_gets_a_buffer_before_the_waiting_writers() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn node_with_the_least_memory_has_smaller_pools_and_commits_a_large_request() {
+    let (_cluster, client) =
+        start_cluster(configure_cluster(1).with_node_flag("--memory", "2GB")).await;
+    let insert = format!("INSERT INTO items VALUES ('{}')", "x".repeat(16 << 20));
+    client.execute_sql("app", &[&insert]).await.unwrap();
+    assert_eq!(count_items(&client).await, 1);
+    let check_gauges = async || {
+        let metrics = client.get_metrics().await?;
+        ensure!(metrics.get_value("flotilla_memory_bound_bytes") == 2e9);
+        ensure!((2e8..3e8).contains(&metrics.get_value("flotilla_write_budget_limit_bytes")));
+        Ok(())
+    };
+    wait_until("the gauges show the limits", check_gauges).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn unread_cursor_frees_its_buffer() {
     let (_cluster, client) = start_cluster(configure_cluster(1)).await;
     let mut socket = Socket::open(&client, ADMIN_TOKEN).await;

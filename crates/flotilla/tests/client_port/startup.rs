@@ -65,6 +65,8 @@ async fn invalid_local_settings_fail_before_any_store_request() {
         (&[("--jwt-key-file", file_path)], "expected an Ed25519 public key"),
         (&[("--tls-cert", file_path), ("--tls-key", file_path)], "TLS private key"),
         (&[("--snapshot-period", "0s")], "at least 1ms"),
+        (&[("--memory", "1GB")], "--memory must be at least 2GB"),
+        (&[("--memory", "4GB"), ("--max-backlog", "2GB")], "lower them or raise --memory"),
     ] {
         let error = run_failing_node(&cluster, changes).await;
         assert!(error.contains(cause), "{changes:?}: {error}");

@@ -20,7 +20,8 @@ use crate::database::{EncodedRecord, UnloggedCommit, UnloggedRecord};
 use crate::{Commit, CommitTicket, DatabaseView, Shard, ShardError};
 
 /// The packs that all large commits of a node prepare at once. Each takes up to 24 MiB.
-pub(crate) const MAX_CONCURRENT_PACKS: usize = 6;
+pub(crate) const MAX_CONCURRENT_PACKS: usize =
+    flotilla_budget::fixed::LARGE_COMMIT_BYTES / (24 << 20);
 /// Regions with few changed pages share a pack, up to this size.
 const MIN_PACK_PAGE_BYTES: usize = 4 << 20;
 /// The number of pages that take about 0.5 ms to compress.
